@@ -41,11 +41,11 @@ func (p *jsonParser) nested(ids [][]byte, isAttached bool) [][]byte {
 		}
 		value, _ := d.ReadValue()
 		switch cell, _ := scalar(value); {
-		case !isAttached, isPlaceholder(cell):
-		case isIDName([]byte(name), p.options):
+		case !isAttached, name == "", isPlaceholder(cell):
+		case slices.Contains(idNames.usual, name), name == plainName(p.options.IDColumn):
 			id = bytes.Clone(cell)
 		case name == "content" && !isProse(cell): // Mail has a file's own bytes there, in base64.
-		case textNames.has(name), slices.Contains(pathNames.usual, name), name != "" && name == plainName(p.options.TextColumn):
+		case textNames.has(name), slices.Contains(pathNames.usual, name), name == plainName(p.options.TextColumn):
 			hasText = true
 		}
 	}
