@@ -5,8 +5,11 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/ledger/setup"
@@ -85,4 +88,37 @@ func TestARevokedPlacerLosesItsLinksAndStaysOutAfterAColdStartAndARestore(t *tes
 	if r.certify(invited) != nil {
 		t.Error("a replaced token gets a certificate")
 	}
+}
+
+// A placer keeps its certificate while it runs, and a restored ledger starts with no list to refuse that by.
+func TestASuspendedPlacerIsCutOffBeforeARestoredClusterAnswers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restores a cluster")
+	}
+	r := newRig(t, localcluster.Options{})
+	stolen, backup := r.Placers[1], r.backUp()
+	held := r.certify(must.Get(setup.LoadPlacer(stolen.Config)).Token).Client()
+	r.capline("placers", "suspend", stolen.Name, "--token="+r.OperatorToken)
+	restored := r.writeRestored(backup)
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	calling.Go(func() {
+		eager := must.Get(client.New(r.OperatorToken, client.Options{Patience: time.Millisecond}))
+		for began := time.Now(); time.Since(began) < patience; time.Sleep(5 * time.Millisecond) {
+			if _, err := eager.WhoAmI(t.Context()); err != nil {
+				continue
+			}
+			for _, addr := range must.Get(setup.LoadPlacer(stolen.Config)).Ledgers {
+				if reply, err := held.HTTP(pki.Ledger).Get("https://" + addr); err == nil {
+					t.Errorf("its certificate still gets the answer %s (%v)", reply.Status, reply.Body.Close())
+				}
+			}
+			return
+		}
+		t.Error("the restored cluster answers no call")
+	})
+	r.startRestored(restored)
 }

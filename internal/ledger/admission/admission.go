@@ -27,7 +27,7 @@ import (
 // Path is where a ledger serves Keeper.Serve to the others.
 const Path = "/v1/node/allowed-placers"
 
-const compareEvery, compareWithin = 2 * time.Second, 2 * time.Second
+const firstCompareEvery, compareEvery, compareWithin = 200 * time.Millisecond, 2 * time.Second, 2 * time.Second
 
 // Config is what a Keeper needs of its ledger.
 type Config struct {
@@ -64,6 +64,9 @@ func New(config Config) *Keeper {
 
 // Run keeps the list current on a ledger that missed a change, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
+	// The disk may be old or empty, so the first comparison cannot wait.
+	for k.catchUp(ctx) != nil && sleep.For(ctx, firstCompareEvery) {
+	}
 	for sleep.For(ctx, compareEvery) {
 		_ = k.catchUp(ctx) // The status names ledgers that do not answer.
 	}
