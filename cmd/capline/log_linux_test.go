@@ -127,4 +127,7 @@ func TestLedgersLogEachCallThatIsMadeWithAConfig(t *testing.T) {
 		done := p.run(append(c.args, "--config", servers[0].Config)...)
 		eventually(t, func() (bool, any) { return logged(c.call) > before, done })
 	}
+	if own := logged("(question|copy)"); own > 0 {
+		t.Errorf("%d of the ledgers' own calls about copies of blobs are logged", own)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"capline/internal/base/headway"
+	"capline/internal/ledger/mesh"
 	"capline/internal/proto/layout"
 )
 
@@ -74,6 +75,7 @@ func (s *Store) request(ctx context.Context, method string, node layout.Node, pa
 	if err != nil {
 		return nil, err
 	}
+	mesh.NameCaller(request, s.config.Node)
 	response, err := s.config.Client.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("ledger %d: %w", node.ID, errors.Unwrap(err)) // without the URL

@@ -202,6 +202,11 @@ func (m *Mesh) PostTo(ctx context.Context, addr, path string, body []byte) ([]by
 	return io.ReadAll(http.MaxBytesReader(nil, stream, MaxMessage))
 }
 
+// NameCaller marks a request as a running ledger's.
+func NameCaller(r *http.Request, caller layout.NodeID) {
+	r.Header.Set(callerHeader, fmt.Sprint(caller))
+}
+
 // FromLedger reports whether a call says that a running ledger makes it, and not a command.
 func FromLedger(r *http.Request) bool { return r.Header.Get(callerHeader) != "" }
 
@@ -212,7 +217,7 @@ func (m *Mesh) Stream(ctx context.Context, addr, path string, body []byte) (io.R
 		return nil, err
 	}
 	if m.Caller != 0 {
-		request.Header.Set(callerHeader, fmt.Sprint(m.Caller))
+		NameCaller(request, m.Caller)
 	}
 	response, err := m.client.Do(request)
 	if err != nil {
