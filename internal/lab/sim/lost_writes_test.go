@@ -75,6 +75,8 @@ func TestAStoreThatLosesItsLastWritesLosesNothingThatWasConfirmed(t *testing.T) 
 		if !slices.Equal(w.resultsOf(kept), shown) {
 			w.failf("the results have changed")
 		}
+		_, err := w.customer.Transcript(w.ctx, kept.ID())
+		w.demand(err, "reading the transcript of a job whose manifest the store lost")
 		time.Sleep(time.Minute)
 		w.expectStoreAsAt(confirmed, "archives/", "keys/", "claims/", deleted.ID().String())
 		w.awaitWhole()

@@ -12,7 +12,7 @@ import (
 )
 
 // Irreplaceable lists the folders whose last writes the ledgers keep copies of. It must never cover keys/, whose
-// blobs are destroyed by deleting their one copy. The customer has what is under jobs/, and the logs have the marks.
+// blobs are destroyed by deleting their one copy. The customer has the input under jobs/, and the logs have the marks.
 var Irreplaceable = []string{"archives/", "register/", "clusters/claims/"}
 
 // unwantedRPC returns those of some keys whose blobs the cluster has done with.
@@ -55,7 +55,7 @@ func isUnwanted(state *directory.State, key string) bool {
 		return false
 	case strings.HasPrefix(key, archivePrefix(id)):
 		return j.Place.Gone() || j.Place == directory.Archived && j.Archive != nil && j.Archive.Key != key
-	case strings.HasPrefix(key, chargesPrefix(id)):
+	case strings.HasPrefix(key, chargesPrefix(id)), strings.HasPrefix(key, sparePrefix(id)):
 		return j.Place.Gone()
 	}
 	return false

@@ -199,6 +199,6 @@ func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remn
 	}
 	note(api.JobKey, s.destroyEveryKey(ctx, id))
 	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
-	note(api.Archive, cmp.Or(s.Blobs.DeletePrefix(ctx, archivePrefix(id)), s.Blobs.DeletePrefix(ctx, chargesPrefix(id))))
+	note(api.Archive, cmp.Or(s.Blobs.DeletePrefix(ctx, archivePrefix(id)), s.Blobs.DeletePrefix(ctx, chargesPrefix(id)), s.Blobs.DeletePrefix(ctx, sparePrefix(id))))
 	return left, failure
 }

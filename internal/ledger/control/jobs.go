@@ -15,7 +15,6 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
-	"capline/internal/proto/pack"
 )
 
 // fanOut is how many jobs one call reads at once.
@@ -177,7 +176,7 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 		return api.TranscriptHead{}, err
 	}
 	c.sealed = append(c.sealed, give)
-	manifest, err := pack.Manifests.Read(ctx, c.Blobs, ref.Job, bound.Order.Manifest)
+	manifest, err := c.readManifest(ctx, ref.Job, bound.Order.Manifest)
 	if errors.Is(err, blob.ErrNotFound) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
 		// A deletion removes it too, but only after the directory has recorded why.
 		if _, _, err = c.ask(ctx, ref.Job, query{}); err == nil {

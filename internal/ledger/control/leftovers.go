@@ -60,7 +60,10 @@ func (s *Server) sweepLeftoversOnce(ctx context.Context, d *localDirectory) (fai
 		for key, err := range s.Blobs.Traces(ctx, folder) {
 			failures = errors.Join(failures, err)
 			var id ident.Job
-			name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(key, folder), "charges/"), "/")
+			for _, prefix := range []string{folder, "charges/", "manifests/"} {
+				key = strings.TrimPrefix(key, prefix)
+			}
+			name, _, _ := strings.Cut(key, "/")
 			if id.UnmarshalText([]byte(name)) == nil && deleted[id] {
 				delete(deleted, id)
 				failures = errors.Join(failures, s.removeLeftovers(ctx, id))

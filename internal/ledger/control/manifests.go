@@ -1,8 +1,12 @@
 package control
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 
+	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -33,4 +37,34 @@ func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash
 	}
 	defer s.manifestRoom.Release(1)
 	return pack.LoadManifest(ctx, s.Blobs, id, hash)
+}
+
+// No job can be audited without its manifest, of which the customer keeps only the hash. A placer stored that, so no ledger
+// has a copy if the store loses it, nor the right to put one under jobs/. So a spare goes where Irreplaceable covers it.
+
+func sparePrefix(id ident.Job) string { return "archives/manifests/" + id.String() }
+
+func spareKey(id ident.Job, hash ident.Hash) string { return sparePrefix(id) + "/" + hash.String() }
+
+// saveSpareManifest comes before a job opens. The spare goes with the job's other blobs, also if it never does.
+func (s *Server) saveSpareManifest(ctx context.Context, id ident.Job, hash ident.Hash) error {
+	manifest, err := pack.Manifests.Read(ctx, s.Blobs, id, hash)
+	if err != nil {
+		return err
+	}
+	return s.Blobs.Put(ctx, spareKey(id, hash), bytes.NewReader(manifest), int64(len(manifest)))
+}
+
+// readManifest returns bytes that the caller must check against the hash.
+func (s *Server) readManifest(ctx context.Context, id ident.Job, hash ident.Hash) ([]byte, error) {
+	manifest, err := pack.Manifests.Read(ctx, s.Blobs, id, hash)
+	if !errors.Is(err, blob.ErrNotFound) {
+		return manifest, err
+	}
+	spare, err := s.Blobs.Get(ctx, spareKey(id, hash))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = spare.Close() }()
+	return io.ReadAll(io.LimitReader(spare, pack.Manifests.MaxSize()))
 }

@@ -151,5 +151,8 @@ func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash)
 	if err := manifest.CheckModule(ctx, c.Blobs); err != nil {
 		return nil, err
 	}
-	return manifest, manifest.CheckData(ctx, c.Blobs)
+	if err := manifest.CheckData(ctx, c.Blobs); err != nil {
+		return nil, err
+	}
+	return manifest, c.saveSpareManifest(ctx, id, hash)
 }

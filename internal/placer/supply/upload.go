@@ -177,7 +177,7 @@ func (u *uploads) seekLeave(ctx context.Context, t target, size int64) (status i
 	return http.StatusOK, nil
 }
 
-var errDeleted = errors.New("the job has been deleted")
+var errDeleted = errors.New("the job has been deleted, or the blob store has lost its manifest")
 
 var errDamagedCopy = errors.New("the blob store holds a damaged copy of this, which a placer may not replace: the operator must remove or restore it")
 
