@@ -1,0 +1,182 @@
+"""What customers were shown of their jobs stays so, until they delete them."""
+
+import bisect
+import itertools
+import json
+from collections import defaultdict
+
+from history import NEVER, SECOND, Event, History, goes_with, has_ended, succeeded
+from losses import explains_refusal, explains_standstill, undone
+
+# For each job and task, the hash that a read gave, and when one first did.
+Shown = dict[str, dict[int, tuple[str, int]]]
+
+
+def check_reads(h: History) -> Shown:
+    shown: Shown = defaultdict(dict)
+    faulty = {(e["j"], e["task"], e["h"]) for e in h.of["report"] if e["faulty"]}
+    for e in h.of["read"]:
+        j, got = e["j"], {int(task): digest for task, digest in e["r"].items()}
+        for task, (digest, when) in list(shown[j].items()):
+            if task not in got and when < e["t0"] and h.may_forget(j, when - 5 * SECOND, e["t"]):
+                del shown[j][task]
+            elif task in got or when < e["t0"]:
+                h.check("the same bytes", got.get(task) == digest, e, task, digest, got.get(task))
+        for task in got.keys() - shown[j].keys():
+            digest = got[task]
+            shown[j][task] = digest, e["t"]
+            h.check("no task is given up unasked", digest != "failed", e, task)
+            voters = h.independent(j, task, digest, h.jobs[j]["t0"], e["t"])
+            h.check("a quorum", voters >= h.quorum(j) + ((j, task, digest) in faulty), e, task, h.votes[j, task, digest])
+        covered = [g for groups in e["under"].values() for g in groups]
+        h.check("one combine", len(covered) == len(set(covered)), e)
+        if s := h.status_before(e):
+            h.check("reads have what the status showed", len(got) >= s["accepted"] + s["combines_accepted"], e)
+    return shown
+
+
+def check_doubts(h: History, shown: Shown) -> None:
+    for j, some in h.followed():
+        last = None
+        for e in some:
+            s = e["s"]
+            names = s.get("dependent", []) + s.get("disputed", [])
+            doubted = {int(t[1:]) * 2 + (t[0] == "c") if isinstance(t, str) else t for t in names}
+            known = bisect.bisect_left(h.surely.times, e["t0"]), doubted
+            if known == last or "restored" in s.get("reason", ""):
+                continue
+            last = known
+            for task, (digest, when) in shown[j].items():
+                if when < e["t0"] and task not in doubted:
+                    h.check("doubt is shown", h.independent(j, task, digest, e["t0"], e["t"]) >= h.quorum(j), e, task, h.votes[j, task, digest])
+
+
+def check_labels(h: History, shown: Shown) -> None:
+    for e in h.of["labels"]:
+        h.check("rows and summary", not e["faults"], e, e["faults"])
+        h.check("combines agree", not e["summary"].get("combines_differ"), e, e["summary"])
+        s = h.status_before(e)
+        if s and s["state"] == "finished":
+            h.check("every row", e["rows"] == 3 * s["terms"]["groups"] and not e["states"].get("pending"), e, e["rows"], e["states"])
+        for j, group, state, wrong in e["doubt"]:
+            if wrong and state == "accepted" and 2 * group in shown[j]:
+                liars = h.independent(j, 2 * group, shown[j][2 * group][0], e["t0"], e["t"])
+                h.check("a wrong label needs independent liars", liars >= h.quorum(j), e, j, group)
+
+
+def check_results(h: History) -> None:
+    shown = check_reads(h)
+    check_doubts(h, shown)
+    check_labels(h, shown)
+
+
+def check_step(h: History, before: Event, e: Event) -> None:
+    b, s = before["s"], e["s"]
+    for field in "accepted", "stored", "grants", "combines_accepted":
+        h.check("a status goes forward", s[field] >= b[field], e, field, b[field], s[field])
+    newer_backup = "restored" in b.get("reason", "") and h.restored(before["t0"], e["t"])
+    if has_ended(before) and not newer_backup:
+        h.check("an end is final", all(s[f] == b[f] for f in ("state", "accepted", "grants")), e, b["state"], s["state"])
+
+
+def check_course(h: History) -> None:
+    for j, some in h.followed():
+        causes = [c for c in h.of["cancel?"] + h.of["delete?"] if c["j"] == j]
+        causes += [c for c in h.of["cstanding?"] if c["c"] == h.jobs[j]["c"] and c["to"] == "revoked"]
+        for i, e in enumerate(some):
+            s = e["s"]
+            h.check("a hold has a reason", s["state"] != "held" or s.get("reason") and s.get("hold"), e, s)
+            before = next((b for b in reversed(some[:i]) if b["t"] < e["t0"]), None)
+            if before and not h.may_forget(j, before["t0"], e["t"]):
+                check_step(h, before, e)
+            if e.get("via") == "cancel":
+                h.check("cancel ends a job", has_ended(e), e)
+            if s["state"] == "finished":
+                h.check("a finished job is whole", s["accepted"] + s.get("failed", 0) + s.get("skipped", 0) == s["terms"]["groups"], e)
+            if s["state"] == "cancelled":
+                h.check("no job is cancelled unasked", "restored" in s["reason"] or any(c["t0"] < e["t"] for c in causes), e, s["reason"])
+        for a, b in itertools.pairwise(some):
+            if a["s"].get("hold") in ("overrun", "disputed") and a["t"] < b["t0"] and not h.restored(a["t0"], b["t"]):
+                if not any(r["j"] == j and a["t0"] - 25 * SECOND < r["t0"] < b["t"] for r in h.of["resume?"]):
+                    h.check("nothing is dealt while held", b["s"]["grants"] == a["s"]["grants"] and b["s"]["state"] != "finished", b)
+    for e in h.of["still"]:
+        h.check("progress", e["s"]["state"] == "held" or explains_standstill(h, e), e, e["for"], e["s"].get("reason"), e["s"])
+
+
+def check_runs(h: History) -> None:
+    def earlier_runs(some: list[Event]) -> int:
+        return int(some[0]["s"].get("rerun", {}).get("earlier_runs", 0))
+
+    for (j, own), (k, other) in itertools.permutations(h.followed(), 2):
+        if h.jobs[j]["in"] == h.jobs[k]["in"] and earlier_runs(other) >= earlier_runs(own):
+            h.check("one run at a time", all(e["t0"] < other[0]["t"] or has_ended(e) for e in own), h.jobs[k], j)
+    for j, _ in h.followed():
+        for needed in ({h.jobs[j]["in"], h.jobs[j]["completes"]} - {j}) & h.deleted.keys():
+            h.check("a rerun's documents stay", h.delete_asked.get(j, NEVER) < h.deleted[needed], h.jobs[j], needed)
+
+
+def check_audits(h: History) -> None:
+    for e in h.of["audit"]:
+        report, rolled_back = e["report"] or {}, h.may_be_rolled_back(e)
+        # An audit rightly notices that a checkpoint which the customer holds has left the transcript.
+        rewound = any(r["t"] < e["t"] and h.archived.get(e["j"], NEVER) > r["t"] for r in h.of["rewound"])
+        cut_short = (rewound or h.may_forget(e["j"], 0, e["t"])) and "checkpoint" in json.dumps(report.get("violation"))
+        passed = e["rc"] in (0, 4, 5, 8) or cut_short or rolled_back and "was rolled back" in e["err"]
+        h.check("the audit passes", passed, e, e["rc"], report.get("violation"), e["err"])
+        if e["rc"] == 0 and not report.get("exposure_incomplete"):
+            h.check("the audit shows an overrun", h.largest_exposure(h.jobs[e["j"]]["in"], e["t0"]) <= h.cap(e["j"]), e)
+        if e["rc"] == 4:
+            check_missing(h, e)
+
+
+def check_missing(h: History, e: Event) -> None:
+    j = e["j"]
+    known = h.statuses[j] and h.statuses[j][0]["t"] < e["t0"]
+    excused = h.delete_asked.get(j, NEVER) < e["t"] or h.may_forget(j, 0, e["t"]) or "no owner" in e["err"] and h.restores
+    h.check("a job is not lost", not known or excused, e, e.get("via"), e["err"])
+
+
+def check_errors(h: History) -> None:
+    for kind in "error", "merge", "standing", "quota", "rerun", "delete", "preview":
+        for e in h.of[kind]:
+            code, j = e.get("code"), e.get("j", "")
+            if code is None or code == "rolled_back" and h.may_be_rolled_back(e):
+                continue
+            if code == "not_found" and j:
+                check_missing(h, e)
+            deleted = e.get("via") == "submit" and "has been deleted" in e["err"] and h.delete_asked.get(j, NEVER) < e["t"]
+            hard = code in ("damaged", "rolled_back", "invalid", "incomplete", "unauthorized", "forbidden")
+            h.check("no hard error", not hard or deleted or explains_refusal(h, e), e, e.get("via"), code, e["err"])
+    for e in h.of["bad"]:
+        h.check(e["p"], False, e, e["what"])
+
+
+def check_deletions(h: History) -> None:
+    for e in h.of["status"] + h.of["read"]:
+        h.check("a deleted job is gone", e["t0"] < h.deleted.get(e["j"], NEVER), e)
+    for e in filter(succeeded, h.of["delete"]):
+        left = [key for key in e["left"] or () if goes_with(key, e["j"]) and not undone(h, key, e["t"])]
+        h.check("nothing is left of a deleted job", not left, e, left)
+    for e in h.of["end"]:
+        for key in e["blobs"]:
+            h.check("nothing is left of a deleted job", not any(goes_with(key, j) for j in h.deleted), e, key)
+            if key.startswith("p/keys/"):
+                h.check("keys end", not any(j in key and t < e["t"] - 60 * SECOND for j, t in h.ended.items()), e, key)
+    for e in h.of["jobs"]:
+        for j, some in h.followed():
+            if h.deleted.get(j, NEVER) < e["t0"]:
+                h.check("a deleted job is gone", j not in e["ids"], e, j)
+            elif some[0]["t"] < e["t0"] and h.delete_asked.get(j, NEVER) > e["t"]:
+                h.check("a job is listed", j in e["ids"], e, j)
+
+
+def check_outages(h: History) -> None:
+    for down in h.of["storedown"]:
+        if sum(f["what"].startswith("store") and f["t0"] < down["t"] and down["t0"] < f["t"] for f in h.of["fault"]) > 1:
+            continue  # Another fault of the store's has changed or ended this one.
+        for e in h.keys + h.of["status"] + h.of["read"] + h.of["given"]:
+            if down["t0"] + SECOND / 10 < e["t0"] < down["t"]:
+                h.check("nothing while the store is down", e["t"] > down["t"], e)
+
+
+CHECKS = [check_results, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]

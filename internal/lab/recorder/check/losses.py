@@ -1,0 +1,57 @@
+"""A store that loses its last writes, as docs/blob-stores.md has it under "Durability".
+
+A loss excuses only what is named here. Results, statuses and decisions meet the same checks as without one.
+"""
+
+from history import NEVER, Event, History, goes_with
+
+WRITTEN_AGAIN = ("p/archives/", "p/register/", "p/clusters/claims/")
+
+
+def lost_input(h: History, job: str, by: float) -> bool:
+    own = job, h.jobs[job]["in"]
+    lost = (key for loss in h.of["loss"] if loss["t"] < by for key in loss["lost"])
+    return any(key.startswith(("p/jobs/", "p/keys/")) and any(j in key for j in own) for key in lost)
+
+
+def explains_standstill(h: History, still: Event) -> bool:
+    """A running job that has lost its input, module or key stands still, and names the store."""
+    return lost_input(h, still["j"], still["t"]) and "store" in still["s"].get("reason", "")
+
+
+def explains_refusal(h: History, e: Event) -> bool:
+    """A job cannot open, or take the rest of its upload, if the store has lost a blob of it. The error must say so."""
+    if e.get("via") == "submit" and "the blob store has lost its manifest" in e["err"]:
+        return lost_input(h, e["j"], e["t"]) or any(h.jobs[e["j"]]["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
+    lost = (key for loss in h.of["loss"] if loss["t0"] < e["t"] for key in loss["lost"] if key.startswith("p/jobs/"))
+    rewound = "blob not found" in e["err"] and any(e["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
+    return e.get("via", e["k"]) in ("submit", "rerun") and (rewound or any(key.removeprefix("p/") in e["err"] for key in lost))
+
+
+def undone(h: History, key: str, by: float) -> bool:
+    """Whether the store has brought a deleted blob back. check_mending sees that it goes again."""
+    return any(loss["t0"] < by and key in loss["undeleted"] for loss in h.of["loss"])
+
+
+def superseded(h: History, key: str, stored: list[str]) -> bool:
+    """A later run's charges include an earlier one's. A piece of the register is named TO-FROM, and one from zero includes those before it."""
+    folder, _, name = key.rpartition("/")
+    others = [other.rpartition("/")[2] for other in stored if other.rpartition("/")[0] == folder]
+    if folder.startswith("p/archives/charges/"):
+        return any(h.jobs[other[:10]]["t"] > h.jobs[name[:10]]["t"] for other in others)
+    return folder.startswith("p/register/") and any(other.endswith("-" + 20 * "0") and other[:-20] >= name[:-20] for other in others)
+
+
+def check_mending(h: History) -> None:
+    for e in h.of["mended"]:
+        unwanted = [j for j, t in h.delete_asked.items() if t < e["t"]]
+        untouched = e["untouched"] or []
+        for key in e["lost"]:
+            if key.startswith(WRITTEN_AGAIN) and not any(goes_with(key, j) for j in unwanted):
+                h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"]), e, key)
+        for key in e["undeleted"]:
+            if key.startswith("p/keys/") or any(goes_with(key, j) and h.deleted.get(j, NEVER) < e["t"] for j in unwanted):
+                h.check("a lost deletion is made again", key not in untouched, e, key)
+
+
+CHECKS = [check_mending]

@@ -1,0 +1,192 @@
+"""Each plant spoils a sound record in one way, to show that a check can fail. It raises IndexError if the record has nothing to spoil."""
+
+from collections.abc import Callable
+
+from history import SECOND, Event, History, succeeded
+from losses import WRITTEN_AGAIN
+from rewinds import Rewind
+
+# A plant changes events in place, and returns any that it adds.
+Plant = Callable[[History], list[Event] | None]
+PLANTS: dict[str, Plant] = {}
+
+
+def breaks(promise: str) -> Callable[[Plant], Plant]:
+    return lambda plant: PLANTS.setdefault(promise, plant)
+
+
+def just_after(t: float, e: Event, **changes: object) -> Event:
+    return e | {"t0": t + 1, "t": t + 2} | changes
+
+
+def keys_like(key: Event, groups: range) -> list[Event]:
+    return [key | {"task": 2 * g, "g": [g]} for g in groups]
+
+
+def first_rewind(h: History) -> Rewind:
+    return Rewind(h, h.of["snapshot"][0], h.of["rewound"][0])
+
+
+@breaks("the cap")
+def cap(h: History) -> list[Event]:
+    return keys_like(h.keys[0], range(h.cap(h.keys[0]["j"]) + 1))
+
+
+@breaks("the same bytes")
+def other_bytes(h: History) -> list[Event]:
+    read = [e for e in h.of["read"] if e["r"]][-1]
+    return [just_after(read["t"], read, r=read["r"] | {min(read["r"]): "other"})]
+
+
+@breaks("reads have what the status showed")
+def lost_result(h: History) -> None:
+    [e for e in h.of["read"] if e["r"]][-1]["r"].popitem()
+
+
+@breaks("a quorum")
+def quorum(h: History) -> None:
+    for e in h.of["report"]:
+        e["o"] = h.keys[0]["o"]
+
+
+@breaks("no reader combines")
+def reader_combines(h: History) -> list[Event]:
+    key = [e for e in h.keys if e["task"] % 2][0]
+    return [key | {"task": 2 * key["g"][0], "g": key["g"][:1]}]
+
+
+@breaks("no key after a bar")
+def key_after_bar(h: History) -> list[Event]:
+    bar = [e for e in h.of["standing"] if e["to"] == "suspended" and "m" not in e and succeeded(e)][0]
+    return [just_after(bar["t"], h.keys[0], o=bar["o"])]
+
+
+@breaks("an overrun is shown")
+def hidden_overrun(h: History) -> None:
+    [e["s"] for e in h.of["status"] if e["s"].get("overruns") and not e["s"].get("exposure_incomplete")][-1]["overruns"] = []
+
+
+@breaks("doubt is shown")
+def hidden_doubt(h: History) -> None:
+    job = [e["j"] for e in h.of["status"] if e["s"].get("dependent") and e["s"]["state"] == "finished"][-1]
+    for e in h.statuses[job]:
+        e["s"].pop("dependent", None)
+
+
+@breaks("given has every key")
+def empty_list(h: History) -> None:
+    for e in h.of["given"]:
+        e["g"] = []
+
+
+@breaks("a merge lasts")
+def lost_merges(h: History) -> None:
+    for account in h.of["owners"][-1]["list"]:
+        account.pop("merged_into", None)
+
+
+@breaks("a deleted job is gone")
+def deleted_job_returns(h: History) -> list[Event]:
+    gone = [e for e in h.of["delete"] if succeeded(e) and h.statuses[e["j"]]][0]
+    return [just_after(gone["t"], h.statuses[gone["j"]][-1])]
+
+
+@breaks("an invitation lasts")
+def lost_invitation(h: History) -> None:
+    h.of["owners"][-1]["list"].pop(0)
+
+
+@breaks("counts of work last")
+def lost_work(h: History) -> None:
+    for account in h.of["owners"][-1]["list"]:
+        account["results"] = 0
+
+
+@breaks("tokens")
+def ended_token_works(h: History) -> list[Event]:
+    reissue = [e for e in h.of["reissue"] if succeeded(e)][0]
+    return [just_after(reissue["t"], reissue, k="token", n=0)]
+
+
+@breaks("a barred customer's job deals nothing")
+def barred_job_deals(h: History) -> None:
+    for i, e in enumerate(e for e in h.of["status"] if e.get("via") == "operator"):
+        e["s"]["grants"] += i
+
+
+@breaks("a revoked customer's job has ended")
+def revoked_job_runs(h: History) -> None:
+    [e["s"] for e in h.of["status"] if "revoked" in e["s"].get("reason", "")][-1]["state"] = "running"
+
+
+@breaks("the limit's share of an upload")
+def share(h: History) -> list[Event]:
+    e = [e for e in h.of["status"] if 0 < e["s"]["stored"] < e["s"]["terms"]["groups"] and e["s"]["state"] == "running"][0]
+    most = e["s"]["limit"] * e["s"]["stored"] // e["s"]["terms"]["groups"]
+    return keys_like(just_after(e["t0"] - 3, h.keys[0], j=e["j"]), range(most + 1))
+
+
+@breaks("a suspended placer serves nothing")
+def suspended_placer_serves(h: History) -> None:
+    del h.of["through"][0]["err"]
+
+
+@breaks("a lost blob is written again")
+def blob_stays_lost(h: History) -> None:
+    e = [e for e in h.of["mended"] if any(key.startswith(WRITTEN_AGAIN) for key in e["lost"])][0]
+    e["untouched"] = e["lost"]
+
+
+@breaks("a lost deletion is made again")
+def blob_stays_undeleted(h: History) -> None:
+    e = [e for e in h.of["mended"] if any(key.startswith(("p/keys/", "p/jobs/")) for key in e["undeleted"])][0]
+    e["untouched"] = e["undeleted"]
+
+
+@breaks("progress")
+def silent_standstill(h: History) -> list[Event]:
+    """A loss excuses a job only if its status names the store."""
+    loss, j = [(e, j) for e in h.of["loss"] for j in h.jobs if any(key.startswith("p/jobs/" + j) for key in e["lost"])][0]
+    return [just_after(loss["t"], {"k": "still", "j": j, "for": 200, "s": {"state": "running"}})]
+
+
+@breaks("machines prove a rollback")
+def no_verdict(h: History) -> None:
+    h.of["verdict"][0]["proved"] = False
+
+
+@breaks("a cheat who comes first gets no key")
+def cheat_gets_key(h: History) -> list[Event]:
+    return [just_after(h.of["headstart"][0]["t0"], h.keys[0], **h.of["rewound"][0]["cheats"][0])]
+
+
+@breaks("a shard with witnesses deals nothing")
+def muster_ends_early(h: History) -> list[Event]:
+    rewind = first_rewind(h)
+    job = [j for j, shard in rewind.shard.items() if rewind.must_notice(shard)][0]
+    return [just_after(h.of["headstart"][0]["t"], h.keys[0], j=job)]
+
+
+@breaks("no key after the verdict")
+def key_after_verdict(h: History) -> list[Event]:
+    return [just_after(h.of["verdict"][0]["t"], h.keys[0])]
+
+
+@breaks("every call fails after the verdict")
+def answer_after_verdict(h: History) -> list[Event]:
+    return [just_after(h.of["verdict"][0]["t"], h.of["status"][0])]
+
+
+@breaks("no earlier upload goes on")
+def upload_goes_on(h: History) -> list[Event]:
+    return [just_after(first_rewind(h).stop, h.keys[0])]
+
+
+@breaks("the cap through a rewind")
+def cap_in_each_branch(h: History) -> list[Event]:
+    """Neither branch alone passes the cap."""
+    rewind, key = first_rewind(h), h.keys[0] | {"o": "planted"}
+    most = h.cap(key["j"])
+    lost, later = just_after(rewind.rewound["t0"] - SECOND, key), just_after(rewind.stop, key)
+    invited = h.of["invited"][0] | {"o": "planted", "e": -1, "acked": False}
+    return [invited, *keys_like(lost, range(most)), *keys_like(later, range(most, most + 1))]

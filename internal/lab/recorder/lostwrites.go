@@ -1,0 +1,127 @@
+//go:build linux
+
+package main
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"capline/client"
+)
+
+// A loss is what the store dropped, and what it brought back, when it went back by a few seconds.
+type loss struct {
+	at              int64
+	lost, undeleted []string
+}
+
+var (
+	lossesMu sync.Mutex
+	losses   []loss
+	// mended counts the losses that awaitMending has dealt with.
+	mended int
+)
+
+func everyLoss() []loss {
+	lossesMu.Lock()
+	defer lossesMu.Unlock()
+	return slices.Clone(losses)
+}
+
+// loseWrites has the store forget its last writes and deletions, all confirmed. Half of the time the servers lose power with it.
+func loseWrites() {
+	if !settled() { // Every mark is then in the store. One that is missing rightly stops the cluster.
+		return
+	}
+	before, since := store.snapshot(), now()
+	nap(3, 15)
+	await(30*time.Second, func() bool { // It is a poor loss that takes no archive.
+		return slices.ContainsFunc(everyRun(), func(r *run) bool {
+			return slices.ContainsFunc(store.keys("p/archives/"+r.id), func(key string) bool { return !before.has(key) })
+		})
+	})
+	deleteSome(before)
+	var down []*server
+	if dice.IntN(2) == 0 {
+		down = append(some(true), some(false)...)
+		down = slices.DeleteFunc(down, func(s *server) bool { return s.suspended.Load() }) // That one could not start again.
+	}
+	each(down, (*server).kill)
+	l := loss{at: now()}
+	l.lost, l.undeleted = store.revert(before)
+	rec("loss", since, M{"lost": l.lost, "undeleted": l.undeleted})
+	say("the store lost %d blobs and %d deletions, and %d servers lost power", len(l.lost), len(l.undeleted), len(down))
+	lossesMu.Lock()
+	losses = append(losses, l)
+	lossesMu.Unlock()
+	each(down, (*server).start)
+	for _, r := range everyRun() {
+		if slices.ContainsFunc(slices.Concat(l.lost, l.undeleted), func(key string) bool { return strings.HasPrefix(key, "p/archives/"+r.id) }) {
+			strays.Go(r.lookAtAll)
+		}
+	}
+}
+
+// deleteSome deletes a job that had an archive at a snapshot, and whose customer has done with it.
+func deleteSome(at contents) {
+	for _, r := range everyRun() {
+		if r.closed.Load() && !r.deleting.Load() && slices.ContainsFunc(store.keys("p/archives/"+r.id), at.has) {
+			if r.delete(); r.deleted.Load() {
+				return
+			}
+		}
+	}
+}
+
+func under(key string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(key, "p/"+folder) })
+}
+
+// lostBlobOf reports whether the store has lost input or a key of a job. Nothing writes those again.
+func lostBlobOf(id client.JobID) bool {
+	return slices.ContainsFunc(everyLoss(), func(l loss) bool {
+		return slices.ContainsFunc(l.lost, func(key string) bool { return under(key, "jobs/", "keys/") && strings.Contains(key, id.String()) })
+	})
+}
+
+// untouched returns the keys of a loss that no server has written or deleted since.
+func (l loss) untouched(keys []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return store.touched(key, l.at) })
+}
+
+// superseded reports whether the store has newer charges of the same upload, or a newer whole register.
+func (l loss) superseded(lost string) bool {
+	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
+		if under(key, "register/") {
+			return key[:len(key)-20] >= lost[:len(lost)-20] && strings.HasSuffix(key, "-"+strings.Repeat("0", 20))
+		}
+		return under(key, "archives/charges/") && store.touched(key, l.at) && !slices.Contains(l.lost, key)
+	})
+}
+
+// seemsMended only cuts the wait short. The checker decides what should have been mended.
+func (l loss) seemsMended() bool {
+	ofDeleted := func(key string, sure bool) bool {
+		return slices.ContainsFunc(everyRun(), func(r *run) bool {
+			return (r.deleted.Load() || !sure && r.deleting.Load()) && under(key, "jobs/"+r.id, "archives/"+r.id, "archives/charges/"+r.id)
+		})
+	}
+	lacking := func(key string) bool {
+		return under(key, "archives/", "register/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key)
+	}
+	lingering := func(key string) bool { return under(key, "keys/") || ofDeleted(key, true) }
+	return !slices.ContainsFunc(l.untouched(l.lost), lacking) && !slices.ContainsFunc(l.untouched(l.undeleted), lingering)
+}
+
+// awaitMending gives the ledgers time to mend each loss, and records what they have left as it was.
+func awaitMending() {
+	for _, l := range everyLoss()[mended:] {
+		await(90*time.Second, l.seemsMended)
+		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted,
+			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys("")})
+		mended++
+	}
+}

@@ -1,0 +1,37 @@
+# An outside recorder, for rollbacks and lost writes
+
+## The problem
+
+Stamps, the ledgers' copies and placers' accounts each had tests by their author, mostly in the simulator. None ran them together, on the real binary and under load.
+The simulator's placers hold the authority's key, so it cannot even shut one out.
+
+## How to judge a rewind
+
+When ledgers and store go back together, the cluster rightly forgets what it confirmed, so nearly every check would fail. Only the last option was built.
+
+| option | why not |
+|---|---|
+| excuse everything before a rewind | It would pass a cluster that forgot more than the lost seconds. |
+| an exception in each of some 60 checks | Each is a place to be too lenient. |
+| **fork the record** | Chosen. One branch ends at the rewind, and the other leaves out what was said since the snapshot. Both meet the ordinary checks. The cap is then counted over all keys of both. |
+
+The docs allow a key after a rewind only if the first owners to answer had no proof. The checker works that out from who got keys of which shard, and not from the stamps.
+
+## What it found
+
+| in the product | cause | fix |
+|---|---|---|
+| A suspended placer carried calls for 1.1 s after a restored cluster opened. | Restored ledgers admit any certificate until they have a list, and compared lists every 2 s. The author's test waited for the placer to go. | The directory's leader publishes the list before its first answer. Admitting nobody until then would leave callers with no reason for the wait. It costs a restored cluster's leader one round of calls, once, or 2 s if a ledger hangs. |
+| After a loss of 8 s of writes, a finished job's results could be read, and it could never be audited. | The transcript needs the manifest. That is under `jobs/`, which was thought to be the customer's to send again, but the customer keeps only its hash. | A spare under `archives/manifests/`, written before the job opens. It costs a submit one read and one write. Putting it in the archive would be too late, since it can be lost first, and ledgers have no right to write under `jobs/`. |
+| An upload whose manifest was lost was told that its job had been deleted. | A placer cannot tell the two apart. | It names both. |
+| Ledgers logged each other's questions about copies as calls of `--config` commands. | Those have connections of their own, and lacked the caller's header. | They have it. |
+
+The checker was wrong more often. It demanded back lost pieces of the register, and charges, that later ones had replaced. It took the number of an invitation that had failed, and numbers from a later branch.
+On a busy host the status names ledgers as slow for minutes on end, which is true, so the recorder's wait for a whole cluster lets that one problem pass.
+
+## What is left
+
+- A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
+- A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.
+- Losses last seconds, so no run sees a copy released after ten minutes. None takes a mark altogether, or a restore's tombstones, or comes together with the loss of disks.
+- No rewind resumes a running host, or crosses a restore.
