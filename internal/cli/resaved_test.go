@@ -23,7 +23,7 @@ type script struct {
 
 var scripts = []script{
 	{"English", "aabcdeeefghiiklmnooprsttu", " ", "This message is confidential, and is meant for its addressee alone.", []string{"windows-1252"}},
-	{"French", "aabcdeeefgiilmnooprsstuuvéè", " ", "Ce message est confidentiel, et réservé à son seul destinataire.", []string{"windows-1252", "macintosh"}},
+	{"French", "aabcdeeefgiilmnooprsstuuvéè", " ", "Ce message est personnel, et réservé à son seul destinataire.", []string{"windows-1252", "macintosh"}},
 	{"Russian", "аабвгдеежзиклмнооппрстуыя", " ", "Это сообщение конфиденциально и предназначено только адресату.", []string{"windows-1251", "koi8-r", "ibm866"}},
 	{"Japanese", "のはをにがでとします契約商品製造会社担当者請求書支払期限確認報告", "", "このメールは機密情報を含みます。宛先以外の方は削除してください。", []string{"shift_jis", "euc-jp"}},
 	{"Chinese", "的一是不了人我在有他中大上到合同公司文件付款日期水先生女士", "", "本文件的一切均不可外泄，只供收件人本人使用。", []string{"gbk", "big5"}},

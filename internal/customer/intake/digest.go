@@ -39,7 +39,7 @@ func digestOf(id, content []byte, sum [32]byte) Digest {
 	return Digest{binary.BigEndian.Uint64(sum[:]), DigestOfID(id)}
 }
 
-var cr, lf, crlf, datBreak = []byte("\r"), []byte("\n"), []byte("\r\n"), []byte("®")
+var cr, lf, datBreak = []byte("\r"), []byte("\n"), []byte("®")
 
 // sumWithLF takes as LF all that some format reads or writes as a line break: CR, any CRs before an LF, and a DAT file's mark.
 func sumWithLF(content []byte) (sum [32]byte) {

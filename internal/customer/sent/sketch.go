@@ -258,13 +258,22 @@ type sketched struct {
 func settle(all []sketched) []sketched {
 	const mostSharers, mostNamesakes = 2, 8
 	all = slices.DeleteFunc(all, func(s sketched) bool { return s.sketch == sketch{} })
-	runs := make([]piece, 0, len(all)*(len(sketch{})-1))
-	for _, s := range all {
-		for _, run := range s.sketch[1:] {
-			runs = append(runs, run&^widthMask|s.sketch[0]>>48)
+	// A quarter of the runs at a time takes a quarter of the memory.
+	const shares = 4
+	var common []piece
+	runs := make([]piece, 0, len(all)*len(sketch{})/shares)
+	for share := range piece(shares) {
+		runs = runs[:0]
+		for _, s := range all {
+			for _, run := range s.sketch[1:] {
+				if run != 0 && run>>16%shares == share {
+					runs = append(runs, run&^widthMask|s.sketch[0]>>48)
+				}
+			}
 		}
+		common = append(common, sharedBy(mostSharers+1, runs)...)
 	}
-	common := sharedBy(mostSharers+1, runs)
+	slices.Sort(common)
 	slices.SortFunc(all, func(a, b sketched) int { return cmp.Compare(a.id, b.id) })
 	settled := all[:0]
 	for n := 0; len(all) > 0; all = all[n:] {
