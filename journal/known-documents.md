@@ -1,0 +1,87 @@
+# When a document is known
+
+## The problem
+
+Release `73d01d6` knew a document by a digest of its whole text. A CSV writer that trims cells gave 200 documents a second budget. So did a prompt before each text:
+after three prompts at a cap of 10%, one owner had 271 of 1,000 documents. Wrong encodings were sought in samples of the input, and a row outside the sample was sent again.
+
+## The rule
+
+`sent.Index.Compare` has it, and `Book.Review` applies it to all lists, for the command and for Go programs alike.
+
+| known by | under | list bytes |
+|---|---|---|
+| its text without white space, in NFC | any ID | 12, with a digest of the ID and the exact text |
+| its pattern, or a reading of its bytes in another charset | any ID | 8 each; none for ASCII |
+| its core, or one of two runs of 48 bytes, anywhere in the new text | its own ID | 28 |
+
+Only the exact text under its own ID has a row in the earlier job. Every other match is a copy, which `--only-new` runs at home, since a label may depend on a prompt or a space.
+
+## Options
+
+`experiments/known-documents/variants.sh` deals distinct texts at random to two matters that are numbered alike. A *miss* is a text of the first that is new between a prompt and a suffix.
+A *false match* is a text of the second that is known. The texts are the first 2,000 bytes of Go's source files (3,808 a matter), its comments (59,419), and random Cyrillic words (9,999).
+
+| rule | misses | false matches |
+|---|---|---|
+| **as built** | 1, 0, 0 | 0, 8, 0 |
+| runs alone, with no core | 194, 10,459, 6,689 | 0, 3, 0 |
+| no sample of boilerplate, only the count of chosen runs | 1, 0, 0 | 1, 8, 0 |
+| no run is left out | 1, 0, 0 | 875, 11, 0 |
+| every pattern counts | 1, 0, 0 | 0, 8, 6,533 |
+
+The files have one empty text, which has no sketch, and would account for the one miss. The text alone misses all, and the ID alone matches all, so neither was run.
+
+Three things therefore differ from the plan, which had only runs of words and a pattern for every row.
+
+- **Runs are bytes of the text without white space,** since Thai and Japanese have no words to count, and a lost line break joins two.
+- **The core** is the text less what it shares at either end with three of eight others. Its width is stored, so a text of any length is found within another.
+- **A pattern counts only if it tells:** eight letters recur, or the letters are lone accents among ASCII. Any seven different letters have one pattern.
+  A row whose pattern does not tell has its readings under 17 charsets of single bytes, if it may be misread. That is up to 136 more bytes.
+
+A false match costs a refusal, and then a row that runs at home. A miss costs a budget. So where the sample errs, more is known.
+
+## Older lists
+
+They have no sketches, and nothing can add any. For lists of exact bytes, from `7781b03` and `59ac79b`, a known ID now always counts.
+For those of `73d01d6` it counts if another document matches under its ID, or if the row is not ASCII and either input had a legacy encoding.
+Counting it always would close the last gap, an export that is trimmed or prompted in every row. It would also refuse, for good, every later matter that counts from 1, and scripts that work today with it. The gap is stated in the guarantees.
+
+## What is kept
+
+| was | is |
+|---|---|
+| a text that over ten families share with a kept one was sent, as a likely placeholder | its copies are kept, unless `--send-copies-of` names it |
+| `--fresh-budget`, and `--large-families accept` or `split`, sent what an earlier job kept | only `--send-kept` with that job does |
+| a damaged or lost list of a job that nobody read was passed over | it stops the submit, unless `--send-kept` names the job |
+| a program could call `Keep` at any time, with IDs alone | `Submit` needs the kept groups run, and `Keep` is refused afterwards. Its signature stays, so documented programs work |
+
+At first `accept` kept those documents and named the flag. That advice failed: the job that gave it had now kept them too, and needed naming as well. So such a submit is refused.
+
+## Costs
+
+3 million documents of 400 bytes, with `experiments/known-documents/measure.sh`, on 32 cores with a load average in the hundreds. Only memory and processor time mean much, and the latter differed by 15% between two runs.
+
+| | `73d01d6` | now |
+|---|---|---|
+| first submit | 76 s of processor, 370 MiB | 120 s, 585 MiB |
+| the same again | 24 s, 388 MiB | 51 s, 551 MiB |
+| another matter, with the same IDs | 82 s, 397 MiB | 133 s, 599 MiB |
+| list, for each document | 12 bytes | 42, with padding |
+
+The new work is one more read of the input, on every core, and a further one for each list that has its IDs under other texts.
+Counting runs a quarter at a time, and seeking half a million sketches at once, brought the peaks down from 608 and 762 MiB.
+A list's length is rounded to one of eight in each doubling, since the servers see it, and forms make it depend on the texts.
+
+`Input.Digests` is gone, so every `Index` is read twice. The drills and the ledger's tests used it to send the same texts in many jobs, and now ask for a fresh budget.
+
+## Wrong guesses
+
+- The two least runs were taken to be independent. One edit of five bytes spoilt both in 2 of 100 texts. They now lie apart.
+- The seeded test found that "é é" and "éé" were judged differently for whether their pattern tells.
+- The tests' own "new" documents were old ones with another number at the end, under the same IDs. The rule rightly refused them.
+
+## Repeats of older commands
+
+The code that repeated commands of `7781b03` is deleted: its misreadings, its groups, its own files as documents, its rerun terms, and the guess that its `--fresh-budget` had succeeded. Its folders and lists still open.
+Sharing the IDs that its jobs kept stays, since that protects colleagues.
