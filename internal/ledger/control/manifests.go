@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"capline/internal/base/blob"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -46,13 +47,20 @@ func sparePrefix(id ident.Job) string { return "archives/manifests/" + id.String
 
 func spareKey(id ident.Job, hash ident.Hash) string { return sparePrefix(id) + "/" + hash.String() }
 
-// saveSpareManifest comes before a job opens. The spare goes with the job's other blobs, also if it never does.
+// saveSpareManifest comes before a job opens. The spare goes with the job's other blobs at the latest.
 func (s *Server) saveSpareManifest(ctx context.Context, id ident.Job, hash ident.Hash) error {
 	manifest, err := pack.Manifests.Read(ctx, s.Blobs, id, hash)
 	if err != nil {
 		return err
 	}
 	return s.Blobs.Put(ctx, spareKey(id, hash), bytes.NewReader(manifest), int64(len(manifest)))
+}
+
+// discardSpareManifest is for a job that was refused, and so counts against no quota. A repeat of the call saves the spare again.
+func (c *caller) discardSpareManifest(ctx context.Context, request api.SubmitRequest) {
+	if id, bound, _ := c.bindingOf(request.Secret); bound == nil {
+		_ = c.Blobs.Delete(ctx, spareKey(id, request.Manifest)) // The sweep of uploads comes to it.
+	}
 }
 
 // readManifest returns bytes that the caller must check against the hash.

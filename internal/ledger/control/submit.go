@@ -88,6 +88,9 @@ func (c *caller) submit(ctx context.Context, request api.SubmitRequest) (api.Job
 		err = bound.Repeats(c.id, request.Manifest)
 	default:
 		err = c.bind(ctx, id, request)
+		if refusal, sure := errors.AsType[*api.Error](coded(err)); sure && refusal.Code != api.Unavailable {
+			c.discardSpareManifest(ctx, request)
+		}
 	}
 	if err != nil {
 		return api.JobStatus{}, err
