@@ -245,7 +245,8 @@ func found(ledgers, placers int) (operatorToken string) {
 
 func config() string { return some(true)[0].folder }
 
-// whole waits for a status with no problem. It lets pass that a ledger is slow, which is true of a host that others keep busy.
+// whole waits for a status with no problem. It lets two pass that are true:
+// that a ledger is slow, as on a host that others keep busy, and that a placer which it has suspended is down.
 func whole(within string) bool {
 	patience, err := time.ParseDuration(within)
 	must(err)
@@ -253,8 +254,13 @@ func whole(within string) bool {
 	sound := await(patience, func() bool {
 		o, e, rc := cli("cluster", "status", "--config", config(), "--wait", "3s")
 		said = o + e
-		problems := strings.Count(o, "\n- ")
-		return rc == 0 || problems > 0 && problems == strings.Count(o, " is slow, and gives way")
+		expected := strings.Count(o, " is slow, and gives way")
+		for _, s := range some(false) {
+			if s.suspended.Load() {
+				expected += strings.Count(o, "- placer "+addr(46+s.slot)+" is down")
+			}
+		}
+		return rc == 0 || expected > 0 && expected == strings.Count(o, "\n- ")
 	})
 	if !sound {
 		say("NOT WHOLE after %s: %s", within, said)
