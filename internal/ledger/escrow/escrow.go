@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
@@ -81,12 +82,12 @@ func (s *Store) covers(within scope) bool {
 	return slices.ContainsFunc(s.config.Folders, func(folder string) bool { return scope(folder).has(string(within)) || within.has(folder) })
 }
 
-// Put returns nil once the store and two ledgers have the blob. It reads r at the speed of this ledger's disk.
+// Put returns nil once the store and two ledgers have the blob. It reads r at the speed of this ledger's disk, while that takes it.
 func (s *Store) Put(ctx context.Context, key string, r io.Reader, size int64) error {
 	if !s.covers(scope(key)) {
 		return s.Store.Put(ctx, key, r, size)
 	}
-	d, err := s.shelf.draft(ctx, key, r)
+	d, err := s.shelf.spool(ctx, key, r)
 	if err != nil {
 		return err
 	}
@@ -131,19 +132,40 @@ func (s *Store) keepAgain(ctx context.Context, held []holding) error {
 }
 
 func (s *Store) keepFrom(ctx context.Context, key string, r io.Reader) error {
-	d, err := s.shelf.draft(ctx, key, r)
+	d, err := s.shelf.spool(ctx, key, r)
 	if err != nil {
 		return err
 	}
 	defer d.close()
+	if _, err := io.Copy(io.Discard, d.rest); err != nil {
+		return err
+	}
 	return s.keep(ctx, d)
 }
 
-// keep syncs a draft here and on another ledger, side by side.
+// keep syncs a draft here and on another ledger, side by side. The store has the blob, which has been read to its end.
 func (s *Store) keep(ctx context.Context, d *draft) error {
+	if d.refusal != nil {
+		return s.keepElsewhere(ctx, label{Key: d.Key, Digest: ident.Hash(d.sum.Sum(nil))}, d.refusal)
+	}
 	here := make(chan error, 1)
 	go func() { here <- d.commit() }()
 	return errors.Join(s.place(ctx, d.label, func() (io.ReadCloser, error) { return io.NopCloser(d.reader()), nil }, anyLedger), <-here)
+}
+
+// keepElsewhere gives two other ledgers what the store has, so that a leader whose disk takes no copy stops nothing.
+func (s *Store) keepElsewhere(ctx context.Context, l label, refusal error) error {
+	s.config.Logger.Warn("this ledger's disk takes no copy of a recent blob, so two others must", "blob", l.Key, "error", refusal)
+	var err error
+	held := s.ask(ctx, renew, scope(l.Key)) // The key may have been put before.
+	for placed := 0; placed < 2 && len(held) < 2 && err == nil; placed++ {
+		err = s.place(ctx, l, func() (io.ReadCloser, error) { return s.Store.Get(ctx, l.Key) }, lacking(held))
+		held = s.ask(ctx, census, scope(l.Key))
+	}
+	if len(held) < 2 {
+		return fmt.Errorf("fewer than two ledgers take a copy of %s: %w", l.Key, errors.Join(refusal, err))
+	}
+	return nil
 }
 
 // Get reads from a copy what the store lacks, as do Stat, ReadAt and List.

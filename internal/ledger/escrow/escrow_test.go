@@ -20,6 +20,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
+	"capline/internal/base/sleep"
 	"capline/internal/proto/layout"
 )
 
@@ -44,17 +45,23 @@ type ledger struct {
 	dir     string
 	running atomic.Pointer[Store]
 	frozen  atomic.Bool
-	stop    func()
+	// slow delays its answers, and cutOff fails its requests to the store.
+	slow, cutOff atomic.Bool
+	stop         func()
 }
 
 type counted struct {
 	blob.Store
-	site *site
+	*ledger
 }
+
+var errCutOff = errors.New("the store refuses this host")
 
 func (c counted) Put(ctx context.Context, key string, r io.Reader, size int64) error {
 	c.site.requests.Add(1)
-	c.site.puts.Add(1)
+	if c.site.puts.Add(1); c.cutOff.Load() {
+		return errCutOff
+	}
 	if before := c.site.beforePut.Load(); before != nil {
 		if err := (*before)(); err != nil {
 			return err
@@ -64,12 +71,16 @@ func (c counted) Put(ctx context.Context, key string, r io.Reader, size int64) e
 }
 
 func (c counted) Get(ctx context.Context, key string) (io.ReadCloser, error) {
-	c.site.requests.Add(1)
+	if c.site.requests.Add(1); c.cutOff.Load() {
+		return nil, errCutOff
+	}
 	return c.Store.Get(ctx, key)
 }
 
 func (c counted) Stat(ctx context.Context, key string) (blob.Info, error) {
-	c.site.requests.Add(1)
+	if c.site.requests.Add(1); c.cutOff.Load() {
+		return blob.Info{}, errCutOff
+	}
 	return c.Store.Stat(ctx, key)
 }
 
@@ -101,7 +112,7 @@ func play(t *testing.T, ledgers int, story func(s *site, writer *Store)) {
 func (l *ledger) start() {
 	s := l.site
 	store := must.Get(Open(Config{
-		Store: counted{s.store, s}, Folders: []string{"kept/"}, Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
+		Store: counted{s.store, l}, Folders: []string{"kept/"}, Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
 		Ledgers: func() []layout.Node { return *s.nodes.Load() }, Unwanted: s.unwanted, Logger: slog.New(slog.DiscardHandler),
 	}))
 	ctx, cancel := context.WithCancel(s.Context())
@@ -135,6 +146,9 @@ func (s *site) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 	if l.frozen.Load() {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
+	}
+	if l.slow.Load() {
+		sleep.For(r.Context(), 3*stragglerWait)
 	}
 	store, answer := l.running.Load(), httptest.NewRecorder()
 	if store == nil {
@@ -287,8 +301,7 @@ func TestCopiesOutlastTheirHoldersOneAfterAnother(t *testing.T) {
 		"a removal": func(s *site, l *ledger) {
 			s.nodes.Store(new(slices.DeleteFunc(slices.Clone(*s.nodes.Load()), func(n layout.Node) bool { return n == l.node })))
 			s.check(l.running.Load().HandOver(s.Context()))
-			l.stop()
-			s.check(os.RemoveAll(l.dir))
+			l.stop() // It must leave nothing on its disk, which no deletion reaches any more.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -48,6 +48,13 @@ type holding struct {
 	holder layout.Node
 }
 
+// lacking picks the ledgers that have none of some copies.
+func lacking(held []holding) func(layout.Node) bool {
+	return func(node layout.Node) bool {
+		return !slices.ContainsFunc(held, func(h holding) bool { return h.holder.ID == node.ID })
+	}
+}
+
 func (it *item) holding() holding { return holding{label: it.label, Age: time.Since(it.written)} }
 
 func (s *Store) answer(q question) (held []holding) {
@@ -95,28 +102,36 @@ func (s *Store) ledgers() (self layout.Node, others []layout.Node) {
 // ask puts a question to every ledger, and returns the copies of those that answer, this one's first.
 //
 // Two ledgers have each copy, so the answers of all but one show every key, and one that is frozen delays little.
-// Several that are away are waited for once, and then the store's word stands.
+// A ledger that is down has given no answer, however soon that shows. Several that are away are waited for once, and then the store's word stands.
 func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 	if !s.covers(about) {
 		return nil
 	}
 	type reply struct {
-		from layout.Node
-		held []holding
+		from     layout.Node
+		held     []holding
+		answered bool
 	}
 	self, awaited := s.ledgers()
 	q, replies := question{v, about}, make(chan reply, len(awaited))
 	for _, node := range awaited {
-		go func() { replies <- reply{node, s.askOne(context.WithoutCancel(ctx), node, q)} }()
+		go func() {
+			theirs, answered := s.askOne(context.WithoutCancel(ctx), node, q)
+			replies <- reply{node, theirs, answered}
+		}()
 	}
+	unheard := len(awaited) + 1
 	hear := func(r reply) {
+		if r.answered {
+			unheard--
+		}
 		awaited = slices.DeleteFunc(awaited, func(node layout.Node) bool { return node == r.from })
 		for _, h := range r.held {
 			h.holder = r.from
 			held = append(held, h)
 		}
 	}
-	hear(reply{self, s.answer(q)})
+	hear(reply{self, s.answer(q), true})
 	for straggling := time.After(stragglerWait); len(awaited) > 0 && ctx.Err() == nil; {
 		select {
 		case r := <-replies:
@@ -125,7 +140,7 @@ func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 			straggling = nil
 		case <-ctx.Done():
 		}
-		if straggling == nil && (len(awaited) == 1 && v != census || !slices.ContainsFunc(awaited, s.answers)) {
+		if straggling == nil && (unheard == 1 && v != census || !slices.ContainsFunc(awaited, s.answers)) {
 			break
 		}
 	}
@@ -137,7 +152,7 @@ func (s *Store) answers(node layout.Node) bool {
 	return !silent
 }
 
-func (s *Store) askOne(ctx context.Context, node layout.Node, q question) (held []holding) {
+func (s *Store) askOne(ctx context.Context, node layout.Node, q question) (held []holding, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	defer context.AfterFunc(s.open, cancel)()
@@ -150,10 +165,10 @@ func (s *Store) askOne(ctx context.Context, node layout.Node, q question) (held 
 	}
 	if err == nil {
 		s.silent.Delete(node.ID)
-		return held
+		return held, true
 	}
 	if time.Since(began) > stragglerWait {
 		s.silent.Store(node.ID, true)
 	}
-	return nil
+	return nil, false
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -26,6 +27,9 @@ const (
 	lineFormat  = "capline-copy %d %s %020d %x\n"
 	draftPrefix = "draft-"
 )
+
+// ownName matches copies and drafts. The folder may hold more, as the root of a disk does.
+var ownName = regexp.MustCompile(`^([0-9a-f]{64}|` + draftPrefix + `.*)$`)
 
 var errDamagedCopy = errors.New("a ledger's copy of the blob is damaged")
 
@@ -53,7 +57,8 @@ type item struct {
 
 // A shelf is one ledger's copies.
 type shelf struct {
-	dir string
+	dir       string
+	freeBytes func(dir string) (int64, error)
 
 	// mu also covers renames and removals, so that the files and the items agree.
 	mu    sync.Mutex
@@ -61,12 +66,15 @@ type shelf struct {
 }
 
 func openShelf(dir string, log *slog.Logger) (*shelf, error) {
-	s := &shelf{dir: dir, items: map[string]*item{}}
+	s := &shelf{dir: dir, freeBytes: safefile.FreeBytes, items: map[string]*item{}}
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	for _, file := range files {
+		if !ownName.MatchString(file.Name()) {
+			continue
+		}
 		path := filepath.Join(dir, file.Name())
 		switch l, err := readLabel(path); {
 		case strings.HasPrefix(file.Name(), draftPrefix):
@@ -204,59 +212,4 @@ func (c *checkedReader) Read(p []byte) (int, error) {
 		}
 	})
 	return 0, errDamagedCopy
-}
-
-// A draft is a copy that counts for nothing until it is committed.
-type draft struct {
-	label
-	shelf *shelf
-	file  *os.File
-}
-
-func (s *shelf) draft(ctx context.Context, key string, r io.Reader) (*draft, error) {
-	if err := safefile.MkdirAll(s.dir); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(s.dir, draftPrefix)
-	if err != nil {
-		return nil, err
-	}
-	d, sum := &draft{label{Key: key}, s, file}, sha256.New()
-	d.Size, err = safefile.CopySteadily(io.MultiWriter(io.NewOffsetWriter(file, int64(len(d.line()))), sum), file.Sync, headway.Reader(ctx, io.NopCloser(r)))
-	if d.Digest = ident.Hash(sum.Sum(nil)); err == nil {
-		_, err = file.WriteAt(d.line(), 0)
-	}
-	if err != nil {
-		d.close()
-		return nil, err
-	}
-	return d, nil
-}
-
-func (d *draft) reader() io.Reader { return d.in(d.file) }
-
-func (d *draft) commit() error {
-	if err := d.file.Sync(); err != nil {
-		return err
-	}
-	s := d.shelf
-	s.mu.Lock()
-	err := os.Rename(d.file.Name(), s.path(d.Key))
-	if err == nil {
-		if s.items[d.Key] == nil {
-			s.items[d.Key] = new(item)
-		}
-		s.items[d.Key].label, s.items[d.Key].written = d.label, time.Now()
-	}
-	s.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	return safefile.SyncDir(s.dir)
-}
-
-// close removes the draft unless it was committed. One that stays goes at the next start.
-func (d *draft) close() {
-	_ = d.file.Close()
-	_ = os.Remove(d.file.Name())
 }

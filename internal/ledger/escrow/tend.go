@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"time"
@@ -208,14 +209,17 @@ func (s *Store) isShort(others []holding) bool {
 // passOn gives a copy to one more ledger that stays.
 func (s *Store) passOn(ctx context.Context, l label, others []holding) error {
 	return s.place(ctx, l, func() (io.ReadCloser, error) { return s.shelf.open(ctx, l.Key) }, func(node layout.Node) bool {
-		return !node.Leaving && !slices.ContainsFunc(others, func(h holding) bool { return h.holder.ID == node.ID })
+		return !node.Leaving && lacking(others)(node)
 	})
 }
 
 // HandOver is for a ledger that has been removed. It returns nil once two ledgers that stay have each of its copies.
+// It then removes its own, which no deletion would reach.
 func (s *Store) HandOver(ctx context.Context) error {
+	var own []holding
 	for range 2 {
-		own, elsewhere := s.own(), s.survey(ctx)
+		own = s.own()
+		elsewhere := s.survey(ctx)
 		for _, h := range own {
 			if others := elsewhere[h.Key]; s.isShort(others) {
 				if err := s.passOn(ctx, h.label, others); err != nil {
@@ -223,6 +227,9 @@ func (s *Store) HandOver(ctx context.Context) error {
 				}
 			}
 		}
+	}
+	for _, h := range own {
+		s.answer(question{drop, scope(h.Key)})
 	}
 	return nil
 }
@@ -270,6 +277,7 @@ func (s *Store) checkSize(ctx context.Context, l label) error {
 }
 
 // checkDigest takes a read that fails for a loss, since a store that has kept a blob's name and not its bytes fails it for ever.
+// The store must then answer for another name, or a ledger that cannot reach it would renew every holder's copy without end.
 func (s *Store) checkDigest(ctx context.Context, l label) error {
 	err := headway.Await(ctx, patience, func(ctx context.Context) error {
 		stored, err := s.storedDigest(ctx, l.Key)
@@ -282,10 +290,13 @@ func (s *Store) checkDigest(ctx context.Context, l label) error {
 		}
 		return errLost
 	})
-	if err != nil {
-		return cmp.Or(ctx.Err(), errLost)
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errLost) || errors.Is(err, blob.ErrNotFound):
+		return errLost
 	}
-	return nil
+	return cmp.Or(s.checkSize(ctx, label{Key: path.Dir(l.Key) + "/none"}), errLost)
 }
 
 func (s *Store) storedDigest(ctx context.Context, key string) (ident.Hash, error) {

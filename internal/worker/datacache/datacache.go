@@ -56,7 +56,7 @@ type Cache struct {
 	// checked has each file as it was when its content was last found right.
 	checked map[string]fs.FileInfo
 
-	// For tests, these stand in for freeBytes and os.File.WriteAt.
+	// For tests, these stand in for safefile.FreeBytes and os.File.WriteAt.
 	freeBytes func(dir string) (int64, error)
 	writeAt   func(file *os.File, part []byte, offset int64) (int, error)
 }

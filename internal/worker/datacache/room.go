@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"capline/internal/base/safefile"
 )
 
 // A survey is the folder as some holds would have it.
@@ -80,7 +82,7 @@ func (c *Cache) shortOnDisk(s survey) (int64, error) {
 	}
 	measure := c.freeBytes
 	if measure == nil {
-		measure = freeBytes
+		measure = safefile.FreeBytes
 	}
 	free, err := measure(c.Dir)
 	short := keptFree - free

@@ -1,9 +1,9 @@
-package datacache
+package safefile
 
 import "golang.org/x/sys/windows"
 
-// freeBytes is what the disk has left for this user.
-func freeBytes(dir string) (int64, error) {
+// FreeBytes is what the disk has left for this user.
+func FreeBytes(dir string) (int64, error) {
 	name, err := windows.UTF16PtrFromString(dir)
 	if err != nil {
 		return 0, err

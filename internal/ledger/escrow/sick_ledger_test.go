@@ -1,0 +1,100 @@
+package escrow
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"capline/internal/base/blob"
+)
+
+func TestASlowHolderIsWaitedForWhileTheOtherIsDown(t *testing.T) {
+	play(t, 3, func(s *site, _ *Store) {
+		holders := s.holders(2)
+		reader := s.ledgers[slices.IndexFunc(s.ledgers, func(l *ledger) bool { return !slices.Contains(holders, l) })].running.Load()
+		holders[0].stop()
+		holders[1].slow.Store(true)
+		s.beforePut.Store(new(func() error { return errors.New("full") }))
+		s.lose()
+		if err := reader.Create(s.Context(), key, []byte("another")); !errors.Is(err, blob.ErrExists) {
+			s.Errorf("creating it again: %v", err)
+		}
+		s.expect(reader, text)
+	})
+}
+
+func TestAHolderThatCannotReachTheStoreKeepsNoCopyAlive(t *testing.T) {
+	play(t, 3, func(s *site, writer *Store) {
+		s.ledgers[0].cutOff.Store(true)
+		s.expect(writer, text)
+		time.Sleep(Hold + time.Minute)
+		s.holders(0)
+	})
+}
+
+// spoilShelf puts a file where the folder of copies should be.
+func (l *ledger) spoilShelf() {
+	l.site.check(errors.Join(os.RemoveAll(l.dir), os.WriteFile(l.dir, nil, 0o600)))
+}
+
+func TestALedgerWhoseDiskTakesNoCopyHasTwoOthersKeepIt(t *testing.T) {
+	for name, write := range map[string]func(*Store, string) error{
+		"put":    func(s *Store, key string) error { return s.Put(s.open, key, strings.NewReader(text), blob.UnknownSize) },
+		"create": func(s *Store, key string) error { return s.Create(s.open, key, []byte(text)) },
+	} {
+		for ledgers := 1; ledgers <= 4; ledgers++ {
+			t.Run(fmt.Sprint(name, ledgers), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					s := newSite(t, ledgers)
+					s.ledgers[0].spoilShelf()
+					if err := write(s.ledgers[0].running.Load(), key); (err == nil) != (ledgers >= 3) {
+						t.Fatalf("the write gives: %v", err)
+					} else if err == nil {
+						s.holders(2)
+						s.lose()
+						time.Sleep(time.Minute)
+						s.expect(s.store, text)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The folder may be a disk of its own.
+func TestALedgerLeavesOtherFilesInItsFolderAlone(t *testing.T) {
+	play(t, 1, func(s *site, _ *Store) {
+		l := s.ledgers[0]
+		l.stop()
+		notes := filepath.Join(l.dir, "notes")
+		s.check(errors.Join(os.MkdirAll(filepath.Join(l.dir, "lost+found", "#12"), 0o700), os.WriteFile(notes, nil, 0o600)))
+		l.start()
+		_, err := os.Stat(notes)
+		s.check(err)
+	})
+}
+
+func TestNoCopyTakesTheRoomThatALedgersLogNeeds(t *testing.T) {
+	archive := strings.Repeat(text, 1<<16)
+	for _, short := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite(t, 3)
+			l := s.ledgers[short]
+			l.running.Load().shelf.freeBytes = func(string) (int64, error) { return int64(len(archive)) / 2, nil }
+			for range 8 { // The second holder is drawn by lot.
+				s.put(s.ledgers[0].running.Load(), key, archive)
+				if s.expect(s.store, archive); slices.Contains(s.holders(2), l) {
+					t.Fatal("the ledger that is short of room has a copy")
+				}
+			}
+			s.lose()
+			s.expect(l.running.Load(), archive)
+		})
+	}
+}
