@@ -72,10 +72,15 @@ func archivePrefix(id ident.Job) string { return "archives/" + id.String() }
 func (s *Server) archiveEnded(ctx context.Context, sh Shard, ended <-chan struct{}) {
 	archiver := &archiver{Server: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce), begun: chore{}}
 	defer archiver.tasks.Wait()
+	again := time.NewTicker(reaffirmEvery)
+	defer again.Stop()
 	for destroyed := (chore{}); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-again.C: // The store may have undone a deletion, and sweepKeys leaves a job alone until it is archived.
+			clear(destroyed)
+			continue
 		case <-ended:
 		}
 		ids, err := jobsThat(ctx, sh, (*kernel.Job).Ended)

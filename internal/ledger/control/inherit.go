@@ -57,7 +57,7 @@ func (s *Server) inherit(ctx context.Context, d *localDirectory) error {
 	if err != nil {
 		return err
 	}
-	superseded, err := s.Vault.OtherIncarnations(ctx)
+	superseded, err := s.earlierIncarnations(ctx)
 	if err == nil {
 		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted})
 	}

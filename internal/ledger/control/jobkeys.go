@@ -3,12 +3,15 @@ package control
 import (
 	"context"
 	"errors"
+	"path"
+	"slices"
 	"sync"
 	"time"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/replica"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -99,6 +102,22 @@ func (d *localDirectory) isKeying(id ident.Job) bool {
 		}
 	}
 	return false
+}
+
+// earlierIncarnations also lists those that have no keys now, since the store may bring back the ones that they destroyed.
+func (s *Server) earlierIncarnations(ctx context.Context) ([]ident.Hash, error) {
+	earlier, err := s.Vault.OtherIncarnations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	marked, err := replica.MarkedGroups(ctx, s.Blobs, s.root().String())
+	for name := range marked {
+		var other ident.Hash
+		if other.UnmarshalText([]byte(path.Base(name))) == nil && other != s.Vault.Incarnation() && !slices.Contains(earlier, other) {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier, err
 }
 
 // destroySuperseded destroys the keys of the jobs that a restore ended.

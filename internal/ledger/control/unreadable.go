@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/blob"
@@ -22,6 +23,8 @@ const (
 	archiveOverdue = 10 * time.Second
 	// mostNamed is how many jobs the status names.
 	mostNamed = 5
+	// mostFailedRechecks end a round, so that thousands of lost archives cost the store no more than a few.
+	mostFailedRechecks = 20
 )
 
 // unreadable is what a ledger knows of ended jobs whose results cannot be read.
@@ -40,6 +43,8 @@ type awaitedArchive struct {
 type faultyArchive struct {
 	*directory.Archive
 	fault error
+	// restUntil spares the store another reading of a large archive.
+	restUntil time.Time
 }
 
 // noteReading takes the outcome of a reading of an archive that the directory has.
@@ -47,7 +52,7 @@ func (u *unreadable) noteReading(archive *directory.Archive, err error) {
 	if err == nil {
 		u.faulty.Delete(archive.Key)
 	} else if !errors.Is(err, context.Canceled) {
-		u.faulty.Store(archive.Key, faultyArchive{archive, err})
+		u.faulty.Store(archive.Key, faultyArchive{Archive: archive, fault: err})
 	}
 }
 
@@ -74,19 +79,37 @@ func (s *Server) Unreadable() (sentences []string) {
 
 // RecheckArchives notices when an archive that could not be read is mended or deleted, until ctx ends.
 func (s *Server) RecheckArchives(ctx context.Context) {
-	for pause := archiveRetry; sleep.For(ctx, sleep.ToBeat(pause)); {
-		began := time.Now()
+	for sleep.For(ctx, sleep.ToBeat(archiveRetry)) {
 		s.forgetUnwantedFaults(ctx)
+		var due []faultyArchive
 		for _, value := range s.unreadable.faulty.Range {
-			archive := value.(faultyArchive).Archive
-			err := s.checkStored(ctx, archive)
-			if err == nil {
-				err = s.streamArchive(ctx, archive, func(io.Reader) error { return nil })
+			if f := value.(faultyArchive); time.Now().After(f.restUntil) {
+				due = append(due, f)
 			}
-			s.unreadable.noteReading(archive, err)
 		}
-		pause = pauseAfter(time.Since(began), archiveRetry)
+		slices.SortFunc(due, func(a, b faultyArchive) int { return a.restUntil.Compare(b.restUntil) })
+		for failures := 0; len(due) > 0 && failures < mostFailedRechecks; due = due[1:] {
+			if mended := s.recheck(ctx, due[0].Archive); !mended {
+				failures++
+			}
+		}
 	}
+}
+
+// recheck rests by how long it read, and not by how long it waited, or a store that hung would be blamed long after its return.
+func (s *Server) recheck(ctx context.Context, archive *directory.Archive) (mended bool) {
+	var reading atomic.Int64
+	err := s.checkStored(ctx, archive)
+	if began := time.Now(); err == nil {
+		moved := func() { reading.Store(int64(time.Since(began))) }
+		err = s.streamArchive(headway.Listen(ctx, moved), archive, func(io.Reader) error { return nil })
+	}
+	if err == nil {
+		s.unreadable.faulty.Delete(archive.Key)
+	} else {
+		s.unreadable.faulty.Store(archive.Key, faultyArchive{archive, err, time.Now().Add(pauseAfter(time.Duration(reading.Load()), 0))})
+	}
+	return err == nil
 }
 
 func (s *Server) forgetUnwantedFaults(ctx context.Context) {

@@ -74,7 +74,7 @@ type header struct {
 	// Retold has the first RetoldFor records of the MergeLog in the register's order: see lasting.go.
 	Retold    []roster.Merge `json:"retold,omitempty"`
 	RetoldFor int            `json:"retold_for,omitempty"`
-	// Superseded lists the earlier incarnations that had job keys when this one opened.
+	// Superseded lists the earlier incarnations that had job keys or marks when this one opened.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
 	// Restated is the version at which a restore found a shard that knew more than this directory.
 	Restated uint64 `json:"restated,omitempty"`
