@@ -22,7 +22,7 @@ Only the last was built. The others fell to argument.
 - **A read that fails, and a listing,** ask every ledger. Two have each copy, so all answers but one are enough, and a frozen ledger costs 100 ms.
 - **Ages are kept in memory.** A restart makes the wait longer, and no clock can make it shorter.
 - **A loss is sought by sample:** the newest blob and one other every 5 s, and all of them after a miss or a start. Asking for each as often would be 120 requests a blob.
-- **Deletions** needed nothing new. The sweeps for deleted jobs' blobs and ended jobs' keys go by the store alone, and never stop.
+- **Deletions** are made again. The sweeps for deleted jobs' blobs and ended jobs' keys go by the store alone, and never stop.
 - **Cells** cannot be copied, since they change. The directory's leader raises the register's two again every 30 s, and puts back tombstones. A note under `archives/ended/` says which incarnations had one, so that a later one is never taken for an earlier.
 
 ## Costs
@@ -46,8 +46,26 @@ A small archive still goes to S3 in parts, which takes six requests. Its size is
 - **The guess that a loss looks like a missing blob was wrong.** With SeaweedFS's whole folder taken back, the cluster mended the store by itself. With only its volumes taken back it kept the names, and
   reads ended in `unexpected EOF`, the marks' too. So any failed read puts a blob in doubt. A cluster without its marks must be restored, which would have left the copies behind, so a salvage now takes them along. After that the results were the same, and the documents known.
 
+## What a second reading found
+
+Each has a test that failed first: in `escrow/sick_ledger_test.go`, `escrow/escrow_test.go` or `sim/lost_deletions_test.go`.
+
+| hole | rule now |
+|---|---|
+| A leader whose disk took no copy failed every list, claim, piece and archive, and kept the lead. | It streams the blob to the store, and from there to two others. Giving up the lead was weighed and not built: nothing tells it when an archive of unknown size would fit, and each return of the lead would cut off its heir's archive. |
+| A copy could take the last of the room that the log needs. | It leaves as much as it takes, up to 1 GiB. A fixed reserve would refuse a claim of 32 bytes. |
+| A refused connection counted among "all answers but one". With one holder down, the other had 100 ms, after which a lost blob was missing, and could be created anew. | Only answers count. |
+| A holder that could not reach the store took each failed read for a loss, and renewed both copies every 5 s for ever. | A failed read is a loss only if the store answers for another name. |
+| A ledger that took a copy drop by drop held up the write, beside a sound one. | One more is offered it after 30 s. |
+| A removed ledger kept its copies where no deletion reached. | It removes those that it has handed over. |
+| A salvage that was started by mistake wrote pieces of the register into the running cluster's store. | Nothing is written back before the earlier incarnations are ended. |
+| `lost+found` in the folder kept the ledger from starting, and other files there were deleted. | It touches only the names that it makes. |
+| The guess that deletions needed nothing new was wrong. A key that came back stayed while its job awaited its archive, and for ever if its incarnation had none at a restore. | A shard destroys its ended jobs' keys every 30 s, and a restore supersedes every incarnation that has marks. |
+| One slow request put off every recheck of archives for up to an hour, while the status named a job that was mended or deleted. | Each archive rests by how long it was read. |
+
 ## What is left
 
+- A holder that comes back empty answers that it has nothing. For the 30 s until it is given the copy again, the other holder has 100 ms to answer.
 - Input and job keys are not copied. A job that loses them stands still, and names the store.
 - A store that loses a mark altogether, as in the first minutes of a cluster or a restore, stops the cluster. Until it is restored nothing puts back a tombstone that was lost with it.
 - A restore from an ordinary backup has no copies, so it loses what the store lost just before.

@@ -28,9 +28,9 @@ func (s *Server) serveUnwanted(ctx context.Context, keys []string) (unwanted []s
 	if err != nil {
 		return nil, err
 	}
-	var closed bool
+	var closed, begun bool
 	err = d.barrier(ctx, func(state *directory.State) {
-		closed = state.Closed()
+		closed, begun = state.Closed(), state.HasBegun()
 		for _, key := range keys {
 			if s.register.Pruned(key) || isUnwanted(state, key) {
 				unwanted = append(unwanted, key)
@@ -38,7 +38,8 @@ func (s *Server) serveUnwanted(ctx context.Context, keys []string) (unwanted []s
 		}
 	})
 	// A restored directory learns of deletions from the register, so until then it can speak for nothing else.
-	if closed && slices.ContainsFunc(keys, func(key string) bool { return !register.Holds(key) }) {
+	// And until it has ended the earlier incarnations, the store may be that of one which is running.
+	if closed && (!begun || slices.ContainsFunc(keys, func(key string) bool { return !register.Holds(key) })) {
 		return nil, d.errClosed()
 	}
 	return unwanted, err

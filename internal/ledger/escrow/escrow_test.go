@@ -45,7 +45,7 @@ type ledger struct {
 	dir     string
 	running atomic.Pointer[Store]
 	frozen  atomic.Bool
-	// slow delays its answers, and cutOff fails its requests to the store.
+	// slow delays its answers and the copies that it is given, and cutOff fails its requests to the store.
 	slow, cutOff atomic.Bool
 	stop         func()
 }
@@ -147,7 +147,9 @@ func (s *site) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
-	if l.slow.Load() {
+	if l.slow.Load() && r.Method == http.MethodPut {
+		r.Body = trickle{r.Body, r}
+	} else if l.slow.Load() {
 		sleep.For(r.Context(), 3*stragglerWait)
 	}
 	store, answer := l.running.Load(), httptest.NewRecorder()

@@ -3,6 +3,8 @@ package escrow
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/sleep"
 )
 
 func TestASlowHolderIsWaitedForWhileTheOtherIsDown(t *testing.T) {
@@ -97,4 +100,30 @@ func TestNoCopyTakesTheRoomThatALedgersLogNeeds(t *testing.T) {
 			s.expect(l.running.Load(), archive)
 		})
 	}
+}
+
+func TestALedgerThatTakesACopyDropByDropHoldsUpNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		s.ledgers[1].slow.Store(true)
+		for range 12 { // The second holder is drawn by lot.
+			began := time.Now()
+			if s.put(s.ledgers[0].running.Load(), key, strings.Repeat(text, 100)); time.Since(began) > time.Minute {
+				t.Fatalf("a write took %v", time.Since(began))
+			}
+		}
+	})
+}
+
+// A trickle gives a request's body a byte at a time.
+type trickle struct {
+	io.ReadCloser
+	request *http.Request
+}
+
+func (t trickle) Read(p []byte) (int, error) {
+	if !sleep.For(t.request.Context(), offerNextAfter/2) {
+		return 0, t.request.Context().Err()
+	}
+	return t.ReadCloser.Read(p[:1])
 }

@@ -25,6 +25,8 @@ const (
 
 	// The next ledger is offered a copy too, once those before it have taken none of it for offerNextAfter.
 	offerNextAfter = 500 * time.Millisecond
+	// One more is offered it after offerSpareAfter, however steadily the first takes it, since that one may be sick.
+	offerSpareAfter = 30 * time.Second
 	// patience is how long a transfer may make no headway. It covers the sync of a large copy.
 	patience = 2 * time.Minute
 )
@@ -134,15 +136,21 @@ func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, 
 	ctx, cancel := headway.Within(headway.Listen(ctx, func() { offerNext.Reset(offerNextAfter) }), patience)
 	defer cancel()
 	results := make(chan error, len(untried))
+	offer := func() {
+		if len(untried) > 0 {
+			go func(node layout.Node) { results <- s.send(ctx, node, l, open) }(untried[0])
+			untried = untried[1:]
+			offerNext.Reset(offerNextAfter)
+		}
+	}
+	offerSpare := time.After(offerSpareAfter)
 	var failure error
 	for failed := 0; failed < cap(results); {
 		select {
 		case <-offerNext.C:
-			if len(untried) > 0 {
-				go func(node layout.Node) { results <- s.send(ctx, node, l, open) }(untried[0])
-				untried = untried[1:]
-				offerNext.Reset(offerNextAfter)
-			}
+			offer()
+		case <-offerSpare:
+			offer()
 		case failure = <-results:
 			if failure == nil {
 				return nil
