@@ -114,7 +114,7 @@ func (c *dataCache) dropUnused() {
 	}
 }
 
-var errNotInIndex = fmt.Errorf("%w: its index of data does not list this part", errNoSlot)
+var errNotInIndex = fmt.Errorf("%w: its index of data does not list this part, or the blob store has lost that index", errNoSlot)
 
 // checkIndexed admits only the parts that the job's one index lists, which bounds them.
 func (u *uploads) checkIndexed(ctx context.Context, t target) error {
