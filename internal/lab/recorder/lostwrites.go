@@ -119,7 +119,7 @@ func (l loss) seemsMended() bool {
 // awaitMending gives the ledgers time to mend each loss, and records what they have left as it was.
 func awaitMending() {
 	for _, l := range everyLoss()[mended:] {
-		await(90*time.Second, l.seemsMended)
+		await(12*time.Minute, l.seemsMended) // Samples mostly find a loss in seconds. Only the read after ten minutes is sure to.
 		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted,
 			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys("")})
 		mended++
