@@ -31,6 +31,23 @@ func TestAFrozenPlacerFailsNoCallHoweverImpatient(t *testing.T) {
 	}
 }
 
+// A lastWord is a placer that ends its empty answer as the caller hangs up.
+type lastWord struct{}
+
+func (lastWord) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func TestAnAnswerToHangingUpStillCountsAsNoHeadway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := NewCallerWith(testToken("127.0.0.1:1"), &http.Client{Transport: lastWord{}})
+		if _, err := caller.post(t.Context(), caller.route.next(), nil, true, firstTimeout); !errors.Is(err, errNoHeadway) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}
+
 func TestACallThatIsAcknowledgedIsNotSentAgainForBeingSlow(t *testing.T) {
 	t.Parallel()
 	var calls atomic.Int32
