@@ -80,5 +80,5 @@ func TestARunSaysHowItReadItsInputAndRefusesAFlagAboutFamiliesThatItLacks(t *tes
 	for _, flag := range []string{"--with=family", "--large-families=split", "--family-key=Bundle", "--joined-families=apart"} {
 		expectWords(t, alone.run(exitUsage, "try", input, flag), "no family column")
 	}
-	alone.run(exitOK, "try", input, "--with=family", "--large-families=split", "--family-column=Bundle")
+	alone.run(exitOK, "try", input, "--with=family", "--large-families=split", "--family-column", "Bundle")
 }

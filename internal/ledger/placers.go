@@ -49,7 +49,7 @@ func (n *node) mountAdmission(mux *http.ServeMux) {
 // adoptPlacers makes accounts of an earlier release's placers, if this node comes to lead a directory that has none.
 func (n *node) adoptPlacers(ctx context.Context) {
 	if len(n.config.PlacerTokens) > 0 && n.admission.List().Version > 0 {
-		n.log.Warn("placer_token_hashes in this config no longer has any effect: `capline placers` lists and revokes placers")
+		n.log.Warn("placer_token_hashes in this config no longer has any effect: see `capline placers list`, and shut a placer out with `capline placers revoke NAME`")
 	}
 	for warned := false; n.admission.List().Version == 0 && sleep.For(ctx, layoutEvery); {
 		h := n.replica(layout.Directory)
