@@ -127,7 +127,7 @@ func TestAFailedCommandOfAnEarlierReleaseThatLostRowsGetsNoFurtherBudget(t *test
 		t.Fatalf("it was to fail once it had made its job: %s", said)
 	}
 	writtenLater(t, input)
-	if said := firm.run(exitHeld, append(args, "--irregular-rows")...); firm.countJobs() != 1 {
+	if said := firm.run(exitHeld, append(args, "--joined", "no")...); firm.countJobs() != 1 {
 		t.Errorf("its repeat made a second job: %s", said)
 	}
 }

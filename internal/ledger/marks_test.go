@@ -193,9 +193,14 @@ func TestOneDiskThatLaggedServesNothingUntilItIsSalvaged(t *testing.T) {
 
 // Ledgers that are resumed from snapshots run on, with no boot, and meet marks from a future that they never had.
 // Here that future is run first, and its marks are laid under ledgers that are frozen in the past.
+// The machines forget it too, or their stamps would stop the cluster before any mark could.
 func TestRunningLedgersThatAreBehindTheMarksReleaseNoKey(t *testing.T) {
 	r, blobs := newRigWithFolder(t)
-	job := r.waitingJob()
+	machines := r.identities(invite(t, r.operator, rigOwners))
+	stopMachines := r.runMachines(machines, false)
+	r.pauseFleet()
+	job, err := r.submit(t.Context())
+	check(t, err)
 	var toPast, toFutureMarks func()
 	r.whileDown(func() { toPast = r.keep(append(r.disks(), blobs)...) })
 	r.finish(job)
@@ -203,11 +208,13 @@ func TestRunningLedgersThatAreBehindTheMarksReleaseNoKey(t *testing.T) {
 		_, err := r.customer.Status(t.Context(), job.ID())
 		check(t, err)
 	}
-	r.pauseFleet()
+	stopMachines()
 	r.whileDown(func() {
 		toFutureMarks = r.keep(filepath.Join(blobs, "marks"))
 		toPast()
 	})
+	r.agents = nil
+	r.runMachines(machines, true)
 	r.whole()
 
 	r.signalLedgers(syscall.SIGSTOP)
@@ -218,7 +225,7 @@ func TestRunningLedgersThatAreBehindTheMarksReleaseNoKey(t *testing.T) {
 		a.Resume()
 	}
 	r.signalLedgers(syscall.SIGCONT)
-	r.checkHalted(job, since, "was rolled back")
+	r.checkHalted(job, since, "was rolled back: the mark")
 }
 
 func (r *rig) signalLedgers(signal syscall.Signal) {

@@ -93,23 +93,43 @@ func invite(t testing.TB, operator *client.Client, owners int) []client.Invitati
 func (r *rig) startFleet() { r.startMachines(invite(r.t, r.operator, rigOwners)) }
 
 func (r *rig) startMachines(invitations []client.Invitation) {
-	var loader function.Loader
-	var running sync.WaitGroup
-	r.t.Cleanup(running.Wait)
+	r.runMachines(r.identities(invitations), false)
+}
+
+func (r *rig) identities(invitations []client.Invitation) (identities []agent.Identity) {
 	for _, invitation := range invitations {
 		identity, err := agent.NewIdentity(invitation.Token.Encode())
 		check(r.t, err)
 		identity, err = agent.Enroll(r.t.Context(), identity)
 		check(r.t, err)
-		a, err := agent.New(identity, agent.Config{Loader: &loader, Fresh: true, Hooks: agent.Hooks{
+		identities = append(identities, identity)
+	}
+	return identities
+}
+
+// runMachines starts machines that know only their identities. Those that run again start paused.
+func (r *rig) runMachines(identities []agent.Identity, again bool) (stop func()) {
+	var loader function.Loader
+	var running sync.WaitGroup
+	r.t.Cleanup(running.Wait)
+	ctx, cancel := context.WithCancel(r.t.Context())
+	for _, identity := range identities {
+		a, err := agent.New(identity, agent.Config{Loader: &loader, Fresh: !again, Hooks: agent.Hooks{
 			Granted: func(asked time.Time, job ident.Job, grants []exchange.Grant) {
 				r.record(reader{job, identity.Enrollment}, asked, grants)
 			},
 			Attempt: r.attempt,
 		}})
 		check(r.t, err)
+		if again {
+			a.Pause()
+		}
 		r.agents = append(r.agents, a)
-		running.Go(func() { _ = a.Run(r.t.Context()) })
+		running.Go(func() { _ = a.Run(ctx) })
+	}
+	return func() {
+		cancel()
+		running.Wait()
 	}
 }
 
