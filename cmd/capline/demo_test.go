@@ -10,6 +10,7 @@ import (
 	"capline/internal/lab/childtest"
 )
 
+// This is the one job on real processes that -short runs.
 func TestTheReadmesFirstCommandRunsAJobWithinItsCap(t *testing.T) {
 	t.Parallel()
 	readme, err := os.ReadFile("../../README.md")

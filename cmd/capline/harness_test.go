@@ -19,6 +19,7 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/lab/childtest"
+	"capline/internal/lab/long"
 	"capline/internal/worker/volunteer"
 )
 
@@ -45,7 +46,10 @@ type person struct {
 	env []string
 }
 
-func newPerson(t *testing.T) person { return person{t: t, home: t.TempDir()} }
+func newPerson(t *testing.T) person {
+	long.Test(t)
+	return person{t: t, home: t.TempDir()}
+}
 
 // newCluster runs `capline up` until the test ends, and returns the person who ran it.
 func newCluster(t *testing.T, flags ...string) person {

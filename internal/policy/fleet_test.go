@@ -12,6 +12,7 @@ import (
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/lab/long"
 	"capline/internal/ledger/scribe"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
@@ -176,6 +177,9 @@ func (f *fleet) tell(update feed.Update, first int) {
 }
 
 func (f *fleet) enroll(owners, each int) []*machine {
+	if owners*each >= 100 {
+		long.Test(f.t)
+	}
 	first, firstOwner := len(f.machines), len(f.owners)
 	for range owners {
 		e := ident.Enrollment(len(f.owners))

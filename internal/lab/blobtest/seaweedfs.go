@@ -18,6 +18,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/lab/childtest"
+	"capline/internal/lab/long"
 	"capline/internal/lab/porttest"
 )
 
@@ -36,6 +37,7 @@ const (
 // CAPLINE_REQUIRE_TOOLS is 1.
 func SeaweedFS(t testing.TB) string {
 	t.Helper()
+	long.Test(t)
 	if _, err := exec.LookPath("weed"); err != nil {
 		if os.Getenv("CAPLINE_REQUIRE_TOOLS") == "1" {
 			t.Fatalf("SeaweedFS is required: %v", err)

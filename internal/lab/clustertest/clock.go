@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"capline/internal/lab/long"
 )
 
 // ClockFile names the variable that gives a process of [WithSettableClock] the file that sets its clock.
@@ -43,6 +45,7 @@ func init() {
 // its monotonic one runs on. So the product has no switch for it, and TLS goes by that clock too.
 func WithSettableClock(t testing.TB) string {
 	t.Helper()
+	long.Test(t)
 	env, err := exec.Command("go", "env", "GOROOT", "GOMODCACHE").Output()
 	if err != nil {
 		t.Fatal(err)

@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/long"
 	"capline/internal/proto/ident"
 )
 
 // Binary builds capline for a test. The build cache makes all but the link free.
 func Binary(t testing.TB) string {
 	t.Helper()
+	long.Test(t)
 	dependOnSources(t)
 	binary := filepath.Join(t.TempDir(), "capline.exe")
 	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "capline/cmd/capline").CombinedOutput(); err != nil {

@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"capline/internal/lab/long"
 )
 
 // Release builds capline as it was at a commit. It skips the test in a copy of the source that lacks that history.
 func Release(t testing.TB, commit string) string {
 	t.Helper()
+	long.Test(t)
 	root, err := exec.Command("git", "rev-parse", "--show-toplevel").Output()
 	var zipped []byte
 	if err == nil {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+
+	"capline/internal/lab/long"
 )
 
 // Probe is the package of a module that does what each document says, such as "panic" or "spin".
@@ -47,6 +49,7 @@ func Reactor(t testing.TB, pkg string) []byte {
 
 func build(t testing.TB, pkg, mode string) []byte {
 	t.Helper()
+	long.Test(t)
 	built.Lock()
 	defer built.Unlock()
 	if wasm, ok := built.modules[mode+" "+pkg]; ok {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"capline/internal/base/must"
+	"capline/internal/lab/long"
 )
 
 // Variable names the environment variable that switches on one bug, by its name.
@@ -27,6 +28,7 @@ var packageClause = regexp.MustCompile(`(?m)^package \w+$`)
 // Build returns the test binary of the package in the working folder, with every change in it.
 func Build(t *testing.T, changes []Change) (binary string) {
 	t.Helper()
+	long.Test(t)
 	changed := map[string]string{}
 	for _, c := range changes {
 		file := must.Get(filepath.Abs(c.File))

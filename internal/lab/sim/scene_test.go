@@ -13,6 +13,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/lab/long"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
@@ -33,6 +34,7 @@ func playWithin(t *testing.T, limit time.Duration, ledgers int, script func(*wor
 
 // perform returns how a story failed, if it did. In the story's own process it does not return.
 func perform(t *testing.T, limit time.Duration, ledgers int, script func(*world)) (failure string) {
+	long.Test(t)
 	if os.Getenv(sceneVariable) == "" {
 		t.Parallel()
 		command := childtest.Command(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+limit.String())

@@ -20,6 +20,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/lab/childtest"
+	"capline/internal/lab/long"
 )
 
 var (
@@ -77,6 +78,7 @@ func simulate(ctx context.Context, binary string, seed uint64, environment ...st
 }
 
 func TestASeedFixesTheFaults(t *testing.T) {
+	long.Test(t)
 	faults := func(seed uint64) []string {
 		history := simulate(t.Context(), must.Get(os.Executable()), seed).history
 		return regexp.MustCompile(`(?m)[a-z][a-z ]+: .*, for [\d.]+m?s$`).FindAllString(history, -1)
@@ -89,6 +91,7 @@ func TestASeedFixesTheFaults(t *testing.T) {
 
 // None of the seeds that TestSeeds runs by default has an overload.
 func TestAnOverloadCostsOnlyTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{51, 76} {
 		r := simulate(t.Context(), must.Get(os.Executable()), seed)
@@ -99,6 +102,7 @@ func TestAnOverloadCostsOnlyTime(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
+	long.Test(t)
 	from, to, isRange := strings.Cut(*seedsFlag, "-")
 	if !isRange {
 		to = from

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/lab/long"
 	"capline/internal/ledger/replica"
 )
 
@@ -127,6 +128,7 @@ func runChaos(options Options, voters int) (f *fixture, err error) {
 }
 
 func TestNoConfirmedCommandIsLostUnderRandomFaults(t *testing.T) {
+	long.Test(t)
 	for _, shape := range []struct{ voters, nodes int }{{3, 3}, {5, 5}, {3, 5}, {5, 7}} {
 		t.Run(fmt.Sprintf("%d of %d", shape.voters, shape.nodes), func(t *testing.T) {
 			t.Parallel()

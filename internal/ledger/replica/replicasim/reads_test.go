@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/lab/long"
 	"capline/internal/ledger/replica"
 )
 
@@ -53,6 +54,7 @@ func TestReadsWriteNothing(t *testing.T) {
 }
 
 func TestNoReadIsStaleUnderRandomFaults(t *testing.T) {
+	long.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		size := 3 + 2*int(seed%2)
 		f := newFixture(Options{Seed: seed, Nodes: size}, size)
