@@ -6,7 +6,7 @@ Cluster(placers=1)
 workers(2)
 export = tmp / "export.csv"
 export.write_text("DocID,Type,Text\n" + "".join(f"D{i},text,Note {i}{' the contract' * 30}\n" for i in range(120000)) + f"{'IA' if CONTROL else 'ID'},text,the state signed it\n")
-reading = ["--irregular-rows"]
+reading = ["--joined=no"]
 command = ["submit", export, *reading, "--cap", "100%", "--no-combine", "--name", "mail"]
 status = lambda: json.loads(run("status", "mail", "--json", check=False).stdout or "{}")
 first = start("submit", *[word for word in command if word not in reading], using=OLD, GOMAXPROCS="1")
