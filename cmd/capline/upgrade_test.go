@@ -17,6 +17,7 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
+	"capline/internal/lab/long"
 )
 
 // A keepsake is a folder of all that one release stored, as keep left it:
@@ -47,6 +48,7 @@ const (
 )
 
 func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	// Other runs of this test on the same machine wait their turn for the ports.
 	// One run may take longer than giveUpAfter.
