@@ -258,8 +258,8 @@ type sketched struct {
 func settle(all []sketched) []sketched {
 	const mostSharers, mostNamesakes = 2, 8
 	all = slices.DeleteFunc(all, func(s sketched) bool { return s.sketch == sketch{} })
-	// A quarter of the runs at a time takes a quarter of the memory.
-	const shares = 4
+	// A share of the runs at a time takes that share of the memory.
+	const shares = 16
 	var common []piece
 	runs := make([]piece, 0, len(all)*len(sketch{})/shares)
 	for share := range piece(shares) {
