@@ -16,15 +16,15 @@ import (
 
 const (
 	warmPath                    = "/v1/node/warm"
-	askWarmEvery, askWarmWithin = 200 * time.Millisecond, time.Second
+	askWarmEvery, askWarmWithin = 200 * time.Millisecond, 1500 * time.Millisecond
 	catchUpEvery                = 20 * time.Millisecond
 )
 
-// serveWarm tells how far each of this node's warm replicas has applied its log.
-func (n *node) serveWarm(context.Context, []byte) ([]byte, error) {
-	applied := map[ident.Shard]uint64{}
+// serveWarm tells how far each of this node's warm replicas has applied its log. One that has just resumed from a snapshot only seems warm.
+func (n *node) serveWarm(ctx context.Context, _ []byte) ([]byte, error) {
+	applied, unbroken := map[ident.Shard]uint64{}, n.gate.AwaitContinuity(ctx)
 	for _, h := range n.replicas() {
-		if h.shard != nil && h.shard.Muster().Call() == 0 && n.gate.Placers() > 0 {
+		if h.shard != nil && h.shard.Muster().Call() == 0 && unbroken {
 			applied[h.id] = h.Status().AppliedIndex
 		}
 	}

@@ -124,6 +124,7 @@ func (g *Gate) eachShard(visit func(*Shard)) {
 func (g *Gate) pulse() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.vouch()
 	g.pulses++
 	var alive int32
 	for l := range g.links {
@@ -152,6 +153,7 @@ func (g *Gate) attach(l *link) bool {
 	if g.closed || len(g.links) >= maxLinks {
 		return false
 	}
+	l.vouched.Store(len(g.links) == 0) // Every shard began a muster as the last link closed.
 	g.links[l], l.attachedAt = struct{}{}, g.pulses
 	g.placers.Add(1)
 	g.eachShard((*Shard).nudge) // A muster may wait for nothing else.
@@ -166,8 +168,9 @@ func (g *Gate) attach(l *link) bool {
 func (g *Gate) detach(l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.vouch() // by this link's last word
 	delete(g.links, l)
-	g.loseLink(l)
+	g.vouch()
 }
 
 func (g *Gate) closeLinks() {

@@ -91,15 +91,3 @@ func (s *Shard) noteVerdict() {
 		s.gate.config.Logger.Error("the shard has stopped, since a machine has proved that the cluster was rolled back: see `capline cluster status`", "shard", s.id)
 	}
 }
-
-// loseLink begins a muster on every shard if the links that are left are all new: none was there when this one was last heard.
-// No connection outlasts a rollback of its host, so until then this ledger has had one unbroken history. The caller holds the lock.
-func (g *Gate) loseLink(lost *link) {
-	heardAt := g.pulses - int64(lost.silentPulses.Load())
-	for l := range g.links {
-		if l.attachedAt < heardAt {
-			return
-		}
-	}
-	g.eachShard(func(s *Shard) { s.muster.Begin() })
-}

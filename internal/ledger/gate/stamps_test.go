@@ -1,7 +1,10 @@
 package gate
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/policy"
@@ -52,19 +55,63 @@ func TestAForgedStampStopsNothing(t *testing.T) {
 	}))
 }
 
+func TestOnlyAWordOnAnOldLinkShowsAnUnbrokenHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, late := new(link), &link{attachedAt: 100}
+		old.vouched.Store(true)
+		g := &Gate{links: map[*link]struct{}{old: {}, late: {}}, pulses: 100}
+		for _, speaker := range []*link{late, old} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			time.AfterFunc(wire.PulseEvery, func() {
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				g.pulses++
+				old.silentPulses.Add(1)
+				speaker.silentPulses.Store(0)
+				g.vouch()
+			})
+			if unbroken := g.AwaitContinuity(ctx); unbroken != (speaker == old) || late.vouched.Load() != unbroken {
+				t.Errorf("the old link spoke: %t, the history is unbroken: %t, the new link carries turns: %t", speaker == old, unbroken, late.vouched.Load())
+			}
+			cancel()
+		}
+	})
+}
+
 func TestAMusterBeginsOnceEveryLinkIsNewerThanTheLastWordOfOneThatIsLost(t *testing.T) {
 	r := newRig(t)
 	g := &Gate{links: map[*link]struct{}{}, pulses: 100}
 	g.shards[1].Store(r.shard)
-	first, second, late := &link{attachedAt: 1}, &link{attachedAt: 2}, &link{attachedAt: 95}
+	first, second, late := &link{attachedAt: 1}, &link{attachedAt: 2}, &link{attachedAt: 100}
 	for _, l := range []*link{first, second, late} {
 		g.links[l] = struct{}{}
 	}
+	first.vouched.Store(true)
 	if g.detach(first); r.shard.muster.Call() != 0 {
 		t.Error("one placer's loss began a muster")
 	}
-	second.silentPulses.Store(10)
+	g.pulses += 2
+	second.silentPulses.Store(2)
 	if g.detach(second); r.shard.muster.Call() == 0 {
 		t.Error("a link that opened beside a dead one passed for an old one")
+	}
+}
+
+// A snapshot of a running ledger has links that seem open, and whose placers gave them up long ago.
+func TestANewLinkBesideSilentOnesGetsNoKeyBeforeAMuster(t *testing.T) {
+	r := newRig(t)
+	r.send(r.forward(1, firstAsk))
+	resumed := &rig{t: t, gate: r.gate, shard: r.shard, verdicts: make(chan wire.Verdict, 1)}
+	resumed.link()
+	for range absentAfterPulses + 2 {
+		if verdict, _ := resumed.send(r.forward(2, firstAsk)); verdict.Status != wire.Retry {
+			t.Fatalf("the verdict is %+v", verdict)
+		}
+		r.gate.pulse()
+	}
+	resumed.reads()
+	resumed.answerCall(r.shard.muster.Call(), 25)
+	if verdict, _ := resumed.send(r.forward(2, firstAsk)); verdict.Status != wire.Answered {
+		t.Errorf("after the muster, the verdict is %+v", verdict)
 	}
 }
