@@ -56,9 +56,22 @@ func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
 		return
 	}
 	book.latest[l.shard], book.unsaved = stamp, true
+	if kept.Seq == 0 {
+		a.anchor(l.shard)
+	}
 	if a.config.Save != nil && !book.saving {
 		book.saving = true
 		a.workers.Go(a.saveStamps)
+	}
+}
+
+// anchor follows a shard's first stamp. A rollback to before that shard was added would leave nobody to show the stamp to.
+// So if no later shard has given one, the machine spends a number at the first shard too, which every history has.
+func (a *Agent) anchor(shard ident.Shard) {
+	const first ident.Shard = 1
+	stampedLater := func(l *lane) bool { return l.shard > shard && a.stamps.latest[l.shard].Seq > 0 }
+	if shard != first && !slices.ContainsFunc(a.lanes, stampedLater) {
+		a.lane(first).ungreeted = true
 	}
 }
 
