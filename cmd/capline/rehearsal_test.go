@@ -48,6 +48,12 @@ func (s site) serve() (stop func()) {
 	}
 }
 
+func (s site) copyJobsOf(p person) {
+	for _, folder := range []string{"jobs", "sent"} {
+		must(s.t, os.CopyFS(filepath.Join(s.home, folder), os.DirFS(filepath.Join(p.home, folder))))
+	}
+}
+
 // pointedAt returns a token with another placer's address.
 func pointedAt(t *testing.T, text, placer string) string {
 	token, err := api.ParseToken(text)
@@ -79,9 +85,7 @@ func rehearse(p person, blobs string, watch func() (check func()), flags ...stri
 
 	trial := newSite(newPerson(t))
 	trial.env = p.env
-	for _, folder := range []string{"jobs", "sent"} {
-		must(t, os.CopyFS(filepath.Join(trial.home, folder), os.DirFS(filepath.Join(p.home, folder))))
-	}
+	trial.copyJobsOf(p)
 	check := watch()
 	restore := []string{"restore", backup, trial.dir, "--config", home.config(), "--rehearsal", "--placers", trial.placer, "--ledgers"}
 	p.exits(2, "is a server of the real cluster", append(restore, home.ledgers)...)
@@ -124,6 +128,31 @@ func rehearse(p person, blobs string, watch func() (check func()), flags ...stri
 	p.addWorkers("later", 2)
 	p.awaitJob(running, archived)
 	p.ok("results", running)
+}
+
+func TestARehearsalTakesNeitherARunningJobsSeedNorAFoundingPlacersPort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs two clusters")
+	}
+	t.Parallel()
+	home, trial := newSite(newPerson(t)), newSite(newPerson(t))
+	home.ok("init", home.dir, "--blobs", t.TempDir(), "--ledgers", home.ledgers, "--placers", home.placer)
+	stop := home.serve()
+	home.ok("login", home.token("customer"))
+	running := home.ok("submit", folderOf(t, numbered(0, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+	backup := filepath.Join(t.TempDir(), "backup")
+	home.ok("backup", backup, "--config", home.config())
+	stop()
+
+	trial.copyJobsOf(home.person)
+	restore := []string{"restore", backup, "--config", home.config(), "--rehearsal", "--ledgers", trial.ledgers, "--placers"}
+	home.ok(append(restore, trial.placer, trial.dir)...)
+	trial.serve()
+	trial.ok("login", trial.ok("customers", "reissue", "default"))
+	trial.exits(6, "only rehearses a restore", "audit", running)
+	trial.awaitJob(running, archived)
+	trial.exits(6, "only rehearses a restore", "audit", running)
+	home.exits(2, "is a server of the real cluster", append(restore, home.placer, t.TempDir())...)
 }
 
 func TestARehearsalLeavesAStoppedClusterAndItsFolderAsTheyWere(t *testing.T) {

@@ -165,6 +165,9 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 		return api.TranscriptHead{}, err
 	}
 	bound, found, err := c.ask(ctx, ref.Job, query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true})
+	if err == nil {
+		c.directory.inspect(func(state *directory.State) { err = state.CheckAuditable(&bound) })
+	}
 	if err == nil && bound.Archive != nil {
 		err = c.directory.awaitMergesSaved(ctx)
 	}
