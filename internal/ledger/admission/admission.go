@@ -3,6 +3,7 @@
 // Placers are accounts in the directory, but must also start while that has no leader or no store, or nobody could be told why.
 // So each ledger keeps the latest list on its disk. A change is acknowledged only once most of the directory's ledgers
 // keep it, and a certificate is given only once most of them have been asked. One ledger is in both majorities.
+// That one may have lost its disk since. So a ledger with no list counts only once the directory has given it one.
 package admission
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -108,7 +110,7 @@ type message struct {
 	List pki.AllowList `json:"list,omitzero"`
 }
 
-// ask learns from the directory's ledgers until most of them have answered with a list.
+// ask learns from the directory's ledgers until most of them have answered with a list, or none is left that could have a later one.
 // With news, it tells every ledger and waits for each, and only those count that keep the news.
 func (k *Keeper) ask(ctx context.Context, news pki.AllowList) error {
 	ctx, cancel := context.WithTimeout(ctx, compareWithin)
@@ -120,9 +122,14 @@ func (k *Keeper) ask(ctx context.Context, news pki.AllowList) error {
 		asked = l.Nodes
 	}
 	body, counts := must.Get(json.Marshal(message{Kept: k.List().Version, List: news})), make(chan bool, len(asked))
+	var answers atomic.Int64
 	for _, ledger := range asked {
 		go func() {
-			counts <- k.compare(ctx, ledger, body) >= max(1, news.Version) && slices.Contains(members, ledger)
+			version, answered := k.compare(ctx, ledger, body)
+			if answered {
+				answers.Add(1)
+			}
+			counts <- version >= max(1, news.Version) && slices.Contains(members, ledger)
 		}()
 	}
 	kept, needed := 0, len(members)/2+1
@@ -135,14 +142,14 @@ func (k *Keeper) ask(ctx context.Context, news pki.AllowList) error {
 		case <-ctx.Done(): // This ledger's own disk may hang.
 		}
 	}
-	if kept < needed {
+	if allHeard := !telling && kept > 0 && answers.Load() == int64(len(asked)); kept < needed && !allHeard {
 		return fmt.Errorf("%d of the directory's ledgers must answer with the list of placers, and %d did: see `capline cluster status --config`", needed, kept)
 	}
 	return nil
 }
 
-// compare returns the version that a ledger keeps, or zero if it does not say.
-func (k *Keeper) compare(ctx context.Context, ledger layout.Node, body []byte) uint64 {
+// compare returns the version that a ledger keeps, which is zero if it has none or does not answer.
+func (k *Keeper) compare(ctx context.Context, ledger layout.Node, body []byte) (version uint64, answered bool) {
 	var err error
 	if ledger.ID == k.config.Node {
 		body, err = k.Serve(ctx, body)
@@ -151,10 +158,10 @@ func (k *Keeper) compare(ctx context.Context, ledger layout.Node, body []byte) u
 	}
 	var answer message
 	if err != nil || json.Unmarshal(body, &answer) != nil {
-		return 0
+		return 0, false
 	}
 	k.Learn(answer.List)
-	return answer.Kept
+	return answer.Kept, true
 }
 
 // Serve answers another ledger's message, once this one's disk has the list that it tells of.
@@ -163,9 +170,10 @@ func (k *Keeper) Serve(_ context.Context, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &asked); err != nil {
 		return nil, err
 	}
+	own := k.replicaList()
 	k.Learn(asked.List)
-	k.Learn(k.replicaList())
-	list, err := k.save()
+	k.Learn(own)
+	list, err := k.save(asked.List.Version > 0 || own.Version > 0)
 	if err != nil {
 		return nil, err
 	}
@@ -176,9 +184,13 @@ func (k *Keeper) Serve(_ context.Context, body []byte) ([]byte, error) {
 	return json.Marshal(answer)
 }
 
-func (k *Keeper) save() (pki.AllowList, error) {
+// save returns the list that the disk has. The first must come from the directory, by its leader or its log.
+func (k *Keeper) save(fromDirectory bool) (pki.AllowList, error) {
 	k.saving.Lock()
 	defer k.saving.Unlock()
+	if k.saved == 0 && !fromDirectory {
+		return pki.AllowList{}, nil
+	}
 	list := k.List()
 	if list.Version > k.saved {
 		if err := k.config.Save(list); err != nil {

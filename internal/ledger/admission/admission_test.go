@@ -97,6 +97,37 @@ func TestALedgerThatMissedARevocationNeverAdmitsThePlacer(t *testing.T) {
 	})
 }
 
+func TestAWipedLedgerAndALateOneNeverAdmitARevokedPlacer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c cluster
+		leader, wiped, late := &c[0], &c[1], &c[2]
+		c.restart(0, 1, 2)
+		leader.apply(1, "good", "stolen")
+		first := leader.Publish(t.Context())
+		c.restart(0, 1)
+		leader.apply(2, "good")
+		if err := errors.Join(first, leader.Publish(t.Context())); err != nil {
+			t.Fatal(err)
+		}
+		wiped.disk = pki.AllowList{}
+		for range 2 {
+			c.restart(1, 2)
+			for _, l := range []*ledger{wiped, wiped, late} {
+				if pass, err := l.PassFor(t.Context(), "stolen"); err == nil {
+					t.Fatalf("the revoked placer gets the pass %v", pass)
+				}
+			}
+		}
+
+		// With the other disk lost too, nobody is left to wait for. A placer must start, to tell callers why nothing is served.
+		leader.disk = pki.AllowList{}
+		c.restart(0, 1, 2)
+		if _, err := wiped.PassFor(t.Context(), "good"); err != nil {
+			t.Errorf("with every ledger up, the rightful placer gets %v", err)
+		}
+	})
+}
+
 func TestALedgerLearnsOfAChangeThatNobodyTellsItOf(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c cluster
