@@ -20,6 +20,9 @@ A ledger that missed the change asks every 2 s. Other placers, who lend from the
 **A wrong guess.** At first a restored directory gave no list until it had read the register. `TestARestoredClusterTakesNoCallWhileItsRegisterIsMissingOrDamaged` then hung: no placer could start, so no command could say why the cluster was closed.
 Now one that has met a fault goes by its backup. A placer that was revoked since can link to it, gets nothing but that refusal, and is cut off within about 2 s of the opening.
 
+**A lost disk broke the two majorities.** A wiped ledger took the list of one that had missed a revocation, and the two then admitted that placer. Now a ledger's first list must come from the directory's leader or log.
+If all of the directory's ledgers answer, the latest list that any has will do. Otherwise no placer could start, and say what is wrong, after most disks are lost.
+
 **Lock-out.** Commands travel through placers, and an upgraded cluster's placers usually share one token. So the last active account cannot be suspended or revoked, and `placers reissue --config` needs no placer.
 
 **Upgrade.** The directory's leader adopts the store's last record once, and its withdrawn tokens become revoked accounts. A config counts only where it is known to be later: there is no record, the ledger's note shows an edit, or a record that goes back to the founding never heard of its token.

@@ -36,4 +36,6 @@ A plain restore still asks the old ledgers for 10 s, and never opens if they ans
 
 - The commit removed 396 lines outside tests and added 764, of which the overlay is about 250. The guess was that the code would shrink.
 - A plain restore on a copy of the store is no longer kept apart: its placer serves the real ledgers until its own open. `rehearsal-changes-the-real-cluster` still says "right", but only because it waits for that. `scripts/bugs` has it ported to `--rehearsal`.
-- A rehearsal's ledgers hold the real secret. It ends its copies of running jobs, so an audit there shows a seed that the real job still uses. That takes a token which the operator reissues there, and the customer's key.
+- A rehearsal's ledgers hold the real secret.
+- A job that only the rehearsal has ended cannot be audited there. At first it could. The customer's command took it for ended, so `audit --save` had no cause to withhold a seed that the real job still used, and the real key signed a false end.
+  Salting the attestation keys would have failed every real job's audit.

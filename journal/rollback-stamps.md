@@ -66,6 +66,17 @@ It also keeps the stamps of four earlier incarnations. Without those, going back
 - The simulator's planted bug of keys that leave before their commit no longer ended in its own failure within the test's time. Its replies have early stamps, so that bug now also turns stamps off.
 - The first plan served letters during the wait, as the prototype did. That is `EARLY_TURNS`.
 
+## What a second reading found
+A model that had written none of this read it for holes, and a test showed each.
+
+| hole | options | cost |
+|---|---|---|
+| A ledger that resumed from a snapshot began its muster only as its dead links closed, which can take 15 s. Until then it dealt through new links, and excused cold replicas. | A muster for each new link would make every placer's restart one. Chosen: a new link, and an answer to a cold replica, wait for a word on an old link. | Up to two pulses, 0.5 s, for each |
+| A rerun went to a shard that `cluster add` had made. After a rollback to before that, no shard was left to judge its stamps. | A stamp on heartbeats would need new fields, and would come too late for the muster. Chosen: a machine whose first stamp from a shard is its highest shard's so far also spends a number at shard 1. | At most one letter for each shard in a machine's life, and about 3 of 20 in a random order |
+
+A third is a known issue. A copy from just before a restore lacks no stamp of its own incarnation. The restored cluster could give machines a MAC that says the earlier one has ended.
+That was not built. A restore that opens on a former copy of the store by mistake would give it too, and any machine that passed through could then stop the real cluster, and bar every rerun for good.
+
 ## What is left
 [The guarantees](../docs/guarantees.md#machines-prove-a-rollback) list what is unseen. Two of those could be narrowed:
 - A list that went back with the store is known only to profiles that have a copy. They could publish it again, but a colleague who submits first would still pass. Refusing every customer's next submit would make `--fresh-budget` a habit.
