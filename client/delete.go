@@ -40,7 +40,7 @@ func (p *PendingDeletion) Error() string {
 func (p *PendingDeletion) Unwrap() error { return api.Errorf(Unavailable, "%s", p.Error()) }
 
 // Delete ends a job if need be, and removes its input, results and transcript from the cluster. It returns nil
-// only once they are gone, and a *PendingDeletion if that is held up. It leaves the job's folder.
+// only once they are gone, and a *PendingDeletion if that is held up. It leaves the job's folder, which has a sample of the documents.
 func (c *Client) Delete(ctx context.Context, id JobID) error {
 	for start := time.Now(); ; {
 		deletion, err := api.Delete.Call(ctx, c.caller, api.JobRef{Job: id})

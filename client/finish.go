@@ -113,6 +113,9 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows
 	if f.check, err = j.Input().newCheck(options.Documents); err != nil {
 		return 0, err
 	}
+	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
+		f.check = c.withTrial(ctx, j.Input(), f.program, f.check)
+	}
 	if f.earlierSaves, err = j.earlierSaves(); err != nil {
 		return 0, err
 	}
@@ -129,6 +132,24 @@ func (c *Client) finish(ctx context.Context, j *Job, options FinishOptions, rows
 		err = runErr
 	}
 	return f.ran, errors.Join(err, f.save(ctx))
+}
+
+// withTrial gives out no documents until a module has passed its trial. That takes in the first group, since a folder may have no sample.
+func (c *Client) withTrial(ctx context.Context, input *Job, program function.Program, checked check) check {
+	var once sync.Once
+	var refusal error
+	return func(g groupIDs) ([]Document, error) {
+		docs, err := checked(g)
+		if err != nil {
+			return nil, err
+		}
+		once.Do(func() {
+			var first function.Sample
+			first.Add(contentsOf(docs))
+			_, refusal = c.try(ctx, input, program, first)
+		})
+		return docs, refusal
+	}
 }
 
 // fittingProgram loads a function whose results go beside the job's.
@@ -161,6 +182,11 @@ type finisher struct {
 	ran     int
 	unsaved []localResult
 	saveAt  time.Time
+}
+
+func (f *finisher) isAnotherFunction() bool {
+	own := f.job.record.Terms.Function
+	return f.function.Module != own.Module || f.function.Data != own.Data
 }
 
 func (f *finisher) run(ctx context.Context, before outcome) error {
@@ -229,8 +255,7 @@ func (f *finisher) giveWay(ctx context.Context, results []localResult) error {
 		return err
 	}
 	// The job's own function gives the rows that its volunteers do.
-	own := f.job.record.Terms.Function
-	mayDiffer := f.rows.moves && (f.function.Module != own.Module || f.function.Data != own.Data)
+	mayDiffer := f.rows.moves && f.isAnotherFunction()
 	if saves, err := f.job.earlierSaves(); err != nil || !mayDiffer && saves == f.earlierSaves {
 		return err
 	}

@@ -20,12 +20,22 @@ func (c *Client) PlanRerun(ctx context.Context, j *Job, options RerunOptions) (R
 	if err != nil {
 		return RerunPlan{}, err
 	}
-	if err := c.checkReading(ctx, j, revision{record.Terms.Function, options.Module, options.Data}, options.NoFamilies); err != nil {
+	revised := revision{record.Terms.Function, options.Module, options.Data}
+	if err := c.checkReading(ctx, j, revised, options.NoFamilies); err != nil {
 		return RerunPlan{}, err
 	}
 	manifest, err := c.rerunManifest(ctx, j, record, options)
 	if err != nil {
 		return RerunPlan{}, err
+	}
+	if !revised.function.IsBuiltIn() {
+		program, err := c.revisedProgram(ctx, revised)
+		if err == nil {
+			err = c.checkFunction(ctx, j.Input(), record, program)
+		}
+		if err != nil {
+			return RerunPlan{}, err
+		}
 	}
 	request := api.PlanRerunRequest{Job: j.id, Terms: manifest.Terms}
 	for group := range manifest.Terms.Groups {

@@ -197,7 +197,7 @@ func (c *Client) uploadModule(ctx context.Context, j *Job, u *uploader) error {
 	} else if err != nil {
 		return err
 	}
-	if err := c.tryFunction(ctx, j, program); err != nil {
+	if err := c.checkFunction(ctx, j.Input(), j.record, program); err != nil {
 		return err
 	}
 	if err := u.uploadData(ctx); err != nil {

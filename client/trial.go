@@ -57,10 +57,10 @@ func (j *Job) openSampled(one sampledGroup) ([][]byte, error) {
 	return function.DecodeGroup(nil, plaintext)
 }
 
-// sample is empty if the folder is from a release that kept none.
+// sample is empty if the folder has no sound one. Nothing else depends on that file, and nothing can make it again once the upload is whole.
 func (j *Job) sample() (sample function.Sample, _ error) {
 	var sealed []sampledGroup
-	if err := j.loadValue(&sealed, sampleFile); err != nil {
+	if err := j.loadValue(&sealed, sampleFile); err != nil && CodeOf(err) != Damaged {
 		return nil, err
 	}
 	for _, one := range sealed {
@@ -73,32 +73,43 @@ func (j *Job) sample() (sample function.Sample, _ error) {
 	return sample, nil
 }
 
-// tryFunction refuses a job that is about to open, if its module would spend the budget on wrong rows or on rows that do not fit.
-func (c *Client) tryFunction(ctx context.Context, j *Job, program function.Program) error {
-	var o outline
-	sample, err := j.Input().sample()
-	if err := errors.Join(err, j.Input().loadValue(&o, outlineFile)); err != nil {
-		return err
+// try gives a module its trial on the sample of an upload, and then on any other groups that are at hand.
+func (c *Client) try(ctx context.Context, input *Job, program function.Program, atHand function.Sample) (function.Trial, error) {
+	sample, err := input.sample()
+	if err != nil {
+		return function.Trial{}, err
 	}
-	trial, err := function.Try(ctx, program, sample)
+	trial, err := function.Try(ctx, program, append(sample, atHand...))
 	if errors.Is(err, function.ErrEnginesDiffer) {
-		return api.Errorf(Invalid, "%v", err)
-	} else if err != nil {
+		return trial, api.Errorf(Invalid, "%v", err)
+	} else if err == nil && c.tried != nil {
+		c.tried(trial.Documents)
+	}
+	return trial, err
+}
+
+// checkFunction refuses a run of an upload, if its module would spend the budget on wrong rows or on rows that do not fit.
+func (c *Client) checkFunction(ctx context.Context, input *Job, run jobRecord, program function.Program) error {
+	var o outline
+	if err := input.loadValue(&o, outlineFile); err != nil {
 		return err
 	}
-	terms, room := j.record.Terms, spec.MaxGroupDocs // Groups that were seen to fit may be of any size.
+	trial, err := c.try(ctx, input, program, nil)
+	if err != nil {
+		return err
+	}
+	// Groups may be of any size if they were seen to fit, or if the upload's first run declared records as long.
+	terms, room := run.Terms, spec.MaxGroupDocs
+	hasPrecedent := run.Input == input.id && terms.Function.ResultBytes <= input.record.Terms.Function.ResultBytes
 	if trial.Overfull {
 		room = function.RoomFor(program)
-	} else if trial.Documents == 0 {
+	} else if trial.Documents == 0 && !hasPrecedent {
 		room = function.MostDocuments(program)
 	}
 	if o.Documents > uint64(room)*uint64(terms.Groups) {
 		return api.Errorf(Invalid, "a group's result holds %d KiB, which is room for %d records of the %d bytes that the function declares, "+
 			"and this job's groups have %.1f documents on average: make the records shorter, or the groups smaller",
 			spec.MaxResult>>10, room, terms.Function.ResultBytes, float64(o.Documents)/float64(terms.Groups))
-	}
-	if c.tried != nil {
-		c.tried(trial.Documents)
 	}
 	return nil
 }

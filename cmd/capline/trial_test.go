@@ -17,6 +17,9 @@ func TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing(t *
 	const refusal = "another when it is interpreted"
 	p.exits(2, refusal, "try", input, "--function", module)
 	p.exits(2, refusal, "submit", input, "--cap", "100%", "--no-combine", "--function", module)
+	if left, _ := filepath.Glob(filepath.Join(p.home, "jobs", "*", "sample")); left != nil {
+		t.Errorf("documents stay in %q, for a job that nobody will think to delete", left)
+	}
 	id := p.ok("submit", input, "--cap", "100%", "--no-combine", "--wait")
 	must(t, os.RemoveAll(input))
 	p.exits(2, refusal, "rerun", id, "--function", module)
@@ -47,4 +50,38 @@ func TestGroupsHaveRoomForTheirRecordsOrAreNotSent(t *testing.T) {
 	}
 	p.exits(2, "room for 3 records", "rerun", p.ok(submit("c", 1)...), "--function", module)
 	p.ok("try", submit("d", 1)[1], "--function", module)
+	p.ok("try", submit("d", 4)[1], "--function", module, "--large-families", "split")
+}
+
+func TestEveryWayToRunAnotherModuleTriesIt(t *testing.T) {
+	t.Parallel()
+	p, input, module := newCluster(t), folderOf(t, documents(20)), fileOf(t, "f.wasm", string(functiontest.TwoFaced()))
+	id := p.ok("submit", input, "--cap", "100%", "--no-combine")
+	p.ok("cancel", id)
+	refuses := func(command ...string) {
+		if got := p.run(append(command, "--function", module)...); got.code != 2 || !strings.Contains(got.stderr, "another when it is interpreted") {
+			t.Errorf("%s: %+v", command[0], got)
+		}
+	}
+	refuses("rerun", id, "--dry-run")
+	must(t, os.Remove(filepath.Join(p.home, "jobs", id, "sample")))
+	refuses("finish", id, input)
+}
+
+func TestAJobIsRerunWithItsOwnFunctionWhateverBecameOfItsSample(t *testing.T) {
+	t.Parallel()
+	p, module := newCluster(t), fileOf(t, "f.wasm", string(functiontest.Reactor(t, functiontest.Alone)))
+	p.addWorkers("o", 2)
+	// Its records are far shorter than it declares, and earlier releases made such groups unasked.
+	id := p.ok("submit", folderOf(t, numbered(0, 20)), "--cap", "100%", "--no-combine", "--wait", "--function", module, "--docs-per-group", "5")
+	sample := filepath.Join(p.home, "jobs", id, "sample")
+	reruns := func(name string) {
+		if got := p.run("rerun", id, "--name", name, "--wait"); got.code != 0 || !strings.Contains(got.stderr, "not checked on any document") {
+			t.Errorf("with a sample that is %s: %+v", name, got)
+		}
+	}
+	must(t, os.WriteFile(sample, []byte("torn"), 0o600))
+	reruns("damaged")
+	must(t, os.Remove(sample))
+	reruns("missing")
 }

@@ -266,7 +266,7 @@ func refusalOf(large []intake.Family, list string, limit client.Share, lacksRoom
 		problem, accept = "these families are too large to send whole", ""
 	} else if lacksRoom {
 		problem = "a result has no room for the records that the function declares for one of these families"
-		accept = "\n  --large-families accept  sends each whole, however large, and leaves what does not fit to `capline finish`"
+		accept = "\n  --large-families accept  sends each whole, if they are a small part of the job, and leaves what does not fit to `capline finish`"
 	}
 	return exitErrorf(exitHeld, `the job is refused: %s:
 %s
