@@ -52,6 +52,7 @@ func TestAnEndedJobsKeysLeaveTheLedgersMemory(t *testing.T) {
 	p.addWorkers("w", 4)
 	id := p.ok("submit", folderOf(t, documents(20)), "--docs-per-group", "1", "--cap", "100%")
 	p.awaitJob(id, archived)
+	promised := time.Now().Add(70 * time.Second)
 	record, err := os.ReadFile(filepath.Join(p.home, "jobs", id, "job.json"))
 	must(t, err)
 	secret := decode[struct{ Secret ident.Hash }](t, string(record)).Secret
@@ -73,7 +74,11 @@ func TestAnEndedJobsKeysLeaveTheLedgersMemory(t *testing.T) {
 		}
 		eventually(t, func() (bool, any) {
 			time.Sleep(time.Second) // A search takes much of a core.
+			isLate := time.Now().After(promised)
 			held := heldBy(t, s.PID, forms)
+			if isLate && held != nil {
+				t.Fatalf("over a minute after the job's end, %s holds %q", s.Name, held)
+			}
 			return held == nil, held
 		})
 	}

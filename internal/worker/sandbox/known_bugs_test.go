@@ -1,10 +1,14 @@
 package sandbox
 
 import (
+	"cmp"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"capline/internal/lab/functiontest"
+	"capline/internal/proto/spec"
 )
 
 // around returns a module that calls one function of two numbers on several inputs. It has a third variable of their kind.
@@ -65,5 +69,47 @@ func TestAConstantAddressPastTwoGiBIsInTheModulesMemory(t *testing.T) {
 	}.Assemble()
 	if got, err := run(t.Context(), open(t, wasm, Options{MemoryLimit: 1<<31 + wasmPage})); got != "!" {
 		t.Errorf("it read %q, %v", got, err)
+	}
+}
+
+// The generator writes no such code, in which an instruction finds only some of its operands, or none.
+func TestCodeThatCannotBeReachedStaysValid(t *testing.T) {
+	t.Parallel()
+	immediates := map[opcode]string{
+		opI32Const: "\x80\x80\x80\x80\x78", opBrTable: "\x01\x00\x00", opShuffle: strings.Repeat("\x00\x1f", 8),
+		opLoad8Splat: "\x00\x00", opF32x4ReplaceLane: "\x01", opF64x2ReplaceLane: "\x01", opTypedSelect: "\x01\x7d",
+	}
+	operands := map[opcode]string{opSelect: "\x7b\x7b\x7f", opTypedSelect: "\x7d\x7d\x7f", opBrTable: "\x7f"}
+	b := newBench()
+	for _, w := range workarounds {
+		w.on = true
+		var blocks string
+		for _, op := range w.opcodes {
+			takes := cmp.Or(operands[op], signatures[op].takes)
+			for missing := range len(takes) + 1 {
+				blocks += ins(opBlock, noResult) + ins(opBr, 0)
+				for _, kind := range []byte(takes[missing:]) {
+					blocks += constant(kind, 0, 0)
+				}
+				blocks += ins(op) + immediates[op] + ins(opDrop) + ins(opEnd)
+			}
+		}
+		m := around(i32, blocks, strings.Repeat("\x01", longFunction), blocks, ins(opLocalGet, 0))
+		if differs, err := b.differs(m, avoiding([]workaround{w})); differs || err != nil {
+			t.Errorf("with the workaround for %q it differs: %t, %v", w.name, differs, err)
+		}
+	}
+}
+
+func TestAConstantAddressThatIsNotHiddenIsInNoMemory(t *testing.T) {
+	t.Parallel()
+	if most := int64(spec.MaxMemoryMiB<<20 + spec.MaxDataBytes); most > 1<<32-wasmPage {
+		t.Errorf("a memory of %d bytes has the last page", most)
+	}
+	for _, address := range []int{-4, -wasmPage} {
+		wasm := functiontest.Tiny{Code: number(address) + number(1) + ins(0x3a, 0, 0)}.Assemble()
+		if _, err := run(t.Context(), open(t, wasm, Options{MemoryLimit: wasmPage})); !errors.Is(err, ErrTrap) {
+			t.Errorf("a store at %d gave %v", address, err)
+		}
 	}
 }
