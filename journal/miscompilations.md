@@ -54,6 +54,8 @@ For bugs that nobody has found, the client runs a sample through both engines. T
   So the folder keeps a few sealed groups. Whoever has the folder can now read those.
 - **What shows nothing must not refuse.** The interpreter's stack is smaller, and it may be too slow for even one document. Refusing then would bar every large model, so the command says that it compared none.
   The example transformer at MiniLM's size was such a case, on a busy machine. A trial therefore starts with the first 32 bytes of one document.
+- **It first missed some ways in.** `finish --function` wrote an untried module's labels with exit code 0, and `rerun --dry-run` did not try it either. A submit that the trial refused left its folder, and so documents, behind.
+  A damaged sample blocked every rerun, and a folder with none could not rerun its own function if that declared long records. `finish` now also tries its first group, so it needs no sample.
 - It sees one processor and a few documents. It catches a bug that spoils many labels, and not one that spoils a few, or one of arm64 when the customer has amd64.
 
 ## Wrong guesses

@@ -11,6 +11,9 @@
   | excuse the transcript's last draws that have no key | would also excuse a ledger that withheld them |
   | **the gate logs what it drops, and the test excuses only that** | chosen. The test also demands that no later request got a key. An operator gains the reason for such a charge |
 
+  With planted bugs, the test failed a gate that withheld keys in mid-job, silently or with the log's line, but passed one that logged them only at the job's end. So it excuses only the last tenth of the draws.
+  With sealing delayed by 1.5 s near the end, it passed 6 runs of 6, and excused a grant in one.
+
 - The agent's hook dated a deal with an unknown receipt from the start of its connection, though a placer can replay one of an earlier connection: 1 run of 60.
   Dating all such deals from the machine's start would weaken every check of "no key after". The deal's number tells which connection's bid it answers, so that decides.
 
