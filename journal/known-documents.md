@@ -70,7 +70,7 @@ At first `accept` kept those documents and named the flag. That advice failed: t
 | list, for each document | 12 bytes | 42, with padding |
 
 The new work is one more read of the input, on every core, and a further one for each list that has its IDs under other texts.
-Counting runs a quarter at a time, and seeking half a million sketches at once, brought the peaks down from 608 and 762 MiB.
+Much of that memory was garbage. With the collector at 3% until the job opens, 3 million short documents in families take 363 MiB in place of 636. The table is from before that.
 A list's length is rounded to one of eight in each doubling, since the servers see it, and forms make it depend on the texts.
 
 `Input.Digests` is gone, so every `Index` is read twice. The drills and the ledger's tests used it to send the same texts in many jobs, and now ask for a fresh budget.
