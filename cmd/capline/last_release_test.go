@@ -135,11 +135,11 @@ func (e *estate) upgrade() {
 func theWayBackWorks(e *estate) {
 	t, old := e.t, e.program
 	workers := e.addWorkers("w", 4)
-	ended := e.ok("submit", folderOf(t, numbered(0, 20)), "--cap", "100%", "--no-combine")
+	ended := e.ok("submit", batchFrom(t, 0), "--cap", "100%", "--no-combine")
 	e.awaitJob(ended, archived)
 	labels := e.ok("results", ended)
 	stopAll(workers)
-	running := e.ok("submit", folderOf(t, numbered(20, 20)), "--cap", "100%", "--no-combine")
+	running := e.ok("submit", batchFrom(t, 20), "--cap", "100%", "--no-combine")
 	backup := e.backup()
 
 	e.upgrade()
@@ -147,7 +147,7 @@ func theWayBackWorks(e *estate) {
 	e.ok("owners", "merge", "w0", "later0")
 	e.awaitJob(running, archived)
 	e.awaitJob(e.ok("rerun", ended, "--name", "again"), archived)
-	e.awaitJob(e.ok("submit", folderOf(t, numbered(40, 20)), "--cap", "100%", "--no-combine"), archived)
+	e.awaitJob(e.ok("submit", batchFrom(t, 40), "--cap", "100%", "--no-combine"), archived)
 	stopAll(later)
 
 	e.program = old
@@ -165,7 +165,7 @@ func theWayBackWorks(e *estate) {
 	e.exits(6, "could take an owner past the cap", "rerun", ended, "--name", "once more")
 	back := e.addWorkers("back", 4)
 	// At half the cap these four have no read to spare, and that release may wait an hour for the four who are away.
-	fresh := e.ok("submit", folderOf(t, numbered(60, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+	fresh := e.ok("submit", batchFrom(t, 60), "--cap", "100%", "--no-combine", "--merge-margin", "1")
 	e.awaitJob(fresh, archived)
 	stopAll(back)
 

@@ -50,7 +50,7 @@ func theWayBackWorksOnABucket(t *testing.T, old string) {
 	// With no margin, no job waits for the owners of earlier steps.
 	runJob := func(owners string, first int) string {
 		defer stopAll(a.addWorkers(owners, 2))
-		id := a.ok("submit", folderOf(t, numbered(first, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+		id := a.ok("submit", batchFrom(t, first), "--cap", "100%", "--no-combine", "--merge-margin", "1")
 		a.awaitJob(id, archived)
 		return id
 	}
@@ -83,4 +83,13 @@ func theWayBackWorksOnABucket(t *testing.T, old string) {
 	}
 	a.ok("audit", ended)
 	a.ok("audit", runJob("back", 40)) // Under today's policy, that release's placers could store none of it.
+}
+
+// batchFrom makes a folder of 20 documents whose IDs count from first. An ID that the fourth release sent counts as known.
+func batchFrom(t *testing.T, first int) string {
+	dir := t.TempDir()
+	for i, text := range numbered(first, 20) {
+		must(t, os.WriteFile(filepath.Join(dir, documentID(first+i)), []byte(text), 0o600))
+	}
+	return dir
 }

@@ -13,7 +13,7 @@ func TestAWorkerKeepsItsIdentitySettingsAndTotalsAcrossRestarts(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)
 	w := p.addWorkers("owner", 4)[0]
-	p.ok("submit", folderOf(t, documents(50)), "--cap", "100%", "--wait")
+	p.ok("submit", folderOf(t, numbered(0, 50)), "--cap", "100%", "--wait")
 
 	// With four owners, each reads each of the 10 groups once.
 	drained := ask[volunteer.Status](w.person, "worker", "drain")
@@ -37,7 +37,7 @@ func TestAWorkerKeepsItsIdentitySettingsAndTotalsAcrossRestarts(t *testing.T) {
 		t.Fatalf("it was %+v, and is now %+v", drained, now)
 	}
 
-	id := p.ok("submit", folderOf(t, numbered(0, 50)), "--cap", "100%")
+	id := p.ok("submit", folderOf(t, numbered(50, 50)), "--cap", "100%")
 	if stalled := p.awaitJob(id, func(s jobStatus) bool { return s.Accepted == 10 }); stalled.Owners > 3 {
 		t.Fatalf("a paused worker took work: %+v", stalled)
 	}
