@@ -45,7 +45,7 @@ A false match costs a refusal, and then a row that runs at home. A miss costs a 
 
 They have no sketches, and nothing can add any. For lists of exact bytes, from `7781b03` and `59ac79b`, a known ID now always counts.
 For those of `73d01d6` it counts if another document matches under its ID, or if the row is not ASCII and either input had a legacy encoding.
-Counting it always would close the last gap, an export that is trimmed or prompted in every row. It would also refuse, for good, every later matter that counts from 1, and scripts that work today with it. The gap is stated in the guarantees.
+Counting it always would close the last gap, an export that is prompted in every row. It would also refuse, for good, every later matter that counts from 1, and scripts that work today with it. The gap is stated in the guarantees.
 
 ## What is kept
 
@@ -80,6 +80,33 @@ A list's length is rounded to one of eight in each doubling, since the servers s
 - The two least runs were taken to be independent. One edit of five bytes spoilt both in 2 of 100 texts. They now lie apart.
 - The seeded test found that "é é" and "éé" were judged differently for whether their pattern tells.
 - The tests' own "new" documents were old ones with another number at the end, under the same IDs. The rule rightly refused them.
+
+## What a second reading broke
+
+The rule above was tried on tables of 200 rows, in `sent/resaved_test.go`. With `--only-new`, each row that is not known gets a second budget. All 200 are known now.
+
+| the change | known before | mended by |
+|---|---|---|
+| `\n` or doubled quotes left in, curly quotes, or NFKC, under new IDs | 0 | letters are in NFKC, with no quotes or escapes |
+| `&` as `&amp;` | 153 | the whole export is judged |
+| a prompt taken away, where a third of the texts are one word | 133 | the same |
+| another prompt, before single words; or none, where only an account's number differs | 0 | hints |
+| a prompt, or a stamp, that has the row's number | 16, 0 | hints |
+| seven prompts in one table | 36 | hints |
+| trimmed cells, against a list of `73d01d6` | 0 | two more forms are tried |
+
+- **The whole export is judged.** If over half of the rows under a list's IDs have a piece of their sketch and not their text, the others are copies too.
+  The alternative was to undo each kind of change, which has no end. A text that really is new in such an export runs at home, and has its own row. Beside unchanged rows it is still sent.
+- **A hint** fills the place of a missing second run: up to 15 bytes that have no digit and no common phrase. It counts only towards that half.
+  A number is a hint only if it has over twice the digits of the row count, since "Acme's document 17" and "Zenith's document 17" are two matters.
+
+Three faults lay elsewhere.
+
+- Another matter was refused, with 10 of 200 known, since its texts held "Thanks" or "-", which were whole texts of the first. A core of up to 15 bytes now counts only in the same matter, or if a tenth of the rows are found.
+- One placeholder under the same ID made all 200 of another matter known to a list of `73d01d6`. A text that three rows have no longer shows that the matter is the same.
+- A program with a fresh budget passed over a list whose first line said that it kept nothing, and 29 of 64 flipped bits in that field said so. A list's length is now checked against its counts.
+
+On the real texts above, misses stay at 1, 0, 0, also when the prompt is taken away. False matches are 0, 12, 0, where they were 0, 8, 0. The other variants were not run again.
 
 ## Repeats of older commands
 

@@ -12,7 +12,7 @@ variant() {
 	SOURCES=$(go env GOROOT)/src/ go test -C "$sent" -vet=off -overlay "$work/overlay.json" -run FalseMatches -v | grep '^  '
 }
 variant "as built" sketch.go ''
-variant "runs alone, with no core" sketch.go 's/if p == s\[0\] &&/if false \&\& p == s[0] \&\&/'
+variant "runs alone, with no core" sketch.go 's/if p != s\[0\] ||/if true || p != s[0] ||/'
 variant "no sample of boilerplate" sketch.go 's/ || k.touches(run)//'
 variant "no run is left out" sketch.go 's/ || k.touches(run)//; s/if run.isAmong(common)/if run == 0/'
 variant "every pattern counts" forms.go 's/isTelling := /isTelling := true || /'

@@ -136,7 +136,7 @@ func TestARowIsKnownThoughAByteOfItsLettersIsADATsLineBreak(t *testing.T) {
 			lines[i] = must.Get(charset.NewEncoder().String(line))
 		}
 		dat := savedAs(t, loadFileOf("DAT", 50, func(int) string { return strings.Join(lines, c.lineBreak) }))
-		if got := firm.submit(dat, "--cap", "100%", "--only-new"); got.Local != 20 || got.Documents != 30 {
+		if got := firm.submit(dat, "--cap", "100%", "--only-new", "--newline-mark", "®"); got.Local != 20 || got.Documents != 30 {
 			t.Errorf("%+v: %d were known, and %d sent", c, got.Local, got.Documents)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/traditionalchinese"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 // A file may be read under a wrong encoding, and saved in another since. Nobody names the right one, so a text beyond ASCII
@@ -54,8 +55,8 @@ func (f *former) of(doc Document, own *letters) []uint64 {
 	if !own.isASCII {
 		f.addPattern(own.text, utf8.DecodeRune)
 	}
-	if !own.isASCII && (bytes.ContainsRune(doc.Text, '\u00a0') || bytes.ContainsRune(doc.Text, '®')) { // Another charset reads those as letters.
-		f.addPattern(doc.Text, utf8.DecodeRune)
+	if own.isFolded { // Another charset reads those characters as plain letters.
+		f.addPattern(norm.NFC.Bytes(doc.Text), utf8.DecodeRune)
 	}
 	saved := f.savedBytes(doc, own)
 	if len(saved) < 2 { // Some charset makes any sign of any other.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strconv"
 	"unicode/utf8"
 )
 
@@ -15,10 +16,13 @@ import (
 // The first piece is the core: all but what many documents of the input start or end with. It outlasts any prompt or stamp that is
 // added, changed or taken away, however short the text. The others are the runs with the least hashes, which outlast edits.
 // No run is common in the input, since another matter may have the same boilerplate under the same ID.
+// A text with too little of its own for two runs ends in a hint, which is any last piece narrower than a phrase.
 type sketch [3]piece
 
 // A piece is 48 bits of a stretch's hash above 16 of its width, or zero for none.
 type piece uint64
+
+func (p piece) width() int { return int(p & widthMask) }
 
 const (
 	// runBytes are about nine words. Runs are counted in bytes, since many scripts have no spaces.
@@ -27,7 +31,11 @@ const (
 	phraseBytes = runBytes / 2
 	// leastCore is how many letters a core needs, besides digits. What is left of "memo 17" is no sign of a document.
 	leastCore = 8
-	widthMask = math.MaxUint16
+	// shortBytes is the most that another text may well have by chance, as it may "thank you".
+	shortBytes = 15
+	// mostSharers is how many documents of an input may have a run or a text that still tells them from another matter's.
+	mostSharers = 2
+	widthMask   = math.MaxUint16
 )
 
 // A roller is the odd base of a polynomial hash, which moves along a text at two multiplications a byte.
@@ -57,23 +65,42 @@ func (base roller) pieceOf(text []byte) piece {
 	return 0
 }
 
-// finds reports whether any piece of a sketch is in a text.
-func (base roller) finds(s sketch, in *letters) bool {
-	width := int(s[0] & widthMask)
+// A sign is what a text has of a sketch.
+type sign uint8
+
+const (
+	noSign sign = iota
+	hintSign
+	shortSign // A core of at most shortBytes.
+	sureSign
+)
+
+// finds returns the best sign.
+func (base roller) finds(s sketch, in *letters) (found sign) {
+	width := s[0].width()
 	for at, p := range base.windows(in.text, width) {
-		if p == s[0] && !in.splits(at, width) && (width == widthMask || !in.splits(at+width, width)) {
-			return true
+		if p != s[0] || in.splits(at, width) || width < widthMask && in.splits(at+width, width) {
+			continue
+		} else if width <= shortBytes {
+			return shortSign
 		}
+		return sureSign
 	}
-	return base.findsRun(s, in.text) || !in.isASCII && base.findsRun(s, appendASCII(nil, in.text))
+	for _, p := range s[1:] {
+		if !base.has(in.text, p) && (in.isASCII || !base.has(appendASCII(nil, in.text), p)) {
+			continue
+		} else if p.width() >= phraseBytes {
+			return sureSign
+		}
+		found = hintSign
+	}
+	return found
 }
 
-func (base roller) findsRun(s sketch, text []byte) bool {
-	for _, run := range s[1:] {
-		for _, p := range base.windows(text, int(run&widthMask)) {
-			if p == run {
-				return true
-			}
+func (base roller) has(text []byte, sought piece) bool {
+	for _, p := range base.windows(text, sought.width()) {
+		if p == sought {
+			return true
 		}
 	}
 	return false
@@ -86,11 +113,13 @@ type boilerplate struct {
 	models [][]byte
 	// phrases are sorted. Their digits count as zeros, since boilerplate often has the document's number in it.
 	phrases []piece
+	// rowDigits is how many it takes to count the input's rows.
+	rowDigits int
 }
 
 func sampleBoilerplate(ctx context.Context, s Source, base roller) (*boilerplate, error) {
-	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 16 << 10, 8
-	b, read, seen := &boilerplate{base: base}, s.Reader(ctx), map[piece]bool{}
+	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 128 << 10, 8
+	b, read, seen := &boilerplate{base: base, rowDigits: len(strconv.Itoa(s.Rows))}, s.Reader(ctx), map[piece]bool{}
 	var l letters
 	var all []piece
 	// Rows rise, so each takes a stride that spreads what is left of the sample over what is left of the input.
@@ -110,7 +139,7 @@ func sampleBoilerplate(ctx context.Context, s Source, base roller) (*boilerplate
 			}
 		}
 		room := min(mostDocuments-taken, (mostBytes-len(all))/(len(all)/taken+1))
-		row += max(1, (s.Rows-row)/max(1, room))
+		row += max(1, (s.Rows-row)/max(1, room, models-taken))
 	}
 	b.phrases = sharedBy(2, all)
 	if n := len(b.models); n > models {
@@ -150,11 +179,12 @@ func zeroDigits(text []byte) []byte {
 }
 
 // core returns a text without the start and the end that it shares with three of the models, of which it may be one.
-func (b *boilerplate) core(l *letters) []byte {
+// own is just that. The core has whole words, and is the whole text if they would be too few.
+func (b *boilerplate) core(l *letters) (core, own []byte) {
 	const sharers = 3
 	text := l.text
 	if len(b.models) < 2 {
-		return text
+		return text, text
 	}
 	heads, tails := make([]int, 0, 8), make([]int, 0, 8)
 	for _, model := range b.models {
@@ -172,35 +202,70 @@ func (b *boilerplate) core(l *letters) []byte {
 	rank := max(0, len(heads)-sharers)
 	start, end := heads[rank], len(text)-tails[rank]
 	if start >= end {
-		return text
+		return text, nil
 	}
-	width := end - start
+	own, width := text[start:end], end-start
 	for start > 0 && (l.splits(start, width) || !utf8.RuneStart(text[start])) {
 		start--
 	}
 	for end < len(text) && (l.splits(end, width) || !utf8.RuneStart(text[end])) {
 		end++
 	}
-	own := 0
-	for _, b := range text[start:end] {
-		if !isDigit(b) {
-			if own++; own == leastCore {
-				return text[start:end]
-			}
+	if core = text[start:end]; len(core)-countDigits(core) < leastCore {
+		return text, own
+	}
+	return core, own
+}
+
+func countDigits(text []byte) (count int) {
+	for _, b := range text {
+		if isDigit(b) {
+			count++
 		}
 	}
-	return text
+	return count
+}
+
+// hint returns the middle of the longest stretch that has no digit and no common phrase. That is the document's own
+// even beside a prompt that the core still has, since it holds the row's number or is one of several.
+// Form letters that differ only in a number have that, unless it is so short that it may count the rows of another matter too.
+func (b *boilerplate) hint(own []byte) []byte {
+	const least = 4
+	var longest []byte
+	for start, at := 0, 0; at < len(own); at++ {
+		if b.startsCommon(own[at:]) {
+			for b.startsCommon(own[at+phraseBytes:]) {
+				at += phraseBytes
+			}
+			start = at + phraseBytes
+		} else if isDigit(own[at]) {
+			start = max(start, at+1)
+		} else if at+1-start > len(longest) {
+			longest = own[start : at+1]
+		}
+	}
+	if len(longest) < least {
+		if len(own) > phraseBytes || countDigits(own) <= 2*b.rowDigits {
+			return nil
+		}
+		longest = own
+	}
+	return longest[max(0, len(longest)-shortBytes)/2:][:min(len(longest), shortBytes)]
+}
+
+// startsCommon reports whether a text starts with a common phrase.
+func (b *boilerplate) startsCommon(text []byte) bool {
+	if len(text) < phraseBytes || len(b.phrases) == 0 {
+		return false
+	}
+	phrase := [phraseBytes]byte(text)
+	return b.base.pieceOf(zeroDigits(phrase[:])).isAmong(b.phrases)
 }
 
 // touches reports whether a run starts, ends or has in its middle a common phrase.
 func (b *boilerplate) touches(run []byte) bool {
 	last := len(run) - phraseBytes
-	for _, at := range [...]int{0, last / 2, last} {
-		if phrase := [phraseBytes]byte(run[at:]); b.base.pieceOf(zeroDigits(phrase[:])).isAmong(b.phrases) {
-			return true
-		}
-	}
-	return false
+	return b.startsCommon(run) || b.startsCommon(run[last/2:]) || b.startsCommon(run[last:])
 }
 
 // A sketcher makes sketches for one goroutine.
@@ -215,8 +280,16 @@ type candidate struct {
 	at    int
 }
 
-func (k *sketcher) of(l *letters) (s sketch) {
-	core := k.core(l)
+func (k *sketcher) of(l *letters) sketch {
+	core, own := k.core(l)
+	s := k.ofCore(core)
+	if last := &s[len(s)-1]; *last == 0 {
+		*last = k.base.pieceOf(k.hint(own))
+	}
+	return s
+}
+
+func (k *sketcher) ofCore(core []byte) (s sketch) {
 	if s[0] = k.base.pieceOf(core); len(core) < phraseBytes {
 		return s
 	}
@@ -256,7 +329,7 @@ type sketched struct {
 // settle sorts an input's sketches by ID. It takes out the runs that several texts chose, which the sample was too small to show,
 // and the sketches under an ID that a program has given to so many documents that it names none.
 func settle(all []sketched) []sketched {
-	const mostSharers, mostNamesakes = 2, 8
+	const mostNamesakes = 8
 	all = slices.DeleteFunc(all, func(s sketched) bool { return s.sketch == sketch{} })
 	// A share of the runs at a time takes that share of the memory.
 	const shares = 16

@@ -79,7 +79,7 @@ func (s Source) Only(rows []uint32) Source {
 	}}
 }
 
-// Texts returns a number for each row, which is the same for texts that differ only in white space, and zero for a blank one.
+// Texts returns a number for each row, which is the same for texts that have the same letters, and zero for a blank one.
 func (s Source) Texts(ctx context.Context) ([]uint64, error) {
 	texts := make([]uint64, s.Rows)
 	return texts, s.each(ctx, func() visitor {
