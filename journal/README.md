@@ -131,6 +131,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [simulator.md](simulator.md) | The real servers, agent and client on a simulated network, clock, disk and store. |
 | [recorder.md](recorder.md) | An outside checker forks its record at a rollback. It found a suspended placer that served, and jobs that lost their audits. |
 | [tests-that-failed-by-chance.md](tests-that-failed-by-chance.md) | The gate names the keys that it drops, and a test's processes die with it. |
+| [short-tests.md](short-tests.md) | The costly rigs skip their tests under `-short`, and what only the whole suite found. |
 | [released-data.md](released-data.md) | Each release keeps logs and a stopped cluster, and planted changes show how much replaying them notices. |
 | [independent-check.md](independent-check.md) | A second check of clients' histories, written from the manuals alone, and what it found. |
 | [baseline.md](baseline.md) | The first complete version and its figures. |

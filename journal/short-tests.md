@@ -1,0 +1,23 @@
+# A short tier of tests
+
+## The problem
+The whole suite took over 15 minutes on a shared 32-core host. So changes were tried only against their own packages, and ten tests failed once they were put together.
+
+## What is left out
+`long.Test` skips under `-short`, and the costly rigs call it, so a new test on one of them needs no thought: real clusters, earlier releases, SeaweedFS,
+modules built from Go, planted bugs, the simulator's seeds and scenes, and the policy's fleets of 100 machines or more. The README's first command still runs its job on real processes.
+
+| option | why, or why not |
+|---|---|
+| a skip in each slow test | Hundreds of places, which new tests would forget. |
+| a list of quick packages | `internal/cli` and `internal/policy` hold both kinds. |
+| **skips in the rigs** | Chosen. A test whose later subtests use an earlier one's files must skip as a whole. |
+
+The short tests took 433 processor-seconds, compiling aside, and the slowest package 119 s, at a load of 300 to 550 on those 32 cores. They were not timed on an idle host.
+They would have run four of those ten. The other six need real clusters, so the tier does not replace the suite.
+
+## What the ten showed
+- **A caller could take its own hanging up for an answer.** A server that ended an empty reply as the connection closed was sometimes heard first. The eight lost seconds then counted against the call's patience.
+- **The test of running ledgers behind their marks** put back ledgers and store together as its set-up, under machines that had seen the future. Their stamps stopped the cluster, rightly.
+  Where that came late the test could pass with no mark read. The machines now forget the future too, and the test demands the mark's own words.
+- One message advised half a command. The rest were a dead link, rows of known issues with no test, and inputs that now count as sent or need `--joined`.
