@@ -22,12 +22,14 @@ The docs allow a key after a rewind only if the first owners to answer had no pr
 | in the product | cause | fix |
 |---|---|---|
 | A suspended placer carried calls for 1.1 s after a restored cluster opened. | Restored ledgers admit any certificate until they have a list, and compared lists every 2 s. The author's test waited for the placer to go. | The directory's leader publishes the list before its first answer. Admitting nobody until then would leave callers with no reason for the wait. It costs a restored cluster's leader one round of calls, once, or 2 s if a ledger hangs. |
-| After a loss of 8 s of writes, a finished job's results could be read, and it could never be audited. | The transcript needs the manifest. That is under `jobs/`, which was thought to be the customer's to send again, but the customer keeps only its hash. | A spare under `archives/manifests/`, written before the job opens. It costs a submit one read and one write. Putting it in the archive would be too late, since it can be lost first, and ledgers have no right to write under `jobs/`. |
-| An upload whose manifest was lost was told that its job had been deleted. | A placer cannot tell the two apart. | It names both. |
+| After a loss of 8 s of writes, a finished job's results could be read, and it could never be audited. | The transcript needs the manifest. That is under `jobs/`, which was thought to be the customer's to send again, but the customer keeps only its hash. | A spare under `archives/manifests/`, written before the job opens and removed if it is refused. It costs a submit one read and one write. Putting it in the archive would be too late, since it can be lost first, and ledgers have no right to write under `jobs/`. |
+| An upload whose manifest, or index of data, was lost was told that its job had been deleted, or had uploaded too much. | A placer cannot tell the two apart. | It names both. |
 | Ledgers logged each other's questions about copies as calls of `--config` commands. | Those have connections of their own, and lacked the caller's header. | They have it. |
+| Lists and claims were still missing from the store 90 s after a loss. | On a busy cluster the newest copy is from after the loss, so only the random sample can find it. | See [the copies](escrow.md). The docs promise only the read after ten minutes, so the recorder waits that long. |
 
 The checker was wrong more often. It demanded back lost pieces of the register, and charges, that later ones had replaced. It took the number of an invitation that had failed, and numbers from a later branch.
-On a busy host the status names ledgers as slow for minutes on end, which is true, so the recorder's wait for a whole cluster lets that one problem pass.
+It blamed an audit that rightly noticed a lost merge, and a job that stood still because the recorder had not repeated a submit which failed with `rolled_back`.
+On a busy host the status names ledgers as slow for minutes on end, which is true, so the recorder's wait for a whole cluster lets that pass, and a placer that it has suspended.
 
 ## What is left
 

@@ -341,11 +341,12 @@ func brief(s client.JobStatus) string {
 		s.Stored, s.Accepted, s.Skipped, s.Terms.Groups, s.CombinesAccepted, s.Combines, s.Limit, s.LargestExposure, s.Terms.Cap, len(s.Overruns), len(s.Dependent), len(s.Disputed), s.Reason)
 }
 
+// submit is repeated while the cluster is away, or stopped: putting back a newer disk ends that, and the job is then still open.
 func (r *run) submit(done *atomic.Bool) {
 	defer done.Store(false)
-	for try := 0; try < 8; try++ {
+	for began := time.Now(); time.Since(began) < 3*time.Minute; nap(0, 3) {
 		_, err := r.call("submit", func() (client.JobStatus, error) { return r.c.Submit(bg, r.job, r.docs.input(), nil) })
-		if code := client.CodeOf(err); err == nil || code != client.Unavailable && code != "" {
+		if code := client.CodeOf(err); err == nil || code != client.Unavailable && code != client.RolledBack && code != "" {
 			return
 		}
 	}
