@@ -21,7 +21,7 @@ Only the last was built. The others fell to argument.
 - **A write** goes to a draft on the ledger's disk, then to the store, and only then is synced here and on a second ledger. A copy that came first would look like a loss, and be written beside the original.
 - **A read that fails, and a listing,** ask every ledger. Two have each copy, so all answers but one are enough, and a frozen ledger costs 100 ms.
 - **Ages are kept in memory.** A restart makes the wait longer, and no clock can make it shorter.
-- **A loss is sought by sample:** the newest blob and one other every 5 s, and all of them after a miss or a start. Asking for each as often would be 120 requests a blob.
+- **A loss is sought by sample:** the newest blob, the last sample's newest and one other every 5 s, and all of them after a miss or a start. Asking for each as often would be 120 requests a blob.
 - **Deletions** are made again. The sweeps for deleted jobs' blobs and ended jobs' keys go by the store alone, and never stop.
 - **Cells** cannot be copied, since they change. The directory's leader raises the register's two again every 30 s, and puts back tombstones. A note under `archives/ended/` says which incarnations had one, so that a later one is never taken for an earlier.
 

@@ -25,7 +25,7 @@ The docs allow a key after a rewind only if the first owners to answer had no pr
 | After a loss of 8 s of writes, a finished job's results could be read, and it could never be audited. | The transcript needs the manifest. That is under `jobs/`, which was thought to be the customer's to send again, but the customer keeps only its hash. | A spare under `archives/manifests/`, written before the job opens and removed if it is refused. It costs a submit one read and one write. Putting it in the archive would be too late, since it can be lost first, and ledgers have no right to write under `jobs/`. |
 | An upload whose manifest, or index of data, was lost was told that its job had been deleted, or had uploaded too much. | A placer cannot tell the two apart. | It names both. |
 | Ledgers logged each other's questions about copies as calls of `--config` commands. | Those have connections of their own, and lacked the caller's header. | They have it. |
-| Lists and claims were still missing from the store 90 s after a loss. | On a busy cluster the newest copy is from after the loss, so only the random sample can find it. | See [the copies](escrow.md). The docs promise only the read after ten minutes, so the recorder waits that long. |
+| Lists and claims were still missing from the store 90 s after a loss. | On a busy cluster the newest copy is from after the loss, so only the random sample can find it. | A sample also tries the copy that was newest at the one before. Asking once for every new blob would be sure, and cost two more requests a blob. The docs promise only the read after ten minutes, so the recorder waits that long. |
 
 The checker was wrong more often. It demanded back lost pieces of the register, and charges, that later ones had replaced. It took the number of an invitation that had failed, and numbers from a later branch.
 It blamed an audit that rightly noticed a lost merge, and a job that stood still because the recorder had not repeated a submit which failed with `rolled_back`.
@@ -34,6 +34,7 @@ On a busy host the status names ledgers as slow for minutes on end, which is tru
 ## What is left
 
 - A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
+- A loss of only the writes between two samples, with later writes after it, may go unseen for ten minutes. Reads fall back on the copies, but a restore from an ordinary backup would not.
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.
 - Losses last seconds, so no run sees a copy released after ten minutes. None takes a mark altogether, or a restore's tombstones, or comes together with the loss of disks.
 - No rewind resumes a running host, or crosses a restore.

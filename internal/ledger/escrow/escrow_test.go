@@ -446,3 +446,22 @@ func BenchmarkPut(b *testing.B) {
 		}
 	}
 }
+
+func TestALossIsFoundAtOnceThoughWritesHaveFollowedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		writer := s.ledgers[0].running.Load()
+		for i := range 100 {
+			s.put(writer, fmt.Sprint("kept/", i), text)
+		}
+		time.Sleep(time.Minute + time.Second)
+		s.put(writer, key, text)
+		time.Sleep(sampleEvery)
+		s.check(s.store.Delete(t.Context(), key))
+		for i := range 10 { // So every ledger has a later copy.
+			s.put(writer, fmt.Sprint("kept/later/", i), text)
+		}
+		time.Sleep(sampleEvery)
+		s.expect(s.store, text)
+	})
+}

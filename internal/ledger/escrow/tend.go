@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// Each sampleEvery the store is asked for the newest copy's blob and one other, whatever their number.
+	// Each sampleEvery the store is asked for at most three copies' blobs, whatever their number.
 	sampleEvery = 5 * time.Second
 	// Each settleEvery the ledgers compare their copies.
 	settleEvery = 30 * time.Second
@@ -47,6 +47,8 @@ const (
 type tender struct {
 	*Store
 	tasks sync.WaitGroup
+	// lastNewest is the key of the newest copy at the last sample that found all its blobs.
+	lastNewest string
 	// lanes are for small copies and for large ones.
 	lanes map[bool]*semaphore.Weighted
 }
@@ -70,7 +72,7 @@ func (s *Store) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-s.wake:
 		case <-time.After(sleep.ToBeat(sampleEvery)):
-			s.sample(ctx)
+			t.sample(ctx)
 		}
 	}
 }
@@ -87,18 +89,25 @@ func (s *Store) own() (held []holding) {
 	return held
 }
 
-// sample finds a loss early. What a store loses is its last writes, so the newest copy is the likeliest to show it.
-func (s *Store) sample(ctx context.Context) {
-	own := s.own()
+// sample finds a loss early. What a store loses is its last writes, so the copy that was newest at that moment shows it.
+// Later writes may have followed, so it tries the one that is newest now, and the one that was when the store last answered.
+func (t *tender) sample(ctx context.Context) {
+	own := t.own()
 	if len(own) == 0 {
 		return
 	}
-	newest := slices.MinFunc(own, func(a, b holding) int { return cmp.Compare(a.Age, b.Age) })
-	for _, h := range []holding{newest, own[rand.N(len(own))]} {
-		if errors.Is(s.checkSize(ctx, h.label), errLost) {
-			s.shelf.each(everything, func(it *item) { it.due = max(it.due, bySize) })
-			return
+	newest := slices.MinFunc(own, func(a, b holding) int { return cmp.Or(cmp.Compare(a.Age, b.Age), cmp.Compare(a.Key, b.Key)) })
+	sampled := []string{newest.Key, t.lastNewest, own[rand.N(len(own))].Key}
+	var failures error
+	for _, h := range own {
+		if slices.Contains(sampled, h.Key) {
+			failures = errors.Join(failures, t.checkSize(ctx, h.label))
 		}
+	}
+	if errors.Is(failures, errLost) {
+		t.shelf.each(everything, func(it *item) { it.due = max(it.due, bySize) })
+	} else if failures == nil {
+		t.lastNewest = newest.Key
 	}
 }
 
