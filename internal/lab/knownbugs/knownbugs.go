@@ -1,4 +1,5 @@
-// Package knownbugs has the tests that are expected to fail: one for each row of docs/known-issues.md.
+// Package knownbugs has the tests that are expected to fail: one for each row of docs/known-issues.md,
+// and for each limit of the model in docs/guarantees.md.
 //
 // Most are scripts in testdata/AREA/NAME, which show a bug on real processes. They run only with -scripts, since they
 // need Python, and some need root. One that gives no verdict fails. A test in Go calls Expect.

@@ -49,7 +49,9 @@ func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
 		t.Fatal(err)
 	}
 	issues := string(must.Get(os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))))
-	for _, match := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(issues, -1) {
+	_, limits, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(root, "docs", "guarantees.md")))), "\n### Limits of the model\n")
+	limits, _, _ = strings.Cut(limits, "\n#")
+	for _, match := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(issues+limits, -1) {
 		if !tested[match[1]] {
 			t.Errorf("the known issue %s has no test", match[1])
 		}
