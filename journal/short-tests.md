@@ -21,3 +21,8 @@ They would have run four of those ten. The other six need real clusters, so the 
 - **The test of running ledgers behind their marks** put back ledgers and store together as its set-up, under machines that had seen the future. Their stamps stopped the cluster, rightly.
   Where that came late the test could pass with no mark read. The machines now forget the future too, and the test demands the mark's own words.
 - One message advised half a command. The rest were a dead link, rows of known issues with no test, and inputs that now count as sent or need `--joined`.
+
+## Not yet mended
+A second run of the suite failed `TestHawkedBidsAndRacingSubmitsBreakNoPromiseWhileServersFail`, seed 1, and 4 of 18 further runs stalled at the same fault: one placer is frozen while every ledger restarts twice.
+In two of those, 22 s after the freeze, only 22 and 23 of 50 machines were at the two live placers, which were fit. The muster wanted 28 owners, and its minute is as long as the test waits.
+Why the other machines stay at the frozen placer is not known. In another of the four, no customer was told of the rollback within a minute.
