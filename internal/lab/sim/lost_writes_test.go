@@ -234,3 +234,23 @@ func TestASlowArchiveIsNamedAndHoldsUpNoOther(t *testing.T) {
 		w.awaitWhole()
 	})
 }
+
+func TestARerunWhoseManifestTheStoreLosesFinishesOrNamesTheStore(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		first := w.finish(w.customer)
+		w.resultsOf(first)
+		w.bucket.approached = func(_ *host, a access) {
+			if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
+				w.changeStore(func(blobs map[string][]byte) { delete(blobs, "jobs/"+strings.Replace(name, "/", "/manifests/", 1)) })
+			}
+		}
+		rerun, err := w.customer.Rerun(w.ctx, first, client.RerunOptions{Name: "again"})
+		w.demand(err, "running again")
+		time.Sleep(2 * time.Minute)
+		if status := must.Get(w.customer.Status(w.ctx, rerun.Job.ID())); status.State != client.Finished && !strings.Contains(status.Reason, "blob store") {
+			w.failf("the rerun is %s: %s", status.State, status.Reason)
+		}
+	})
+}

@@ -65,14 +65,19 @@ func (c *caller) discardSpareManifest(ctx context.Context, request api.SubmitReq
 
 // readManifest returns bytes that the caller must check against the hash.
 func (s *Server) readManifest(ctx context.Context, id ident.Job, hash ident.Hash) ([]byte, error) {
-	manifest, err := pack.Manifests.Read(ctx, s.Blobs, id, hash)
-	if !errors.Is(err, blob.ErrNotFound) {
-		return manifest, err
+	return pack.Manifests.Read(ctx, withSpare{s.Blobs, spareKey(id, hash)}, id, hash)
+}
+
+// withSpare is a store for reading one manifest.
+type withSpare struct {
+	blob.Store
+	spare string
+}
+
+func (w withSpare) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	body, err := w.Store.Get(ctx, key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return w.Store.Get(ctx, w.spare)
 	}
-	spare, err := s.Blobs.Get(ctx, spareKey(id, hash))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = spare.Close() }()
-	return io.ReadAll(io.LimitReader(spare, pack.Manifests.MaxSize()))
+	return body, err
 }

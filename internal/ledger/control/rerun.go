@@ -158,7 +158,7 @@ func (s *Server) feed(ctx context.Context, sh Shard, id ident.Job) error {
 	if err := sh.Do(ctx, nil, look); err != nil || order == nil {
 		return err
 	}
-	manifest, err := pack.LoadManifest(ctx, s.Blobs, id, order.Manifest)
+	manifest, err := pack.LoadManifest(ctx, withSpare{s.Blobs, spareKey(id, order.Manifest)}, id, order.Manifest)
 	if err != nil {
 		return err
 	}
