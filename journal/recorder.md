@@ -23,6 +23,7 @@ The docs allow a key after a rewind only if the first owners to answer had no pr
 |---|---|---|
 | A suspended placer carried calls for 1.1 s after a restored cluster opened. | Restored ledgers admit any certificate until they have a list, and compared lists every 2 s. The author's test waited for the placer to go. | The directory's leader publishes the list before its first answer. Admitting nobody until then would leave callers with no reason for the wait. It costs a restored cluster's leader one round of calls, once, or 2 s if a ledger hangs. |
 | After a loss of 8 s of writes, a finished job's results could be read, and it could never be audited. | The transcript needs the manifest. That is under `jobs/`, which was thought to be the customer's to send again, but the customer keeps only its hash. | A spare under `archives/manifests/`, written before the job opens and removed if it is refused. It costs a submit one read and one write. Putting it in the archive would be too late, since it can be lost first, and ledgers have no right to write under `jobs/`. |
+| A rerun whose manifest was lost stood still for good, and said that it was reading earlier charges. | It needs the manifest for those. | It reads the spare. |
 | An upload whose manifest, or index of data, was lost was told that its job had been deleted, or had uploaded too much. | A placer cannot tell the two apart. | It names both. |
 | Ledgers logged each other's questions about copies as calls of `--config` commands. | Those have connections of their own, and lacked the caller's header. | They have it. |
 | Lists and claims were still missing from the store 90 s after a loss. | On a busy cluster the newest copy is from after the loss, so only the random sample can find it. | A sample also tries the copy that was newest at the one before. Asking once for every new blob would be sure, and cost two more requests a blob. The docs promise only the read after ten minutes, so the recorder waits that long. |
@@ -37,4 +38,6 @@ On a busy host the status names ledgers as slow for minutes on end, which is tru
 - A loss of only the writes between two samples, with later writes after it, may go unseen for ten minutes. Reads fall back on the copies, but a restore from an ordinary backup would not.
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.
 - Losses last seconds, so no run sees a copy released after ten minutes. None takes a mark altogether, or a restore's tombstones, or comes together with the loss of disks.
+- Few runs see a status in the middle of an upload, so the limit's share of one is seldom checked.
+- In one run a job that was submitted during the muster went to a shard that had been idle, and got 161 keys in the 0.3 s before the verdict reached it. The docs allow that.
 - No rewind resumes a running host, or crosses a restore.

@@ -97,7 +97,7 @@ def check_dry_runs(h: History) -> None:
             upload = h.jobs[j]["in"]
             if some[0]["t"] < e["t0"] and h.delete_asked.get(j, NEVER) > e["t"] and not h.may_forget_a_run(upload, e["t"]):
                 # docs/known-issues.md has dry-run-omits-a-rerun-cancelled-at-once.
-                omitted = j not in said and j != upload and some[-1]["s"]["state"] == "cancelled" and some[-1]["s"]["grants"] == 0
+                omitted = j not in said and j != upload and not any(k["j"] == j and k["t"] < e["t0"] for k in h.keys)
                 h.check("a dry run", omitted or said.get(j, 0) >= len(h.exposure(upload, members, e["t0"])), e, j, said.get(j))
 
 

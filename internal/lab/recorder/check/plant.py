@@ -122,7 +122,7 @@ def revoked_job_runs(h: History) -> None:
 @breaks("the limit's share of an upload")
 def share(h: History) -> list[Event]:
     e = [e for e in h.of["status"] if 0 < e["s"]["stored"] < e["s"]["terms"]["groups"] and e["s"]["state"] == "running"][0]
-    most = e["s"]["limit"] * e["s"]["stored"] // e["s"]["terms"]["groups"]
+    most = max(x["s"]["limit"] for x in h.statuses[e["j"]]) * e["s"]["stored"] // e["s"]["terms"]["groups"]
     return keys_like(just_after(e["t0"] - 3, h.keys[0], j=e["j"]), range(most + 1))
 
 
