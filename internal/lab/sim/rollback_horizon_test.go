@@ -3,13 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"capline/client"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/muster"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
@@ -54,28 +52,70 @@ func TestARollbackToBeforeTheOnlyShardThatDealtWasAddedIsProved(t *testing.T) {
 	})
 }
 
-func TestKnownARollbackToJustBeforeARestoreIsUnseen(t *testing.T) {
-	const unseen = "were run again with no charge"
-	failure := perform(t, hangAfter, 3, func(w *world) {
+// idleImage finishes an upload, and then takes a backup and an image that lack no stamp. The fleet is left paused.
+func (w *world) idleImage(fleet keepers) (image, *client.Job) {
+	upload := w.finish(w.customer)
+	w.awaitEnd(upload)
+	fleet.order((*agent.Agent).Pause)
+	w.backUp()
+	return w.takeImage(), upload
+}
+
+func TestARollbackToJustBeforeARestoreIsProvedAndTheNextRestoreServes(t *testing.T) {
+	play(t, 3, func(w *world) {
 		w.open()
 		fleet := w.addKeepers("owner", 4)
-		upload := w.finish(w.customer)
-		w.awaitEnd(upload)
-		fleet.order((*agent.Agent).Pause)
-		w.backUp()
-		before := w.takeImage()
+		before, upload := w.idleImage(fleet)
 		w.restoreFrom(0)
 		fleet.order((*agent.Agent).Resume)
 		w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
 		inTurn(fleet.kill(), killAll(w.placers), w.putBack(before))()
-		time.Sleep(muster.Patience)
-		if again, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); err == nil {
-			w.awaitEnd(again.Job)
-			w.failf("the documents %s for the run that was lost", unseen)
+		w.expectStopped(fleet, fleet.keys())
+
+		w.restoreFrom(0)
+		if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
+			w.failf("a rerun after the one that was lost gives %v", err)
 		}
+		w.awaitEnd(w.finish(w.customer))
+		w.expectNoAlarm()
 	})
-	if failure != "" && !strings.Contains(failure, unseen) {
-		t.Fatal(failure)
-	}
-	knownbugs.Expect(t, "rollback-to-just-before-a-restore", failure != "", "a rerun follows one that only the restored cluster knew of")
+}
+
+func TestMachinesThatMissedTheFirstOfTwoRestoresProveARollbackBeforeACheatGetsAKey(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		before, upload := w.idleImage(fleet)
+		back, forgetful := fleet.kill(), fleet[0].identity.Load()
+		w.restoreFrom(0)
+		w.restoreFrom(0)
+		back()
+		w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
+		first, honest, keys := inTurn(fleet[:1].kill(), killAll(w.placers), w.putBack(before)), fleet[1:].kill(), fleet.keys()
+		fleet[0].identity.Store(forgetful)
+		first()
+		must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{}))
+		time.Sleep(muster.Patience / 2)
+		honest()
+		w.expectStopped(fleet, keys)
+	})
+}
+
+// The machines run on throughout, and what they hold stops only the incarnation that has ended.
+func TestTheRestoredClusterServesOnceItIsPutBackInPlaceOfAnEndedOne(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		before, _ := w.idleImage(fleet)
+		w.restoreFrom(0)
+		fleet.order((*agent.Agent).Resume)
+		w.awaitEnd(w.finish(w.customer))
+		placers, latest := killAll(w.placers), w.takeImage()
+		inTurn(placers, w.putBack(before))()
+		w.expectStopped(fleet, fleet.keys())
+		inTurn(killAll(w.placers), w.putBack(latest))()
+		w.awaitWhole()
+		w.awaitEnd(w.finish(w.customer))
+		w.expectNoAlarm()
+	})
 }

@@ -89,7 +89,7 @@ func (s *Server) tryClaim(ctx context.Context, d *localDirectory) error {
 	if err = cmp.Or(err, lives.Outranked()); err != nil {
 		return err
 	}
-	unended, err := s.retireDirectories(ctx)
+	ended, unended, err := s.retireDirectories(ctx)
 	if restored && errors.Is(err, replica.ErrAlive) {
 		_, err = d.commit(ctx, directory.Command{Rebuff: new(struct{})}, nil)
 		return cmp.Or(err, errRebuffed)
@@ -103,7 +103,7 @@ func (s *Server) tryClaim(ctx context.Context, d *localDirectory) error {
 	now, _ := s.Clock.Now()
 	life, err := s.register.Claim(ctx, max(known+1, uint32(min(max(0, now.Earliest.Unix()), math.MaxUint32-math.MaxUint16))))
 	if err == nil {
-		_, err = d.commit(ctx, directory.Command{Begin: &directory.Begin{Life: life, Unended: unended}}, nil)
+		_, err = d.commit(ctx, directory.Command{Begin: &directory.Begin{Life: life, Ended: ended, Unended: unended}}, nil)
 	}
 	return err
 }
@@ -128,14 +128,15 @@ func (s *Server) eachOther(ctx context.Context, visit func(context.Context, repl
 }
 
 // retireDirectories is enough to end the others, since no call is answered, and no shard deals for long, without a directory.
-// It returns those that had not been ended before.
-func (s *Server) retireDirectories(ctx context.Context) (unended []string, err error) {
+// It returns them all, and those that had not been ended before.
+func (s *Server) retireDirectories(ctx context.Context) (ended []ident.Hash, unended []string, err error) {
 	var mu sync.Mutex
 	err = s.eachOther(ctx, func(ctx context.Context, other replica.Marks, _ []replica.GroupID) error {
 		name := path.Base(other.Name)
 		err := other.CheckUnretired(ctx, directoryGroup)
-		if errors.Is(err, replica.ErrRetired) {
-			return nil
+		before := errors.Is(err, replica.ErrRetired)
+		if before {
+			err = nil
 		} else if err == nil {
 			err = other.RetireIfStopped(ctx, directoryGroup)
 		}
@@ -144,10 +145,15 @@ func (s *Server) retireDirectories(ctx context.Context) (unended []string, err e
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		unended = append(unended, name)
+		if id := (ident.Hash{}); id.UnmarshalText([]byte(name)) == nil {
+			ended = append(ended, id)
+		}
+		if !before {
+			unended = append(unended, name)
+		}
 		return err
 	})
-	return unended, err
+	return ended, unended, err
 }
 
 // saving reports whether the register has a piece of this incarnation's own life.

@@ -16,13 +16,30 @@ import (
 // rightly lacks the numbers that were spent after its backup. An incarnation that lets jobs go on must keep the key with them.
 type Stamper struct {
 	mac     hash.Hash
+	end     exchange.Proof
 	scratch [sha256.Size]byte
 }
 
 // Stamper returns a new Stamper.
 func (v *Vault) Stamper() *Stamper {
 	key := v.Derive("stamps of replies " + v.incarnation.String())
-	return &Stamper{mac: hmac.New(sha256.New, key[:])}
+	return &Stamper{mac: hmac.New(sha256.New, key[:]), end: v.proveEnd(v.incarnation)}
+}
+
+// ProveEnds returns the proofs that some incarnations have ended. Whoever has one can stop that incarnation, and no other.
+// A proof names its incarnation, and compares no lives, so it says nothing of one that is restored later on any store.
+func (v *Vault) ProveEnds(ended []ident.Hash) map[ident.Hash]exchange.Proof {
+	proofs := map[ident.Hash]exchange.Proof{}
+	for _, incarnation := range ended {
+		proofs[incarnation] = v.proveEnd(incarnation)
+	}
+	return proofs
+}
+
+// proveEnd is salted, since a rehearsal ends the real cluster only in its own view of the store.
+func (v *Vault) proveEnd(incarnation ident.Hash) exchange.Proof {
+	proof := v.Derive("end of " + incarnation.String() + v.salt)
+	return exchange.Proof(proof[:])
 }
 
 func (s *Stamper) prove(shard ident.Shard, machine ident.Machine, enrollment ident.Enrollment, seq uint64) exchange.Proof {
@@ -33,8 +50,8 @@ func (s *Stamper) prove(shard ident.Shard, machine ident.Machine, enrollment ide
 	return exchange.Proof(s.mac.Sum(s.scratch[:0]))
 }
 
-// Genuine reports whether a shard gave a machine this stamp.
+// Genuine reports whether a shard gave a machine this stamp, or a later incarnation gave it to anyone as the proof of this one's end.
 func (s *Stamper) Genuine(shard ident.Shard, machine ident.Machine, enrollment ident.Enrollment, stamp exchange.Stamp) bool {
 	proof := s.prove(shard, machine, enrollment, stamp.Seq)
-	return hmac.Equal(proof[:], stamp.Proof[:])
+	return hmac.Equal(proof[:], stamp.Proof[:]) || hmac.Equal(s.end[:], stamp.Proof[:])
 }

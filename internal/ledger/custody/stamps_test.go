@@ -24,6 +24,23 @@ func TestAStampCountsOnlyForWhatItWasMadeOf(t *testing.T) {
 	}
 }
 
+func TestAnEndCountsOnlyForItsIncarnationAndNeverFromARehearsal(t *testing.T) {
+	secret, first, second, third := custody.Secret{1}, ident.Hash{1}, ident.Hash{2}, ident.Hash{3}
+	stops := func(from *custody.Vault, judge ident.Hash) bool {
+		return custody.NewVault(secret, judge).Stamper().Genuine(1, 2, 3, exchange.EndStamp(from.ProveEnds([]ident.Hash{first})[first]))
+	}
+	restored := custody.NewVault(secret, second)
+	if !stops(restored, first) {
+		t.Error("the end of an incarnation does not count there")
+	}
+	if stops(restored, second) || stops(restored, third) {
+		t.Error("it counts in the incarnation that gave it, or in a later one")
+	}
+	if stops(custody.NewRehearsalVault(secret, second), first) || stops(custody.NewVault(custody.Secret{2}, second), first) {
+		t.Error("a rehearsal's word counts, or another cluster's")
+	}
+}
+
 // BenchmarkStamp is the cost of one, to make or to check. A reply has one, however many grants it has.
 func BenchmarkStamp(b *testing.B) {
 	stamper := vault.Stamper()

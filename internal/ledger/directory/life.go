@@ -12,12 +12,17 @@ const lifeShift = 32
 // marks where the rules that they did not have begin to apply.
 type Begin struct {
 	Life uint32 `json:"life"`
+	// Ended names every incarnation that had a tombstone in the store before this one claimed its life. None may serve again.
+	Ended []ident.Hash `json:"ended,omitempty"`
 	// Unended names the incarnations that no earlier life had ended, and that therefore ran last.
 	Unended []string `json:"unended,omitempty"`
 }
 
 // HasBegun reports whether this incarnation has its life.
 func (s *State) HasBegun() bool { return s.Begun }
+
+// EndedIncarnations returns Begin's Ended.
+func (s *State) EndedIncarnations() []ident.Hash { return s.Ended }
 
 // WasRebuffed reports whether the directory must never begin.
 func (s *State) WasRebuffed() bool { return s.Rebuffed }
@@ -45,7 +50,7 @@ func (s *State) begin(c *Begin) Outcome {
 	if s.Begun || s.Rebuffed {
 		return Outcome{}
 	}
-	s.Begun, s.Life, s.Unended = true, c.Life, c.Unended
+	s.Begun, s.Life, s.Ended, s.Unended = true, c.Life, c.Ended, c.Unended
 	if s.Latest = max(s.Latest, s.firstVersion()); !s.Inheriting {
 		s.renewRulings()
 	}

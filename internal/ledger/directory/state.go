@@ -62,8 +62,9 @@ type header struct {
 	Begun bool   `json:"begun,omitempty"`
 	// Rebuffed tells that a restored directory found earlier ledgers running, and so never begins.
 	Rebuffed bool `json:"rebuffed,omitempty"`
-	// Unended is Begin's.
-	Unended []string `json:"unended,omitempty"`
+	// Ended and Unended are Begin's.
+	Ended   []ident.Hash `json:"ended,omitempty"`
+	Unended []string     `json:"unended,omitempty"`
 	// PlacersChanged and Tallied are the last versions that set the added placers, and that added to the Results.
 	PlacersChanged uint64 `json:"placers_changed,omitempty"`
 	Tallied        uint64 `json:"tallied,omitempty"`

@@ -87,7 +87,7 @@ func TestOnlyTheMachinesOwnKeyOpensItsSecret(t *testing.T) {
 	seed, want := Secret{5}, Enrolled{Machine: 3, Enrollment: 2, Secret: Secret{9}}
 	placer := ledgerFor(t, func(Call) (any, error) { return must.Get(MachineOf(seed).Sealer())(want), nil })
 	caller := NewCallerWith(testToken(addrOf(placer)), placer.Client())
-	if got, err := caller.Enroll(t.Context(), seed); err != nil || got != want {
+	if got, err := caller.Enroll(t.Context(), seed); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("Enroll = %v, %v", got, err)
 	}
 	if got, err := caller.Enroll(t.Context(), Secret{6}); err == nil {

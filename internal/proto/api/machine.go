@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"capline/internal/base/must"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -34,6 +35,8 @@ type Enrolled struct {
 	Incarnation ident.Hash `json:"incarnation"`
 	// Secret is a keys.MachineSecret.
 	Secret Secret `json:"secret,omitzero"`
+	// Ends has, for each incarnation that a restore has ended, the proof of an exchange.EndStamp.
+	Ends map[ident.Hash]exchange.Proof `json:"ends,omitempty"`
 }
 
 // A SealedEnrollment keeps the secret for the holder of the machine's private key, and not just of the invitation.

@@ -3,6 +3,7 @@ package exchange
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 
 	"capline/internal/base/codec"
 )
@@ -13,6 +14,10 @@ type Stamp struct {
 	Seq   uint64 `json:"seq"`
 	Proof Proof  `json:"proof"`
 }
+
+// EndStamp is a later incarnation's word that this one has ended. Its number is above any that an honest machine spends,
+// so every shard lacks it.
+func EndStamp(proof Proof) Stamp { return Stamp{Seq: math.MaxUint64, Proof: proof} }
 
 // A Proof is a MAC that only the ledgers can make.
 type Proof [16]byte

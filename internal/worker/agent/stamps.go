@@ -47,6 +47,14 @@ func (b *stampBook) changeIncarnation(from ident.Hash, to *Identity) {
 	to.Stamps = maps.Clone(b.latest)
 }
 
+// stampFor returns what the machine shows a shard. An incarnation that has ended can be serving only after a rollback.
+func (a *Agent) stampFor(shard ident.Shard) exchange.Stamp {
+	if proof, ended := a.identity.Ends[a.identity.Incarnation]; ended {
+		return exchange.EndStamp(proof)
+	}
+	return a.stamps.latest[shard]
+}
+
 // keepStamp takes a reply's stamp if it is higher. It gives one up for a lower only if the shard has judged it, as the stamp
 // of the letter that the reply closes. The shard would have stopped if that had proved anything, so it was another incarnation's.
 func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
@@ -98,7 +106,7 @@ func (a *Agent) handleMuster(body []byte) error {
 	if err := muster.Decode(body); err != nil {
 		return err
 	}
-	answer := exchange.Present{Call: muster.Call, Stamp: a.stamps.latest[muster.Shard]}
+	answer := exchange.Present{Call: muster.Call, Stamp: a.stampFor(muster.Shard)}
 	frame := wire.Present{Shard: muster.Shard, Hello: *a.hello(), Sealed: a.channel.SealRequest(nil, wire.MusterShard, answer.Append(nil))}
 	a.link.out = frame.Append(a.link.out)
 	return nil
