@@ -95,6 +95,10 @@ func TestAMusterBeginsOnceEveryLinkIsNewerThanTheLastWordOfOneThatIsLost(t *test
 	if g.detach(second); r.shard.muster.Call() == 0 {
 		t.Error("a link that opened beside a dead one passed for an old one")
 	}
+	r.shard.muster.Excuse(r.shard.muster.Call())
+	if g.detach(late); r.shard.muster.Call() == 0 {
+		t.Error("the last link's loss began no muster")
+	}
 }
 
 // A snapshot of a running ledger has links that seem open, and whose placers gave them up long ago.
