@@ -74,8 +74,24 @@ A model that had written none of this read it for holes, and a test showed each.
 | A ledger that resumed from a snapshot began its muster only as its dead links closed, which can take 15 s. Until then it dealt through new links, and excused cold replicas. | A muster for each new link would make every placer's restart one. Chosen: a new link, and an answer to a cold replica, wait for a word on an old link. | Up to two pulses, 0.5 s, for each |
 | A rerun went to a shard that `cluster add` had made. After a rollback to before that, no shard was left to judge its stamps. | A stamp on heartbeats would need new fields, and would come too late for the muster. Chosen: a machine whose first stamp from a shard is its highest shard's so far also spends a number at shard 1. | At most one letter for each shard in a machine's life, and about 3 of 20 in a random order |
 
-A third is a known issue. A copy from just before a restore lacks no stamp of its own incarnation. The restored cluster could give machines a MAC that says the earlier one has ended.
-That was not built. A restore that opens on a former copy of the store by mistake would give it too, and any machine that passed through could then stop the real cluster, and bar every rerun for good.
+## A copy from just before a restore
+That reading found a third hole. Such a copy lacks no stamp of its own incarnation. In the simulator it served again, and a rerun was not charged for one that the restored cluster had run.
+The evidence must come from the restored cluster. Only the last option was built; the others fell to these cases.
+
+| option | why, or why not |
+|---|---|
+| a MAC over the life's number, which stops any lower life | The restore after the verdict claims its life in the store that went back. Only the clock orders it after the lost life, so one wrong clock would let any machine stop every later restore. |
+| on request, a proof that the machine's last incarnation has ended | A cheat would ask the copy, which answers calls during its muster, for the end of the true cluster. |
+| proofs for the directory's `Superseded` | It lists whatever had marks or keys, and so perhaps a later restore that had yet to claim its life. |
+| proofs for `Unended` | It has only the last to run. Machines that slept through the first of two restores would prove nothing. |
+| **proofs for all that had a tombstone before the life was claimed** | Chosen. Incarnations are random, so no proof names one that is restored later, on any store or by any release. |
+
+A proof is 16 bytes derived from the cluster secret, the ended incarnation and a rehearsal's salt. It comes with the enrollment, which every machine repeats after a restore.
+The worker keeps all that it gets, about 100 bytes of JSON for each restore. In an incarnation that has ended it shows the proof as a stamp with the highest number, so letters, the muster and the kernel are unchanged.
+`model/stamps.pml` does not cover it.
+
+The cost, for which this was first left undone: after a plain restore that opens on a copy of the store by mistake, any machine that passed through can stop the real cluster, and no earlier upload can be run again.
+That is accepted. A plain restore is always a true one, placers already follow it, and it may have run those uploads again.
 
 ## What is left
 [The guarantees](../docs/guarantees.md#machines-prove-a-rollback) list what is unseen. Two of those could be narrowed:
