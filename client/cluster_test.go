@@ -50,6 +50,8 @@ type mockCluster struct {
 	intercept atomic.Pointer[func(placer int, w http.ResponseWriter, r *http.Request) bool]
 	// beforeCall, if set, runs once, before the next call is answered.
 	beforeCall atomic.Pointer[func()]
+	// rolledBack makes the ledger refuse every call.
+	rolledBack atomic.Bool
 
 	mu          sync.Mutex
 	incarnation ident.Hash
@@ -131,6 +133,9 @@ func (m *mockCluster) placer(number int) http.Handler {
 }
 
 func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
+	if m.rolledBack.Load() {
+		return nil, api.Errorf(RolledBack, "the ledgers were rolled back")
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var request struct {

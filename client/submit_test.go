@@ -367,6 +367,19 @@ func TestAnUploadThatNoPlacerTakesSaysWhy(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatWaitsLearnsOfARollback(t *testing.T) {
+	t.Parallel()
+	m, in := newCluster(t, 2), InputOf(corpus(10, 100))
+	m.onUpload(func(_ int, w http.ResponseWriter, _ *http.Request) bool {
+		m.rolledBack.Store(true)
+		http.Error(w, "the ledgers have not allowed the upload yet", http.StatusServiceUnavailable)
+		return true
+	})
+	if _, err := m.client(Options{Patience: 30 * time.Second}).Submit(t.Context(), must(NewJob(t.TempDir(), in, halfCap)), in, nil); CodeOf(err) != RolledBack {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAJobIsNeverOfferedToARestoredCluster(t *testing.T) {
 	m, in := newCluster(t, 1), InputOf(corpus(10, 100))
 	c, j := m.client(Options{}), must(NewJob(t.TempDir(), in, halfCap))

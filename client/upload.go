@@ -91,6 +91,7 @@ func (u *uploader) findPack(ctx context.Context, p *part) (stored ident.Hash, er
 // send repeats a request until it is answered, and returns the hash of what is stored. With no data it only asks.
 func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
+	askedAt := time.Now()
 	for backoff, rejections, mayMove := 20*time.Millisecond, 0, true; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
 		began := time.Now()
@@ -115,6 +116,11 @@ func (u *uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 			if err := u.renewTicket(ctx); err != nil {
 				return stored, err
 			}
+		case status == http.StatusServiceUnavailable && time.Since(askedAt) >= firstStall:
+			if err := u.checkLedgers(ctx); err != nil {
+				return stored, err
+			}
+			askedAt = time.Now()
 		case status/100 == 4:
 			if rejections++; rejections == finalRejections {
 				return stored, api.Errorf(Invalid, "the upload was rejected: %v", err)
@@ -153,6 +159,16 @@ func (u *uploader) shun(placer int, stalled bool, stall time.Duration) {
 	if stalled {
 		u.stall = max(u.stall, min(2*stall, maxStall))
 	}
+}
+
+// checkLedgers fails if the ledgers have stopped for a rollback. A placer then only says that it cannot take the upload yet.
+func (u *uploader) checkLedgers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, firstStall)
+	defer cancel()
+	if _, err := u.client.prepare(ctx, u.job); CodeOf(err) == RolledBack {
+		return err
+	}
+	return nil
 }
 
 func (u *uploader) renewTicket(ctx context.Context) error {

@@ -22,7 +22,11 @@ They would have run four of those ten. The other six need real clusters, so the 
   Where that came late the test could pass with no mark read. The machines now forget the future too, and the test demands the mark's own words.
 - One message advised half a command. The rest were a dead link, rows of known issues with no test, and inputs that now count as sent or need `--joined`.
 
-## Not yet mended
+## A stall beside a frozen placer
 A second run of the suite failed `TestHawkedBidsAndRacingSubmitsBreakNoPromiseWhileServersFail`, seed 1, and 4 of 18 further runs stalled at the same fault: one placer is frozen while every ledger restarts twice.
 In two of those, 22 s after the freeze, only 22 and 23 of 50 machines were at the two live placers, which were fit. The muster wanted 28 owners, and its minute is as long as the test waits.
-Why the other machines stay at the frozen placer is not known. In another of the four, no customer was told of the rollback within a minute.
+In another of the four, no customer was told of the rollback within a minute. The test is unchanged, and the product has two fixes.
+
+- **The machines.** The first guess was that their tries to escape had backed off. A trace showed no such tries: they did not doubt the placer, and left only to go home. By the code, a placer that is crowded for a moment, as after a restart, asks for 90 s without a ping, and one that then freezes never takes that back.
+  Crowding now multiplies the usual quiet by four. That is 20 s for a small placer, and 90 s as before from 5,000 machines. `scripts/overload` has not been timed since.
+- **The customers,** by reading. A placer needs the ledgers' leave to store a manifest, and answers 503 without it, whatever the reason. So a submit that met a rollback there waited out all its patience. It now asks the ledgers every 5 s.
