@@ -35,7 +35,7 @@ type run struct {
 	id   string
 	docs documents
 	// closed is set once the customer has done with these documents.
-	live, closed, deleting, deleted atomic.Bool
+	opened, live, closed, deleting, deleted atomic.Bool
 }
 
 var (
@@ -137,6 +137,7 @@ func (r *run) call(kind string, do func() (client.JobStatus, error)) (client.Job
 	}
 	s, err := do()
 	if err == nil {
+		r.opened.Store(true)
 		rec("status", began, M{"j": r.id, "s": s, "via": kind})
 	} else {
 		rec("error", began, outcome(M{"j": r.id, "via": kind}, err))

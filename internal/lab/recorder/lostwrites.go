@@ -92,13 +92,14 @@ func (l loss) untouched(keys []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return store.touched(key, l.at) })
 }
 
-// superseded reports whether the store has newer charges of the same upload, or a newer whole register.
+// superseded reports whether the store has a newer archive of the same job, newer charges of the same upload, or a newer whole register.
 func (l loss) superseded(lost string) bool {
 	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
 		if under(key, "register/") {
 			return key[:len(key)-20] >= lost[:len(lost)-20] && strings.HasSuffix(key, "-"+strings.Repeat("0", 20))
 		}
-		return under(key, "archives/charges/") && store.touched(key, l.at) && !slices.Contains(l.lost, key)
+		isArchive := path.Dir(path.Dir(key)) == "p/archives" && !under(key, "archives/ended/")
+		return (isArchive || under(key, "archives/charges/")) && store.touched(key, l.at) && !slices.Contains(l.lost, key)
 	})
 }
 
@@ -110,6 +111,10 @@ func (l loss) seemsMended() bool {
 		})
 	}
 	lacking := func(key string) bool {
+		opened := func(r *run) bool { return r.opened.Load() && under(key, "archives/manifests/"+r.id) }
+		if under(key, "archives/manifests/") && !slices.ContainsFunc(everyRun(), opened) {
+			return false
+		}
 		return under(key, "archives/", "register/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key)
 	}
 	lingering := func(key string) bool { return under(key, "keys/") || ofDeleted(key, true) }

@@ -42,6 +42,8 @@ def superseded(h: History, key: str, stored: list[str]) -> bool:
     others = [other.rpartition("/")[2] for other in stored if other.rpartition("/")[0] == folder]
     if folder.startswith("p/archives/charges/"):
         return any(h.jobs[other[:10]]["t"] > h.jobs[name[:10]]["t"] for other in others)
+    if folder.removeprefix("p/archives/")[:10] in h.jobs:  # A ledger that died before it recorded an archive writes another.
+        return any(other != name for other in others)
     return folder.startswith("p/register/") and any(other.endswith("-" + 20 * "0") and other[:-20] >= name[:-20] for other in others)
 
 
@@ -50,6 +52,8 @@ def check_mending(h: History) -> None:
         unwanted = [j for j, t in h.delete_asked.items() if t < e["t"]]
         untouched = e["untouched"] or []
         for key in e["lost"]:
+            if key.startswith("p/archives/manifests/") and not h.statuses.get(key.split("/")[3][:10]):
+                continue  # That job never opened.
             if key.startswith(WRITTEN_AGAIN) and not any(goes_with(key, j) for j in unwanted):
                 h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"]), e, key)
         for key in e["undeleted"]:
