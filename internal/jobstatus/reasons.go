@@ -126,7 +126,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case p.Unproven:
 		return "too few owners have so far shown a machine with the memory that the job needs, so nothing is dealt yet: see --function-memory"
 	case !j.Inherited():
-		return "the ledger is reading what earlier runs gave to each owner"
+		return "the ledger is reading what earlier runs gave to each owner, for which every shard must be serving"
 	case stored < groups && p.Awaited <= p.Late:
 		return partlyUploaded(j)
 	case p.Awaited+p.Recalled == 0 && p.Missed:

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +50,37 @@ func TestARollbackToBeforeTheOnlyShardThatDealtWasAddedIsProved(t *testing.T) {
 		kill(added)
 		w.ledgers = w.ledgers[:3]
 		inTurn(killAll(w.placers), w.putBack(before))()
+		w.expectStopped(fleet, keys)
+	})
+}
+
+// Only the shard of the lost rerun can see the rollback, and its mark is slow. Another shard's muster finds nothing.
+func TestARerunOnAnIdleShardWaitsForTheShardThatLostTheRunBeforeIt(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		upload := w.finish(w.customer)
+		time.Sleep(time.Minute)
+		before := w.takeImage()
+		lost := must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job
+		w.awaitEnd(lost)
+		shard, keys := must.Get(w.customer.Status(w.ctx, lost.ID())).Shard, fleet.keys()
+
+		restart, slowUntil := w.putBack(before), time.Now().Add(30*time.Second)
+		w.bucket.approached = func(_ *host, a access) {
+			if strings.HasPrefix(a.key, "marks/") && strings.HasSuffix(a.key, fmt.Sprint("/", shard)) {
+				time.Sleep(time.Until(slowUntil))
+			}
+		}
+		restart()
+		briefly, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+		defer cancel()
+		_, _ = w.submit(briefly, w.customer) // It is bound to the slow shard, which cannot answer, so the rerun goes elsewhere.
+		again := must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job
+		if status := must.Get(w.customer.Status(w.ctx, again.ID())); status.Shard == shard {
+			w.failf("both reruns went to shard %d", shard)
+		}
+		time.Sleep(time.Until(slowUntil))
 		w.expectStopped(fleet, keys)
 	})
 }

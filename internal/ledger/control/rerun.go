@@ -137,8 +137,14 @@ func (s *Server) feedCharges(ctx context.Context, sh Shard, waiting <-chan struc
 		case <-waiting:
 		}
 		ids, _ := jobsThat(ctx, sh, awaitsCharges) // The signal comes again.
-		chore{}.doEach(ctx, ids, func(ctx context.Context, id ident.Job) error { return s.feed(ctx, sh, id) },
-			s.Logger, "cannot give a rerun the charges of its earlier runs, and will keep trying")
+		// A rerun deals nothing until it has its charges, and those are whole only if no shard has lost a later run.
+		mustered := sync.OnceValue(func() error { return s.awaitMusters(ctx) })
+		chore{}.doEach(ctx, ids, func(ctx context.Context, id ident.Job) error {
+			if err := mustered(); err != nil {
+				return err
+			}
+			return s.feed(ctx, sh, id)
+		}, s.Logger, "cannot give a rerun the charges of its earlier runs, and will keep trying")
 	}
 }
 

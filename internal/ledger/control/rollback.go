@@ -2,9 +2,16 @@ package control
 
 import (
 	"context"
+	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/policy"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // RolledBackWords say what RolledBack means, and what to do.
@@ -26,6 +33,44 @@ func (s *Server) takeVerdict(ctx context.Context, d *localDirectory) (err error)
 		_, err = d.commit(ctx, directory.Command{Rollback: new(struct{})}, nil)
 	}
 	return err
+}
+
+var musteredRPC = rpc[ident.Shard, struct{}]("/v1/control/mustered")
+
+// awaitMusters fails unless every shard soon says that its muster is over, and found nothing.
+// A muster speaks only for its own shard's history, while the runs of one upload go to any shard.
+func (s *Server) awaitMusters(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var asking errgroup.Group
+	for _, id := range s.Mesh.Layout().ReadyShards() {
+		asking.Go(func() error {
+			if _, err := musteredRPC.call(ctx, s.Mesh, id, id); err != nil {
+				return fmt.Errorf("shard %d has not shown that it lost no run: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
+func (s *Server) serveMustered(ctx context.Context, id ident.Shard) (none struct{}, err error) {
+	sh, err := s.leadingShard(id)
+	if err != nil {
+		return none, err
+	}
+	for sh.Muster().Call() != 0 {
+		if !sleep.For(ctx, retryPause) {
+			return none, ctx.Err()
+		}
+	}
+	// The kernel is read only now, behind every entry in which the muster had a stamp judged.
+	var rolledBack bool
+	err = sh.Do(ctx, nil, func(k *kernel.Kernel, _ *policy.Policy) { rolledBack = k.RolledBack() })
+	if err == nil && rolledBack {
+		err = errRolledBack()
+	}
+	return none, err
 }
 
 func errRolledBack() error {
