@@ -52,6 +52,7 @@ type mockCluster struct {
 	beforeCall atomic.Pointer[func()]
 	// rolledBack makes the ledger refuse every call.
 	rolledBack atomic.Bool
+	prepares   atomic.Int32
 
 	mu          sync.Mutex
 	incarnation ident.Hash
@@ -133,6 +134,9 @@ func (m *mockCluster) placer(number int) http.Handler {
 }
 
 func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
+	if call.Method == api.Prepare.Name {
+		m.prepares.Add(1)
+	}
 	if m.rolledBack.Load() {
 		return nil, api.Errorf(RolledBack, "the ledgers were rolled back")
 	}

@@ -378,6 +378,9 @@ func TestAnUploadThatWaitsLearnsOfARollback(t *testing.T) {
 	if _, err := m.client(Options{Patience: 30 * time.Second}).Submit(t.Context(), must(NewJob(t.TempDir(), in, halfCap)), in, nil); CodeOf(err) != RolledBack {
 		t.Errorf("got %v", err)
 	}
+	if n := m.prepares.Load(); n != 1 {
+		t.Errorf("it asked for %d tickets, each of which is a write to the store", n)
+	}
 }
 
 func TestAJobIsNeverOfferedToARestoredCluster(t *testing.T) {

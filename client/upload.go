@@ -162,10 +162,11 @@ func (u *uploader) shun(placer int, stalled bool, stall time.Duration) {
 }
 
 // checkLedgers fails if the ledgers have stopped for a rollback. A placer then only says that it cannot take the upload yet.
+// Every lane asks while the cluster is in trouble, so the call must write nothing.
 func (u *uploader) checkLedgers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstStall)
 	defer cancel()
-	if _, err := u.client.prepare(ctx, u.job); CodeOf(err) == RolledBack {
+	if _, err := u.client.WhoAmI(ctx); CodeOf(err) == RolledBack {
 		return err
 	}
 	return nil
