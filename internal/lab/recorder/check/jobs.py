@@ -119,8 +119,9 @@ def check_audits(h: History) -> None:
     for e in h.of["audit"]:
         report, rolled_back = e["report"] or {}, h.may_be_rolled_back(e)
         # An audit rightly notices that a checkpoint which the customer holds has left the transcript. Merges reach archived jobs' too.
-        rewound = any(r["t"] < e["t"] and h.archived.get(e["j"], NEVER) > r["t"] for r in h.of["rewound"])
-        rewound |= any(m["t0"] < r["t"] < e["t"] and s["t0"] < m["t"] for s, r in zip(h.of["snapshot"], h.of["rewound"]) for m in h.of["merge"])
+        forks = [(s, r) for s, r in zip(h.of["snapshot"], h.of["rewound"]) if h.jobs[e["j"]]["t0"] < r["t"] < e["t"]]
+        rewound = any(h.archived.get(e["j"], NEVER) > r["t"] for _, r in forks)
+        rewound |= any(m["t0"] < r["t"] and s["t0"] < m["t"] for s, r in forks for m in h.of["merge"])
         cut_short = (rewound or h.may_forget(e["j"], 0, e["t"])) and "checkpoint" in json.dumps(report.get("violation"))
         passed = e["rc"] in (0, 4, 5, 8) or cut_short or rolled_back and "was rolled back" in e["err"]
         h.check("the audit passes", passed, e, e["rc"], report.get("violation"), e["err"])
