@@ -39,5 +39,5 @@ On a busy host the status names ledgers as slow for minutes on end, which is tru
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.
 - Losses last seconds, so no run sees a copy released after ten minutes. None takes a mark altogether, or a restore's tombstones, or comes together with the loss of disks.
 - Few runs see a status in the middle of an upload, so the limit's share of one is seldom checked.
-- In one run a job that was submitted during the muster went to a shard that had been idle, and got 161 keys in the 0.3 s before the verdict reached it. The docs allow that.
+- In one run a job that was submitted during the muster went to a shard that had been idle, and got 161 keys in the 0.3 s before the verdict reached it. The docs allow that, but [no longer for a rerun](rollback-stamps.md#a-rerun-on-an-idle-shard).
 - No rewind resumes a running host, or crosses a restore.

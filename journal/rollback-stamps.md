@@ -93,6 +93,20 @@ The worker keeps all that it gets, about 100 bytes of JSON for each restore. In 
 The cost, for which this was first left undone: after a plain restore that opens on a copy of the store by mistake, any machine that passed through can stop the real cluster, and no earlier upload can be run again.
 That is accepted. A plain restore is always a true one, placers already follow it, and it may have run those uploads again.
 
+## A rerun on an idle shard
+The recorder saw an idle shard deal for 0.3 s before another's verdict. In the simulator, with that other shard's mark delayed for 30 s, a rerun got all 8 of its keys without the charges of one that was lost.
+Only the last option was built.
+
+| option | why, or why not |
+|---|---|
+| every run of an upload goes to one shard | That shard may lack the room, and the logged command would need a new field. |
+| no muster ends until all have | It is the whole fix. But one shard with no leader after a cold start would hold every job. |
+| refuse a rerun during a muster | A customer's patience can be shorter than the minute. |
+| **a rerun gets its charges only once every shard says that its muster is over** | Chosen. It deals nothing without them, and no format changes. |
+
+It costs each rerun one read at every shard, and none starts while any shard has no leader. A failed try is repeated after 5 s, with a warning in the log.
+It leaves `lost-cancel-deals-before-the-verdict`, whose job has started already. Either of the first two options would close that.
+
 ## What is left
 [The guarantees](../docs/guarantees.md#machines-prove-a-rollback) list what is unseen. Two of those could be narrowed:
 - A list that went back with the store is known only to profiles that have a copy. They could publish it again, but a colleague who submits first would still pass. Refusing every customer's next submit would make `--fresh-budget` a habit.

@@ -10,7 +10,9 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/muster"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
 )
@@ -54,6 +56,18 @@ func TestARollbackToBeforeTheOnlyShardThatDealtWasAddedIsProved(t *testing.T) {
 	})
 }
 
+// putBackWithSlowShard restarts the ledgers on an image, and returns when the store will answer for one shard's mark.
+func (w *world) putBackWithSlowShard(before image, shard ident.Shard) time.Time {
+	restart, slowUntil := w.putBack(before), time.Now().Add(30*time.Second)
+	w.bucket.approached = func(_ *host, a access) {
+		if strings.HasPrefix(a.key, "marks/") && strings.HasSuffix(a.key, fmt.Sprint("/", shard)) {
+			time.Sleep(time.Until(slowUntil))
+		}
+	}
+	restart()
+	return slowUntil
+}
+
 // Only the shard of the lost rerun can see the rollback, and its mark is slow. Another shard's muster finds nothing.
 func TestARerunOnAnIdleShardWaitsForTheShardThatLostTheRunBeforeIt(t *testing.T) {
 	play(t, 3, func(w *world) {
@@ -66,13 +80,7 @@ func TestARerunOnAnIdleShardWaitsForTheShardThatLostTheRunBeforeIt(t *testing.T)
 		w.awaitEnd(lost)
 		shard, keys := must.Get(w.customer.Status(w.ctx, lost.ID())).Shard, fleet.keys()
 
-		restart, slowUntil := w.putBack(before), time.Now().Add(30*time.Second)
-		w.bucket.approached = func(_ *host, a access) {
-			if strings.HasPrefix(a.key, "marks/") && strings.HasSuffix(a.key, fmt.Sprint("/", shard)) {
-				time.Sleep(time.Until(slowUntil))
-			}
-		}
-		restart()
+		slowUntil := w.putBackWithSlowShard(before, shard)
 		briefly, cancel := context.WithTimeout(w.ctx, 3*time.Second)
 		defer cancel()
 		_, _ = w.submit(briefly, w.customer) // It is bound to the slow shard, which cannot answer, so the rerun goes elsewhere.
@@ -83,6 +91,31 @@ func TestARerunOnAnIdleShardWaitsForTheShardThatLostTheRunBeforeIt(t *testing.T)
 		time.Sleep(time.Until(slowUntil))
 		w.expectStopped(fleet, keys)
 	})
+}
+
+func TestAJobWhoseCancellingWasLostWaitsForTheShardThatLostItsRerun(t *testing.T) {
+	failure := perform(t, hangAfter, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		w.timeToWork(fleet, func() {}) // A first stamp from any shard would leave proof at the first.
+		time.Sleep(time.Minute)
+		before, upload := w.imageBeforeAJob(fleet)
+		must.Get(w.customer.Cancel(w.ctx, upload.ID()))
+		time.Sleep(time.Minute)
+		other := must.Get(w.submit(w.ctx, w.customer)) // so that the rerun goes to another shard
+		lost := must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job
+		must.Get(w.customer.Cancel(w.ctx, other.ID()))
+		time.Sleep(time.Minute)
+		fleet.order((*agent.Agent).Resume)
+		w.awaitEnd(lost)
+		shard, keys := must.Get(w.customer.Status(w.ctx, lost.ID())).Shard, fleet.keys()
+		time.Sleep(time.Until(w.putBackWithSlowShard(before, shard)))
+		w.expectStopped(fleet, keys)
+	})
+	if failure != "" && !strings.Contains(failure, "keys have left since the rollback") {
+		t.Fatal(failure)
+	}
+	knownbugs.Expect(t, "lost-cancel-deals-before-the-verdict", failure != "", failure[max(0, strings.LastIndex(failure, "FAILURE")):])
 }
 
 // idleImage finishes an upload, and then takes a backup and an image that lack no stamp. The fleet is left paused.
