@@ -136,6 +136,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [independent-check.md](independent-check.md) | A second check of clients' histories, written from the manuals alone, and what it found. |
 | [baseline.md](baseline.md) | The first complete version and its figures. |
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
+| [cost-of-the-rules.md](cost-of-the-rules.md) | The fixes after `73d01d6` make `capacity` 30% slower, nearly all through the lists of documents. |
 | [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
 | [ledger-alone.md](ledger-alone.md) | Why the ledger misses 8 times PostgreSQL at one task a request, and the trials that did not change that. |
 | [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |

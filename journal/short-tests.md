@@ -28,5 +28,5 @@ In two of those, 22 s after the freeze, only 22 and 23 of 50 machines were at th
 In another of the four, no customer was told of the rollback within a minute. The test is unchanged, and the product has two fixes.
 
 - **The machines.** The first guess was that their tries to escape had backed off. A trace showed no such tries: they did not doubt the placer, and left only to go home. By the code, a placer that is crowded for a moment, as after a restart, asks for 90 s without a ping, and one that then freezes never takes that back.
-  Crowding now multiplies the usual quiet by four. That is 20 s for a small placer, and 90 s as before from 5,000 machines. `scripts/overload` has not been timed since.
+  Crowding now multiplies the usual quiet by four. That is 20 s for a small placer, and 90 s as before from 5,000 machines. `scripts/overload` has not been timed since. The seed then passed 12 runs of 12.
 - **The customers,** by reading. A placer needs the ledgers' leave to store a manifest, and answers 503 without it, whatever the reason. So a submit that met a rollback there waited out all its patience. It now asks the ledgers every 5 s. That was first a call for a ticket, by which each lane wrote to the store, so it now only asks who it is.
