@@ -32,6 +32,9 @@ The checker was wrong more often. It demanded back lost pieces of the register, 
 It blamed an audit that rightly noticed a lost merge, and a job that stood still because the recorder had not repeated a submit which failed with `rolled_back`.
 On a busy host the status names ledgers as slow for minutes on end, which is true, so the recorder's wait for a whole cluster lets that pass, and a placer that it has suspended.
 
+After those fixes, seeds 1 to 10 found nothing at `e57d6a0`, each at its first run there. A model that reviewed the checker found it looser than the docs in three places, which remain:
+a ledger that is wrongly called slow for good passes, any other archive of a job excuses a lost one, and a dry run may omit any rerun that has no key yet.
+
 ## What is left
 
 - A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
