@@ -24,8 +24,9 @@ func TestAFamilyOverTheCapIsRefusedSplitKeptOrAccepted(t *testing.T) {
 	sorted := func(rows string) []string { return slices.Sorted(strings.SplitSeq(rows, "\n")) }
 	wantRows, wantSummary := sorted(p.ok("try", input)), ask[summaryReport](p, "try", input, "--summary")
 
-	for choice, want := range map[string]struct{ sent, most int64 }{"accept": {100, 75}, "split": {100, 50}, "local": {40, 20}} {
-		args := append([]string{"--large-families", choice}, terms...)
+	wants := map[string]struct{ sent, most int64 }{"accept": {100, 75}, "split": {100, 50}, "local": {40, 20}}
+	for _, choice := range []string{"accept", "split", "local"} { // Once the family has been kept, no later job sends it.
+		want, args := wants[choice], append([]string{"--large-families", choice}, terms...)
 		planned := ask[struct{ Exposure exposure }](p, append([]string{"plan"}, args...)...).Exposure
 		job := ask[submitted](p, append([]string{"submit", "--wait", "--fresh-budget"}, args...)...)
 		if job.Exposure != planned || planned.Of.Documents != want.sent || planned.Most.Documents != want.most || planned.Most.Bytes == 0 {
