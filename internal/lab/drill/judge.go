@@ -104,7 +104,7 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 	}
 	slices.Sort(waits)
 	s.GrantWaitP50Ms, s.GrantWaitP99Ms = quantileMs(waits, 0.5), quantileMs(waits, 0.99)
-	s.IdealSeconds, s.FloorSeconds = r.cast.LeastSeconds(finished)
+	s.IdealSeconds, s.FloorSeconds, s.OnlineFloor = r.cast.LeastSeconds(finished)
 	for _, uplink := range r.uplinks {
 		s.StoredBytes += uplink.Stored()
 	}

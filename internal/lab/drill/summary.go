@@ -9,6 +9,7 @@ type Summary struct {
 	Seconds          float64 `json:"seconds"`
 	IdealSeconds     float64 `json:"ideal_seconds"`
 	FloorSeconds     float64 `json:"floor_seconds"`
+	OnlineFloor      float64 `json:"online_floor_seconds"`
 	BusyShare        float64 `json:"busy_share"`
 	Groups           int64   `json:"groups"`
 	Grants           int64   `json:"grants"`

@@ -82,6 +82,7 @@ type JobClass struct {
 	Combine      bool    `json:"combine"`
 	WorkMs       Range   `json:"work_ms"`
 	WorkMsPerKB  float64 `json:"work_ms_per_kb,omitempty"`
+	CombineMs    *Range  `json:"combine_ms,omitempty"` // nil for WorkMs
 	SlowShare    float64 `json:"slow_share,omitempty"`
 	SlowMs       Range   `json:"slow_ms,omitzero"`
 	DataMB       float64 `json:"data_mb,omitempty"`

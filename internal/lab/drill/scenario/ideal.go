@@ -15,13 +15,17 @@ type load struct {
 
 // LeastSeconds gives the least time in which the whole fleet, never idle and never faulty, could produce and check
 // every group of the given jobs. In the ideal no enrollment goes over a full cap, and in the floor none goes over
-// the limit that a job's terms set at its start. Work is taken to be divisible.
-func (c *Cast) LeastSeconds(jobs []*Job) (ideal, floor float64) {
-	speeds := make([]float64, len(c.Enrollments))
+// the limit that a job's terms set at its start. The online floor also counts each machine by its share of time online.
+// Work is taken to be divisible.
+func (c *Cast) LeastSeconds(jobs []*Job) (ideal, floor, onlineFloor float64) {
+	speeds, online := make([]float64, len(c.Enrollments)), make([]float64, len(c.Enrollments))
 	for _, machine := range c.Machines {
-		speeds[machine.Enrollment] += machine.Speed * float64(machine.Cores)
+		speed := machine.Speed * float64(machine.Cores)
+		speeds[machine.Enrollment] += speed
+		online[machine.Enrollment] += speed * c.Fleet[machine.Class].onlineShare()
 	}
 	slices.Sort(speeds)
+	slices.Sort(online)
 
 	var underCaps, underLimits []load
 	for _, job := range jobs {
@@ -31,7 +35,14 @@ func (c *Cast) LeastSeconds(jobs []*Job) (ideal, floor float64) {
 			underLimits = append(underLimits, load{total, perGroup * float64(job.firstLimit(len(speeds)))})
 		}
 	}
-	return secondsFor(underCaps, speeds), secondsFor(underLimits, speeds)
+	return secondsFor(underCaps, speeds), secondsFor(underLimits, speeds), secondsFor(underLimits, online)
+}
+
+func (o *OwnerClass) onlineShare() float64 {
+	if o.Off == 0 {
+		return 1
+	}
+	return float64(o.On / (o.On + o.Off))
 }
 
 // firstLimit is the format's own rule, so that the floor does not move when the ledger chooses a limit between the two.

@@ -39,6 +39,7 @@ func (c Contents) Measure(group uint32) (documents, bytes int) {
 // A Pace says how long each task of a job takes.
 type Pace struct {
 	WorkMs, SlowMs     Range
+	CombineMs          Range
 	SlowShare, MsPerKB float64
 	Contents           Contents
 	Dice               Dice
@@ -47,22 +48,23 @@ type Pace struct {
 // Of returns how long the task keeps a core of speed 1.
 func (p *Pace) Of(task ident.Task) time.Duration {
 	dice := p.Dice.Stream(uint64(task))
+	if task.IsCombine() {
+		return time.Duration(p.CombineMs.At(dice.Float()) * float64(time.Millisecond))
+	}
 	ms := p.WorkMs.At(dice.Float())
-	if !task.IsCombine() {
-		if dice.Chance(p.SlowShare) {
-			ms = p.SlowMs.At(dice.Float())
-		}
-		if p.MsPerKB > 0 {
-			_, bytes := p.Contents.Measure(task.Index())
-			ms += p.MsPerKB * float64(bytes) / 1000
-		}
+	if dice.Chance(p.SlowShare) {
+		ms = p.SlowMs.At(dice.Float())
+	}
+	if p.MsPerKB > 0 {
+		_, bytes := p.Contents.Measure(task.Index())
+		ms += p.MsPerKB * float64(bytes) / 1000
 	}
 	return time.Duration(ms * float64(time.Millisecond))
 }
 
 // timeLimit is the default, unless a task could take longer than that at the given speed.
 func (p *Pace) timeLimit(groups uint32, speed float64) uint32 {
-	longest := p.WorkMs.High / 1000
+	longest := max(p.WorkMs.High, p.CombineMs.High) / 1000
 	if p.SlowShare > 0 || p.MsPerKB > 0 {
 		for group := range groups {
 			longest = max(longest, p.Of(ident.GroupTask(group)).Seconds())

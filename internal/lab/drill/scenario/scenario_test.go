@@ -134,13 +134,13 @@ func TestTheIdealTimeKeepsGiantsUnderTheCap(t *testing.T) {
 		`{"name": "by-size", "groups": 1000, "doc_bytes": 400, "work_ms": 500, "work_ms_per_kb": 250, "cap": 1}`: 10,
 	} {
 		cast := mustDraw(t, fleet+jobs+"]}")
-		if got, _ := leastSeconds(cast); math.Abs(got-want) > 1e-6 {
+		if got, _, _ := leastSeconds(cast); math.Abs(got-want) > 1e-6 {
 			t.Errorf("%s: got %v, want %v", jobs, got, want)
 		}
 	}
 }
 
-func leastSeconds(cast *Cast) (ideal, floor float64) {
+func leastSeconds(cast *Cast) (ideal, floor, onlineFloor float64) {
 	var all []*Job
 	for i := range cast.Work {
 		all = append(all, &cast.Work[i])
@@ -156,8 +156,26 @@ func TestTheFloorKeepsGiantsUnderTheFirstLimit(t *testing.T) {
 		`"cap": 0.2, "merge_margin": 4`: 50,
 		`"cap": 0.05`:                   50, // half of it would take 163 owners
 	} {
-		if _, got := leastSeconds(mustDraw(t, fleet+terms+"}]}")); math.Abs(got-(2000-giantsGroups)/200) > 1e-6 {
+		if _, got, _ := leastSeconds(mustDraw(t, fleet+terms+"}]}")); math.Abs(got-(2000-giantsGroups)/200) > 1e-6 {
 			t.Errorf("%s: got %v", terms, got)
+		}
+	}
+}
+
+func TestTheOnlineFloorCountsEachMachineByItsShareOfTimeOnline(t *testing.T) {
+	_, floor, online := leastSeconds(mustDraw(t, `{"fleet": [{"name": "desk", "owners": 100}, {"name": "lap", "owners": 100, "on_s": 10, "off_s": 30}],
+		"jobs": [{"name": "j", "groups": 1000, "work_ms": 1000, "cap": 0.5}]}`))
+	if math.Abs(floor-10) > 1e-6 || math.Abs(online-16) > 1e-6 {
+		t.Errorf("got a floor of %v, and %v online", floor, online)
+	}
+}
+
+func TestACombineTakesItsOwnTimeEvenIfThatIsNone(t *testing.T) {
+	for ms, want := range map[string]time.Duration{"0": 0, "50": 50 * time.Millisecond, "900000": 15 * time.Minute} {
+		job := mustDraw(t, `{"fleet": [{"name": "a", "owners": 1}], "jobs": [{"name": "j", "groups": 10, "work_ms": 1000, "combine_ms": `+ms+`}]}`).Work[0]
+		combine, group := job.Pace.Of(ident.CombineTask(3)), job.Pace.Of(ident.GroupTask(3))
+		if combine != want || group != time.Second || float64(job.Terms.Function.Seconds) <= want.Seconds() {
+			t.Errorf("%s: a combine takes %v and a group %v, under a limit of %d s", ms, combine, group, job.Terms.Function.Seconds)
 		}
 	}
 }

@@ -117,6 +117,9 @@ func (j JobClass) validate(c *complaints) {
 	c.between("doc_bytes", j.DocBytes, 0, spec.MaxGroupBytes)
 	c.between("work_ms", j.WorkMs, 0, 1000*maxSeconds)
 	c.between("work_ms_per_kb", Exactly(j.WorkMsPerKB), 0, 1e6)
+	if j.CombineMs != nil {
+		c.between("combine_ms", *j.CombineMs, 0, 1000*maxSeconds)
+	}
 	c.between("slow_share", Exactly(j.SlowShare), 0, 1)
 	c.between("slow_ms", j.SlowMs, 0, 1000*maxSeconds)
 	c.unless(j.SlowShare == 0 || j.SlowMs.High > 0, "slow_share needs slow_ms")
