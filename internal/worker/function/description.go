@@ -26,6 +26,7 @@ type description struct {
 	Combine      bool     `json:"combine"`
 	Summarize    bool     `json:"summarize"`
 	Fields       []string `json:"fields"`
+	Vectors      []string `json:"vectors"`
 	ResultBytes  uint32   `json:"result_bytes"`
 	SummaryBytes uint32   `json:"summary_bytes"`
 }
@@ -48,6 +49,11 @@ func parseDescription(output []byte, abi int) (description, error) {
 	for i, name := range d.Fields {
 		if !fieldName.MatchString(name) || slices.Contains(takenNames, name) || slices.Contains(d.Fields[:i], name) {
 			return d, fmt.Errorf("%w: the name of field %d must match %s, and differ from the others and from %q", ErrBadModule, i+1, fieldName, takenNames)
+		}
+	}
+	for _, name := range d.Vectors {
+		if !slices.Contains(d.Fields, name) {
+			return d, fmt.Errorf("%w: each of its vectors must be one of its fields", ErrBadModule)
 		}
 	}
 	return d, nil

@@ -51,11 +51,14 @@ func (p moduleProgram) Each() bool { return p.spec.Format == spec.OneByOne }
 
 func (p moduleProgram) TakesBytes() bool { return p.description.Bytes }
 
-func (p moduleProgram) Fields() []string {
+func (p moduleProgram) Fields() []string { return p.lines().Fields }
+
+// lines describes the module's lines, which in format 0 are only labels.
+func (p moduleProgram) lines() description {
 	if p.spec.Format == 0 {
-		return nil
+		return description{}
 	}
-	return p.description.Fields
+	return p.description
 }
 
 func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
@@ -103,13 +106,14 @@ func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleRe
 		}
 		var line []byte
 		line, output, _ = bytes.Cut(output, []byte("\n"))
-		result.entries = append(result.entries, entry{line: string(line)})
-		if _, err := parseRecord(result.entries[i].line, p.Fields()); err != nil {
+		stored, err := p.lines().store(string(line))
+		if err != nil {
 			return result, err
 		}
-		if most := int(p.spec.ResultBytes); most > 0 && len(line) > most {
-			return result, fmt.Errorf("%w: a line of %d bytes, where the job declares %d", ErrOutputTooLarge, len(line), most)
+		if most := int(p.spec.ResultBytes); most > 0 && len(stored) > most {
+			return result, fmt.Errorf("%w: a line of %d bytes, where the job declares %d", ErrOutputTooLarge, len(stored), most)
 		}
+		result.entries = append(result.entries, entry{line: stored})
 	}
 	switch {
 	case len(output) > 0 && !p.HasOwnCombine():
@@ -145,7 +149,7 @@ func (p moduleProgram) decode(result []byte) (decoded moduleResult, records []Re
 	for i, e := range decoded.entries {
 		if e.failure != exchange.NoFailure {
 			records[i].Failure = e.failure
-		} else if records[i], err = parseRecord(e.line, p.Fields()); err != nil {
+		} else if records[i], err = p.lines().read(e.line); err != nil {
 			return decoded, nil, errBadResult
 		}
 	}

@@ -20,16 +20,18 @@ type Record struct {
 	Failure exchange.Failure
 }
 
-// A Field is one named value of a record: a JSON string, number, boolean or null.
+// A Field is one named value of a record: a JSON string, number, boolean, array or null.
 type Field struct {
 	Name  string
 	Value json.RawMessage
+	// Vector has the numbers of a field that the module declares as one, unless that is null. Value is then their array.
+	Vector []float32
 }
 
 // Text returns the value as a table shows it: a string without its quotes, and nothing for null.
 func (f Field) Text() string {
 	var text string
-	if json.Unmarshal(f.Value, &text) != nil {
+	if bytes.HasPrefix(f.Value, []byte("[")) || json.Unmarshal(f.Value, &text) != nil {
 		return string(f.Value)
 	}
 	return text
@@ -64,10 +66,15 @@ func parseRecord(line string, fields []string) (Record, error) {
 		}
 		record.Label = Field{Value: values[0]}.Text()
 		for i, value := range values[1:] {
-			if value[0] == '[' || value[0] == '{' {
-				return Record{}, fmt.Errorf("%w: the field %s must be a string, number, boolean or null", ErrBadOutput, fields[i])
+			switch value[0] {
+			case '{':
+				return Record{}, fmt.Errorf("%w: the field %s must be a string, number, boolean, array or null", ErrBadOutput, fields[i])
+			case '[': // Its white space could break a table's row.
+				var compact bytes.Buffer
+				_ = json.Compact(&compact, value) // It was just read as JSON.
+				value = compact.Bytes()
 			}
-			record.Fields = append(record.Fields, Field{fields[i], value})
+			record.Fields = append(record.Fields, Field{Name: fields[i], Value: value})
 		}
 	}
 	if !isLabel([]byte(record.Label)) {

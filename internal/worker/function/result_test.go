@@ -169,7 +169,7 @@ func TestFormat0NeverChanges(t *testing.T) {
 }
 
 func TestRecordsAreChecked(t *testing.T) {
-	for _, line := range []string{`a`, `null`, `["a"]`, `["a",1,2]`, `[1,1]`, `["",1]`, `["\u001b",1]`, `["a",[1]]`, `["a",{}]`, `["a",NaN]`, "[\"a\",\"\xff\"]"} {
+	for _, line := range []string{`a`, `null`, `["a"]`, `["a",1,2]`, `[1,1]`, `["",1]`, `["\u001b",1]`, `["a",{}]`, `["a",NaN]`, "[\"a\",\"\xff\"]"} {
 		if _, err := parseRecord(line, []string{"score"}); !errors.Is(err, ErrBadOutput) {
 			t.Errorf("%s: %v", line, err)
 		}

@@ -50,7 +50,7 @@ func (r Record) line() []byte {
 	_ = label.Encode(r.Label)  // Any string can be written.
 	line := bytes.TrimSuffix(start.Bytes(), []byte("\n"))
 	for _, field := range r.Fields {
-		line = append(append(line, ','), field.Value...)
+		line = append(append(line, ','), field.printed()...)
 	}
 	return append(line, ']')
 }

@@ -1,0 +1,105 @@
+package function
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A vector is a field that a module prints as the base64 of little-endian float32s. Text would take three times their
+// room, so a result stores the line with each vector's count in its place, then a newline, and then the numbers' bytes.
+
+const numberBytes = 4
+
+// store checks a line that a module printed, and returns it as a result has it.
+func (d description) store(line string) (string, error) {
+	record, err := parseRecord(line, d.Fields)
+	if err != nil || len(d.Vectors) == 0 {
+		return line, err
+	}
+	var numbers []byte
+	for i, field := range record.Fields {
+		if !d.hasVector(field) {
+			continue
+		}
+		var raw []byte
+		if field.Value[0] != '"' || json.Unmarshal(field.Value, &raw) != nil || readVector(string(raw)) == nil {
+			return "", fmt.Errorf("%w: the vector %s must be null, or the base64 of finite little-endian float32s", ErrBadOutput, field.Name)
+		}
+		record.Fields[i].Value, numbers = strconv.AppendInt(nil, int64(len(raw)/numberBytes), 10), append(numbers, raw...)
+	}
+	return string(record.line()) + "\n" + string(numbers), nil
+}
+
+// read undoes store.
+func (d description) read(stored string) (Record, error) {
+	if len(d.Vectors) == 0 {
+		return parseRecord(stored, d.Fields)
+	}
+	line, numbers, _ := strings.Cut(stored, "\n")
+	record, err := parseRecord(line, d.Fields)
+	for i, field := range record.Fields {
+		if !d.hasVector(field) {
+			continue
+		}
+		count, err := strconv.Atoi(string(field.Value))
+		if err != nil || count < 0 || count > len(numbers)/numberBytes {
+			return Record{}, errBadResult
+		}
+		vector := readVector(numbers[:count*numberBytes])
+		if numbers = numbers[count*numberBytes:]; vector == nil {
+			return Record{}, errBadResult
+		}
+		record.Fields[i] = Field{field.Name, vectorJSON(vector), vector}
+	}
+	return record, err
+}
+
+func (d description) hasVector(field Field) bool {
+	return slices.Contains(d.Vectors, field.Name) && !bytes.Equal(field.Value, []byte("null"))
+}
+
+// readVector returns nil unless raw is whole numbers that JSON can show.
+func readVector(raw string) []float32 {
+	const exponent = 0xff << 23
+	if len(raw)%numberBytes != 0 {
+		return nil
+	}
+	vector := make([]float32, len(raw)/numberBytes)
+	for i := range vector {
+		bits := binary.LittleEndian.Uint32([]byte(raw[i*numberBytes:][:numberBytes]))
+		if bits&exponent == exponent {
+			return nil
+		}
+		vector[i] = math.Float32frombits(bits)
+	}
+	return vector
+}
+
+// vectorJSON gives each number the fewest digits that read back as the same float32.
+func vectorJSON(vector []float32) json.RawMessage {
+	const usualWidth = len("-0.012345678,")
+	text := append(make([]byte, 0, 2+len(vector)*usualWidth), '[')
+	for i, number := range vector {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		text = strconv.AppendFloat(text, float64(number), 'g', -1, 32)
+	}
+	return append(text, ']')
+}
+
+// printed returns a field's value as a module prints it.
+func (f Field) printed() []byte {
+	if f.Vector == nil {
+		return f.Value
+	}
+	raw, _ := binary.Append([]byte{}, binary.LittleEndian, f.Vector) // Numbers have a fixed size.
+	text, _ := json.Marshal(raw)                                     // Any bytes can be written.
+	return text
+}
