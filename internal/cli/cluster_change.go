@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -27,12 +29,13 @@ func (a *app) clusterAddCommand() *cobra.Command {
 		Use:   "add ADDRESS FOLDER",
 		Short: "Add a ledger, and write its folder",
 		Long: "Add a ledger at ADDRESS, and write its config into FOLDER. Once it runs, it takes over its share of the replicas\n" +
-			"and leads new shards. For an address that the cluster already has, this only writes the config again.",
+			"and leads new shards. For an address that the cluster already has, this only writes the config again.\n" +
+			"In a cluster with zones, write ADDRESS as ZONE=HOST:PORT.",
 		Example: "  capline cluster add l6.internal:7400 ledger-6 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.join(cmd.Context(), path, args[0], args[1], func(l layout.Layout) (layout.Layout, error) {
-				if node, known := l.NodeAt(args[0]); known && !node.Leaving {
+			return a.join(cmd.Context(), path, args[0], args[1], func(l layout.Layout, there bool) (layout.Layout, error) {
+				if there {
 					return l, nil
 				}
 				return l.Add(args[0])
@@ -49,6 +52,7 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 		Use:   "replace LEDGER ADDRESS FOLDER",
 		Short: "Give a ledger's place, dead or alive, to a new one",
 		Long: "Give the replicas of the ledger numbered LEDGER to a new one at ADDRESS, and write the new one's config into FOLDER.\n" +
+			"It is in the old one's zone, unless ADDRESS is written ZONE=HOST:PORT.\n" +
 			"A new machine at the same address needs no command: start it with the old config and an empty data folder.\n" +
 			"To undo a replacement that has not finished, replace the new ledger, and give the old one's address.",
 		Example: "  capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger",
@@ -58,8 +62,8 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.join(cmd.Context(), path, args[1], args[2], func(l layout.Layout) (layout.Layout, error) {
-				if node, known := l.NodeAt(args[1]); known && !node.Leaving && departed(l, old) {
+			return a.join(cmd.Context(), path, args[1], args[2], func(l layout.Layout, there bool) (layout.Layout, error) {
+				if there && departed(l, old) {
 					return l, nil
 				}
 				return l.Replace(old, args[1])
@@ -113,15 +117,22 @@ func departed(l layout.Layout, id layout.NodeID) bool {
 	return id <= l.LastNode && (!listed || node.Leaving)
 }
 
-// join makes a change that brings in the ledger at addr, and writes its folder. It is safe to repeat.
-func (a *app) join(ctx context.Context, path, addr, folder string, change func(layout.Layout) (layout.Layout, error)) error {
-	if err := setup.CheckEmpty(folder); err != nil {
+// join makes a change that brings in the ledger at a place, and writes its folder. It is safe to repeat:
+// the change is told whether the ledger is there already.
+func (a *app) join(ctx context.Context, path, place, folder string, change func(l layout.Layout, there bool) (layout.Layout, error)) error {
+	zone, addr, err := layout.ParsePlace(place)
+	if err = cmp.Or(err, setup.CheckEmpty(folder)); err != nil {
 		return usageErrorf("%w", err)
 	}
 	var known bool
 	config, next, err := a.changeLayout(ctx, path, func(l layout.Layout) (layout.Layout, error) {
-		_, known = l.NodeAt(addr)
-		return change(l)
+		var node layout.Node
+		node, known = l.NodeAt(addr)
+		there := known && !node.Leaving
+		if there && zone != "" && zone != node.Zone {
+			return l, fmt.Errorf("%s is ledger %d, which is not in zone %s: change that with `capline cluster zones`", addr, node.ID, zone)
+		}
+		return change(l, there)
 	})
 	if err != nil {
 		return err

@@ -23,10 +23,11 @@ func (a *app) initCommand() *cobra.Command {
 		Short: "Found a cluster for several machines, once",
 		Long: "Make a cluster's secret, a folder for each server, and the first operator's and customer's tokens.\n\n" +
 			"Nothing else makes a cluster, and this contacts no server. Move each server's folder to its machine and start it there.\n" +
-			"A ledger's config holds the cluster secret, which opens every running job: guard it, and keep a copy.",
+			"A ledger's config holds the cluster secret, which opens every running job: guard it, and keep a copy.\n\n" +
+			"Write each address as ZONE=HOST:PORT, in three zones or more, and the cluster outlasts the loss of any one zone.",
 		Example: `  capline init cluster --blobs s3://capline?region=eu-west-1 \
-    --ledgers l1.internal:7400,l2.internal:7400,l3.internal:7400,l4.internal:7400,l5.internal:7400 \
-    --placers a.example.com:7443,b.example.com:7443`,
+    --ledgers a=l1.internal:7400,a=l2.internal:7400,b=l3.internal:7400,b=l4.internal:7400,c=l5.internal:7400 \
+    --placers a=p1.example.com:7443,b=p2.example.com:7443`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			if err := setup.Init(args[0], plan); err != nil {
@@ -39,7 +40,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringSliceVar(&plan.Ledgers, "ledgers", nil, "the ledgers' `addresses`, as the other servers will dial them")
 	flags.StringSliceVar(&plan.Placers, "placers", nil, "the placers' `addresses`, as volunteers and customers will dial them")
 	flags.StringVar(&plan.Blobs, "blobs", "", "the blob store: an s3:// `URL`, or a folder that every server shares")
-	flags.IntVar(&plan.Replicas, "replicas", 0, "copies of each shard, 3 or 5 (default 5 with five ledgers or more, else 3)")
+	flags.IntVar(&plan.Replicas, "replicas", 0, "copies of each shard, 3 or 5 (default 5 if the ledgers and their zones allow it, else 3)")
 	for _, name := range []string{"ledgers", "placers", "blobs"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
@@ -69,7 +70,7 @@ func (a *app) showFounded(dir string, plan setup.Plan) error {
 	if err != nil {
 		return err
 	}
-	folders := serverFolders(dir, first.Layout.Nodes, plan.Placers)
+	folders := serverFolders(dir, first.Layout.Nodes, plan.PlacerAddrs())
 	operator, customer := filepath.Join(dir, setup.OperatorTokenName), filepath.Join(dir, setup.CustomerTokenName)
 	result := map[string]any{"replicas": first.Layout.Replicas, "servers": folders, "operator_token_file": operator, "customer_token_file": customer}
 	return a.emit(result, func(p *page) {

@@ -32,10 +32,12 @@ const (
 type Options struct {
 	// Binary is the capline executable. The default is the running one.
 	Binary string
-	// Dir holds everything. If it already holds a cluster, that one starts again, and the next five fields are ignored.
+	// Dir holds everything. If it already holds a cluster, that one starts again, and the next six fields are ignored.
 	Dir string
 	// Ledgers and Placers default to 3 and 2. Replicas defaults to 3.
 	Ledgers, Placers, Replicas int
+	// Zones, unless zero, is how many zones the ledgers are listed in, zone by zone, and the placers likewise.
+	Zones int
 	// Blobs is the blob store. The default is a folder in Dir.
 	Blobs string
 	// CacheMiB is every placer's setting.
@@ -110,9 +112,17 @@ func (c *Cluster) found() error {
 		}
 	}
 	return setup.Init(c.home, setup.Plan{
-		Ledgers: addrs[:ledgers], Placers: addrs[ledgers:],
+		Ledgers: inZones(addrs[:ledgers], o.Zones), Placers: inZones(addrs[ledgers:], o.Zones),
 		Replicas: cmp.Or(o.Replicas, 3), Blobs: cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")), CacheMiB: o.CacheMiB,
 	})
+}
+
+func inZones(addrs []string, zones int) []string {
+	places := slices.Clone(addrs)
+	for i := 0; i < len(addrs) && zones > 0; i++ {
+		places[i] = layout.Place(fmt.Sprint("zone-", 1+i*zones/len(addrs)), addrs[i])
+	}
+	return places
 }
 
 func (c *Cluster) load() error {
@@ -150,7 +160,8 @@ func (c *Cluster) AdoptLedger(folder string) (*Process, error) {
 		return nil, err
 	}
 	p := c.process("ledger", folder, config.Server)
-	p.Node, p.DataDir = config.Node, config.Data
+	node, _ := config.LatestLayout().Node(config.Node)
+	p.Node, p.DataDir, p.Zone = config.Node, config.Data, node.Zone
 	c.Ledgers = append(c.Ledgers, p)
 	return p, c.ports.reserve(p.Addr)
 }
@@ -160,7 +171,9 @@ func (c *Cluster) adoptPlacer(folder string) error {
 	if err != nil {
 		return err
 	}
-	c.Placers = append(c.Placers, c.process("placer", folder, config.Server))
+	p := c.process("placer", folder, config.Server)
+	p.Zone = config.Zone
+	c.Placers = append(c.Placers, p)
 	return c.ports.reserve(config.Listen)
 }
 

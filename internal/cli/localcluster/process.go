@@ -17,6 +17,8 @@ const stopTimeout = 5 * time.Second
 
 // A Process is one server, through all its restarts. It is safe for concurrent use.
 type Process struct {
+	// Zone is empty in a cluster without zones.
+	Zone string
 	// Role is "ledger" or "placer", and Name is like "ledger-1".
 	Role, Name        string
 	Addr, MetricsAddr string

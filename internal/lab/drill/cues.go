@@ -88,6 +88,10 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 	case scenario.ThrottleStore:
 		r.stage.Store.Enforce(s3front.Rules{SlowDown: func(_, key string) bool { return strings.Contains(key, "/packs/") }})
 		return "every read of a pack", func() error { r.stage.Store.Enforce(s3front.Rules{}); return nil }, nil
+	case scenario.SlowStore:
+		dice := r.cast.EventDice(n)
+		heal := r.stage.Store.Slow(*event.Share, scenario.Seconds(*event.DelayMs/1000).Duration(), dice.Uint64())
+		return fmt.Sprintf("%g%% of its requests", 100**event.Share), func() error { heal(); return nil }, nil
 	case scenario.PauseMachines, scenario.DropMachines:
 		fault, machines := fleet.Paused, r.cast.MachinesHit(n)
 		if event.Do == scenario.DropMachines {
@@ -100,7 +104,7 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 		r.rolledBack.Store(true)
 	}
 	var shard ident.Shard
-	if event.Target == scenario.Leader || event.Target == scenario.Follower {
+	if event.Target.GoesByLeader() {
 		for shard = r.busiestShard(); shard == 0; shard = r.busiestShard() {
 			if !sleep.For(ctx, tick) {
 				return "", nil, ctx.Err()

@@ -1,5 +1,5 @@
 // Package escrow checks the blob store's word later. A store may confirm a write that a power cut then takes, so each
-// blob that cannot be replaced also stays on two ledgers' synced disks. It leaves them once a read, Hold or more after
+// blob that cannot be replaced also stays on two ledgers' synced disks, in two zones. It leaves them once a read, Hold or more after
 // its last write, finds it whole in the store. Until then it is written again whenever the store lacks it.
 //
 // Three rules keep that right with no log, no clock that two hosts share, and no record of deletions:
@@ -105,7 +105,7 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	}
 	if held := s.ask(ctx, look, scope(key)); len(held) > 0 {
 		var err error
-		if len(held) == 1 { // The first call failed halfway, and its caller takes this one for success.
+		if !layout.AnyApart(holders(held)) { // The first call failed halfway, and its caller takes this one for success.
 			err = s.keepAgain(ctx, held)
 		}
 		return cmp.Or(err, fmt.Errorf("blob %s: %w", key, blob.ErrExists))
@@ -148,9 +148,10 @@ func (s *Store) keep(ctx context.Context, d *draft) error {
 	if d.refusal != nil {
 		return s.keepElsewhere(ctx, label{Key: d.Key, Digest: ident.Hash(d.sum.Sum(nil))}, d.refusal)
 	}
+	self, _ := s.ledgers()
 	here := make(chan error, 1)
 	go func() { here <- d.commit() }()
-	return errors.Join(s.place(ctx, d.label, func() (io.ReadCloser, error) { return io.NopCloser(d.reader()), nil }, anyLedger), <-here)
+	return errors.Join(s.place(ctx, d.label, func() (io.ReadCloser, error) { return io.NopCloser(d.reader()), nil }, self.Apart), <-here)
 }
 
 // keepElsewhere gives two other ledgers what the store has, so that a leader whose disk takes no copy stops nothing.
@@ -158,11 +159,11 @@ func (s *Store) keepElsewhere(ctx context.Context, l label, refusal error) error
 	s.config.Logger.Warn("this ledger's disk takes no copy of a recent blob, so two others must", "blob", l.Key, "error", refusal)
 	var err error
 	held := s.ask(ctx, renew, scope(l.Key)) // The key may have been put before.
-	for placed := 0; placed < 2 && len(held) < 2 && err == nil; placed++ {
-		err = s.place(ctx, l, func() (io.ReadCloser, error) { return s.Store.Get(ctx, l.Key) }, lacking(held))
+	for placed := 0; placed < 2 && !layout.AnyApart(holders(held)) && err == nil; placed++ {
+		err = s.place(ctx, l, func() (io.ReadCloser, error) { return s.Store.Get(ctx, l.Key) }, apartFrom(holders(held)))
 		held = s.ask(ctx, census, scope(l.Key))
 	}
-	if len(held) < 2 {
+	if !layout.AnyApart(holders(held)) {
 		return fmt.Errorf("fewer than two ledgers take a copy of %s: %w", l.Key, errors.Join(refusal, err))
 	}
 	return nil

@@ -48,10 +48,17 @@ type holding struct {
 	holder layout.Node
 }
 
-// lacking picks the ledgers that have none of some copies.
-func lacking(held []holding) func(layout.Node) bool {
+func holders(held []holding) (nodes []layout.Node) {
+	for _, h := range held {
+		nodes = append(nodes, h.holder)
+	}
+	return nodes
+}
+
+// apartFrom picks the ledgers that would outlast some holders, which may fail together.
+func apartFrom(holders []layout.Node) func(layout.Node) bool {
 	return func(node layout.Node) bool {
-		return !slices.ContainsFunc(held, func(h holding) bool { return h.holder.ID == node.ID })
+		return !slices.ContainsFunc(holders, func(holder layout.Node) bool { return !node.Apart(holder) })
 	}
 }
 
@@ -101,7 +108,7 @@ func (s *Store) ledgers() (self layout.Node, others []layout.Node) {
 
 // ask puts a question to every ledger, and returns the copies of those that answer, this one's first.
 //
-// Two ledgers have each copy, so the answers of all but one show every key, and one that is frozen delays little.
+// Two ledgers that are apart have each copy, so the answers of all but one, or one zone, show every key, and one that is frozen delays little.
 // A ledger that is down has given no answer, however soon that shows. Several that are away are waited for once, and then the store's word stands.
 func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 	if !s.covers(about) {
@@ -120,10 +127,10 @@ func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 			replies <- reply{node, theirs, answered}
 		}()
 	}
-	unheard := len(awaited) + 1
+	unheard := slices.Clone(awaited)
 	hear := func(r reply) {
 		if r.answered {
-			unheard--
+			unheard = slices.DeleteFunc(unheard, func(node layout.Node) bool { return node == r.from })
 		}
 		awaited = slices.DeleteFunc(awaited, func(node layout.Node) bool { return node == r.from })
 		for _, h := range r.held {
@@ -140,7 +147,7 @@ func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 			straggling = nil
 		case <-ctx.Done():
 		}
-		if straggling == nil && (unheard == 1 && v != census || !slices.ContainsFunc(awaited, s.answers)) {
+		if straggling == nil && (!layout.AnyApart(unheard) && v != census || !slices.ContainsFunc(awaited, s.answers)) {
 			break
 		}
 	}

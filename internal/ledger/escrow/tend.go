@@ -203,22 +203,19 @@ func (s *Store) survey(ctx context.Context) map[string][]holding {
 	return elsewhere
 }
 
-// isShort reports whether fewer than two ledgers that stay have a copy, counting this one and the others.
-func (s *Store) isShort(others []holding) bool {
+// staying lists the ledgers that have a copy and are not leaving, among this one and the others.
+func (s *Store) staying(others []holding) []layout.Node {
 	self, _ := s.ledgers()
-	staying := 0
-	for _, h := range append(others, holding{holder: self}) {
-		if !h.holder.Leaving {
-			staying++
-		}
-	}
-	return staying < 2
+	return slices.DeleteFunc(append(holders(others), self), func(node layout.Node) bool { return node.Leaving })
 }
+
+// isShort reports whether the loss of one ledger or zone could take every copy that stays.
+func (s *Store) isShort(others []holding) bool { return !layout.AnyApart(s.staying(others)) }
 
 // passOn gives a copy to one more ledger that stays.
 func (s *Store) passOn(ctx context.Context, l label, others []holding) error {
 	return s.place(ctx, l, func() (io.ReadCloser, error) { return s.shelf.open(ctx, l.Key) }, func(node layout.Node) bool {
-		return !node.Leaving && lacking(others)(node)
+		return !node.Leaving && apartFrom(s.staying(others))(node)
 	})
 }
 

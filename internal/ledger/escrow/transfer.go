@@ -105,8 +105,6 @@ func (s *Store) openAny(ctx context.Context, held []holding) (body io.ReadCloser
 	return body, err
 }
 
-func anyLedger(layout.Node) bool { return true }
-
 // partners lists the other ledgers that suit, the best first: those that answer, and among them those that stay.
 func (s *Store) partners(suits func(layout.Node) bool) []layout.Node {
 	_, others := s.ledgers()

@@ -47,7 +47,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 	config.Server = Server{Blobs: blobs, Rehearsal: &Rehearsal{Of: config.Vault().Root(), Reads: config.Blobs}}
 	operator, placers := api.NewSecret(), foundPlacers(state, plan)
 	state.Rehearse(operator.Hash())
-	config.Incarnation, config.Layout, config.PublicPlacers = newIncarnation(), state.Layout(), plan.Placers
+	config.Incarnation, config.Layout, config.PublicPlacers = newIncarnation(), state.Layout(), plan.PlacerAddrs()
 	var first bytes.Buffer
 	if err := state.Snapshot()(&first); err != nil {
 		return err
@@ -57,7 +57,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 		return errors.Join(
 			writeLedgers(dir, config, states, newStore),
 			writePlacers(dir, config, plan, placers),
-			config.writeToken(filepath.Join(dir, OperatorTokenName), api.Operator, operator, plan.Placers),
+			config.writeToken(filepath.Join(dir, OperatorTokenName), api.Operator, operator),
 		)
 	})
 }

@@ -21,10 +21,10 @@ func (l Layout) next() Layout {
 }
 
 // Add returns the layout with one more node, which gets new shards to lead and its share of the replicas.
-func (l Layout) Add(addr string) (Layout, error) {
+func (l Layout) Add(place string) (Layout, error) {
 	l = l.next()
-	added, err := l.bringIn(addr)
-	if err != nil {
+	added, err := l.bringIn(place, "")
+	if err = cmp.Or(err, l.checkZones()); err != nil {
 		return Layout{}, err
 	}
 	for l.shardCount() < ShardsPerNode*len(l.staying()) && len(l.Groups) < maxGroups {
@@ -46,9 +46,12 @@ func (l Layout) Remove(id NodeID) (Layout, error) {
 	if left := len(l.staying()); left < l.Replicas {
 		return Layout{}, fmt.Errorf("that would leave %d ledgers for %d replicas: replace ledger %d, or add another first", left, l.Replicas, id)
 	}
+	if err := l.checkZones(); err != nil {
+		return Layout{}, err
+	}
 	for i := range l.Groups {
 		if group := &l.Groups[i]; !group.Abandoned() {
-			group.Members = slices.DeleteFunc(group.Members, func(member NodeID) bool { return member == id })
+			group.Members = without(group.Members, id)
 			l.fill(group)
 		}
 	}
@@ -56,16 +59,18 @@ func (l Layout) Remove(id NodeID) (Layout, error) {
 	return l, nil
 }
 
-// Replace returns the layout in which a node is leaving, and a new one has exactly its place.
-func (l Layout) Replace(id NodeID, addr string) (Layout, error) {
+// Replace returns the layout in which a node is leaving, and a new one has its replicas. That one is in the same zone
+// unless the place names another, and then has those that its zone may hold.
+func (l Layout) Replace(id NodeID, place string) (Layout, error) {
 	l = l.next()
 	if err := l.retire(id); err != nil {
 		return Layout{}, err
 	}
-	if node, _ := l.NodeAt(addr); node.ID == id {
+	old, _ := l.Node(id)
+	if _, addr, _ := ParsePlace(place); addr == old.Addr {
 		return Layout{}, fmt.Errorf("ledger %d already has the address %s, where a new machine needs no command: start it with that ledger's config and an empty data folder", id, addr)
 	}
-	successor, err := l.bringIn(addr)
+	successor, err := l.bringIn(place, old.Zone)
 	if err != nil {
 		return Layout{}, err
 	}
@@ -74,7 +79,7 @@ func (l Layout) Replace(id NodeID, addr string) (Layout, error) {
 			group.Members[i] = successor
 		}
 	}
-	return l, nil
+	return l, l.separate()
 }
 
 // Advance returns the next layout if health shows that a change has finished:
@@ -104,12 +109,16 @@ func (l Layout) Changing() bool {
 }
 
 // bringIn adds a node, or takes back the one that is leaving that address. So a change that cannot finish can be undone.
-func (l *Layout) bringIn(addr string) (NodeID, error) {
+func (l *Layout) bringIn(place, defaultZone string) (NodeID, error) {
+	zone, addr, err := ParsePlace(place)
+	if err != nil {
+		return 0, err
+	}
 	if i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Addr == addr && n.Leaving }); i >= 0 {
-		l.Nodes[i].Leaving = false
+		l.Nodes[i].Leaving, l.Nodes[i].Zone = false, cmp.Or(zone, l.Nodes[i].Zone, defaultZone)
 		return l.Nodes[i].ID, nil
 	}
-	err := l.appendNode(addr)
+	err = l.appendNode(zone, addr)
 	return l.LastNode, err
 }
 
@@ -156,8 +165,19 @@ func (l Layout) fill(group *Group) {
 	nodes := l.staying()
 	slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(l.held(a.ID), l.held(b.ID)) })
 	for _, node := range nodes {
-		if len(group.Members) < l.Replicas && !slices.Contains(group.Members, node.ID) {
+		if len(group.Members) < l.Replicas && l.admits(group.Members, node.ID) {
 			group.Members = append(group.Members, node.ID)
+		}
+	}
+}
+
+// even moves replicas and leads until no such move evens out the nodes any further.
+func (l Layout) even() {
+	for moved := true; moved; {
+		moved = false
+		l.spreadLeaders()
+		for _, node := range l.staying() {
+			moved = l.takeOverOne(node.ID) || moved
 		}
 	}
 }
@@ -171,7 +191,7 @@ func (l Layout) takeOverOne(id NodeID) bool {
 			continue
 		}
 		for i := 1; i < len(group.Members); i++ {
-			if held := l.held(group.Members[i]); held > most {
+			if held := l.held(group.Members[i]); held > most && l.admits(without(group.Members, group.Members[i]), id) {
 				best, most = &group.Members[i], held
 			}
 		}

@@ -32,6 +32,7 @@ type NodeID uint32
 type Node struct {
 	ID   NodeID `json:"id"`
 	Addr string `json:"addr"`
+	Zone string `json:"zone,omitempty"`
 	// Leaving nodes are assigned nothing, and are dropped once no group has them as a member.
 	Leaving bool `json:"leaving,omitempty"`
 }
@@ -60,31 +61,31 @@ type Layout struct {
 	AddedPlacers []string `json:"added_placers,omitempty"`
 }
 
-// New lays out a new cluster.
-func New(addrs []string, replicas int) (Layout, error) { return Spread(addrs, replicas, 0) }
+// New lays out a new cluster, whose ledgers are at places that ParsePlace reads.
+func New(places []string, replicas int) (Layout, error) { return Spread(places, replicas, 0) }
 
 // Spread lays out a new cluster with at least so many shards.
-func Spread(addrs []string, replicas, shards int) (Layout, error) {
+func Spread(places []string, replicas, shards int) (Layout, error) {
 	if replicas != 3 && replicas != 5 {
 		return Layout{}, fmt.Errorf("a cluster keeps 3 or 5 replicas, not %d", replicas)
 	}
-	if len(addrs) < replicas {
-		return Layout{}, fmt.Errorf("%d replicas need at least %d ledgers, and there are %d", replicas, replicas, len(addrs))
+	if len(places) < replicas {
+		return Layout{}, fmt.Errorf("%d replicas need at least %d ledgers, and there are %d", replicas, replicas, len(places))
 	}
 	l := Layout{Version: 1, Replicas: replicas}
-	for _, addr := range addrs {
-		if err := l.appendNode(addr); err != nil {
+	for _, place := range places {
+		if _, err := l.bringIn(place, ""); err != nil {
 			return Layout{}, err
 		}
 	}
-	for id := range 1 + max(shards, ShardsPerNode*len(addrs)) {
+	for id := range 1 + max(shards, ShardsPerNode*len(places)) {
 		group := Group{ID: ident.Shard(id)}
 		for i := range replicas {
-			group.Members = append(group.Members, l.Nodes[(id+i)%len(addrs)].ID)
+			group.Members = append(group.Members, l.Nodes[(id+i)%len(places)].ID)
 		}
 		l.Groups = append(l.Groups, group)
 	}
-	return l, nil
+	return l, l.separate()
 }
 
 var hostPattern = regexp.MustCompile(`^[\w.:-]+$`)
@@ -99,10 +100,7 @@ func CheckAddr(addr string) error {
 	return nil
 }
 
-func (l *Layout) appendNode(addr string) error {
-	if err := CheckAddr(addr); err != nil {
-		return err
-	}
+func (l *Layout) appendNode(zone, addr string) error {
 	if node, taken := l.NodeAt(addr); taken {
 		return fmt.Errorf("ledger %d already has the address %s", node.ID, addr)
 	}
@@ -110,7 +108,7 @@ func (l *Layout) appendNode(addr string) error {
 		return fmt.Errorf("a cluster has at most %d ledgers", MaxNodes)
 	}
 	l.LastNode++
-	l.Nodes = append(l.Nodes, Node{ID: l.LastNode, Addr: addr})
+	l.Nodes = append(l.Nodes, Node{ID: l.LastNode, Addr: addr, Zone: zone})
 	return nil
 }
 

@@ -27,9 +27,7 @@ type leadership struct {
 // FollowLeaders notes who leads each shard until ctx ends, if any event aims by that. A fault may come
 // when a shard has no leader, and then hits the one that led last.
 func (in *Injector) FollowLeaders(ctx context.Context) {
-	wanted := slices.ContainsFunc(in.events, func(e scenario.Event) bool {
-		return e.Target == scenario.Leader || e.Target == scenario.Follower
-	})
+	wanted := slices.ContainsFunc(in.events, func(e scenario.Event) bool { return e.Target.GoesByLeader() })
 	for ; wanted; wanted = sleep.For(ctx, surveyEvery) {
 		in.survey(ctx)
 	}
@@ -81,6 +79,9 @@ func (in *Injector) aim(target scenario.Target, shard ident.Shard, dice *scenari
 			}
 		}
 		return oneOf(in.serversOf(followers...), dice)
+	case scenario.Zone:
+		zone := in.cluster.Ledger(leader).Zone
+		return in.serversOf(slices.DeleteFunc(in.cluster.Processes(), func(p *localcluster.Process) bool { return p.Zone != zone })...)
 	case scenario.AllLedgers:
 		return in.serversOf(in.cluster.Ledgers...)
 	case scenario.OnePlacer:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -107,7 +108,7 @@ func (f Fault) Undo() (err error) {
 
 // Inflict makes an event happen. shard holds the job with most work left, and dice breaks ties between targets.
 func (in *Injector) Inflict(ctx context.Context, event scenario.Event, shard ident.Shard, dice scenario.Dice) (Fault, error) {
-	if event.Target == scenario.Leader || event.Target == scenario.Follower {
+	if event.Target.GoesByLeader() {
 		if err := in.awaitLeader(ctx, shard); err != nil {
 			return Fault{}, err
 		}
@@ -144,7 +145,7 @@ func (in *Injector) hit(s *server, event scenario.Event) (note string, undo func
 	case scenario.Pause:
 		return "", s.resume, s.pause()
 	case scenario.Isolate:
-		return "", in.isolate(s), nil
+		return "", in.isolate(s, event.Target), nil
 	}
 	// A kill can take a while, and the copy that a rollback needs must not be dropped as too old meanwhile.
 	s.diskMu.Lock()
@@ -165,15 +166,17 @@ func (in *Injector) hit(s *server, event scenario.Event) (note string, undo func
 }
 
 // isolate silences the links between a ledger and the other ledgers, or from a placer to every ledger.
-func (in *Injector) isolate(s *server) (undo func() error) {
+// A server whose zone is the target loses every server of the other zones.
+func (in *Injector) isolate(s *server, target scenario.Target) (undo func() error) {
+	others := slices.DeleteFunc(in.cluster.Processes(), func(p *localcluster.Process) bool {
+		if target == scenario.Zone {
+			return p.Zone == s.Zone
+		}
+		return p == s.Process || p.DataDir == ""
+	})
 	var links []*latch.Latch
-	for _, ledger := range in.cluster.Ledgers {
-		if ledger == s.Process {
-			continue
-		}
-		if links = append(links, in.network.link(s.Name, ledger.Addr)); s.DataDir != "" {
-			links = append(links, in.network.link(ledger.Name, s.Addr))
-		}
+	for _, other := range others {
+		links = append(links, in.network.link(s.Name, other.Addr), in.network.link(other.Name, s.Addr))
 	}
 	s.cuts++
 	for _, link := range links {

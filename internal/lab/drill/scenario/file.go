@@ -28,6 +28,8 @@ type Cluster struct {
 	Placers int `json:"placers"`
 	// Replicas is how many ledgers hold each shard. Zero means ReplicaCount's default.
 	Replicas int `json:"replicas,omitempty"`
+	// Zones is how many zones the servers are in, or zero.
+	Zones int `json:"zones,omitempty"`
 	// CacheMiB is each placer's setting. Zero leaves it to the placer.
 	CacheMiB int64 `json:"cache_mib,omitempty"`
 	// StoreMs, if set, puts the blobs behind an S3 interface that takes so long to answer.
@@ -127,6 +129,8 @@ type Event struct {
 	Target Target   `json:"target,omitempty"`
 	Age    *Seconds `json:"age_s,omitempty"`
 	Period *Seconds `json:"period_s,omitempty"`
+	// DelayMs is how much longer a slow store's slow requests wait.
+	DelayMs *float64 `json:"delay_ms,omitempty"`
 }
 
 // PeriodOrDefault is the time in which starved servers are stopped once and run once.
@@ -158,6 +162,7 @@ const (
 	Starve        Action = "starve"
 	Isolate       Action = "isolate"
 	ThrottleStore Action = "throttle_store"
+	SlowStore     Action = "slow_store"
 	Wipe          Action = "wipe"
 	Rollback      Action = "rollback"
 )
@@ -172,7 +177,11 @@ const (
 	AllLedgers Target = "ledgers"
 	OnePlacer  Target = "placer"
 	AllPlacers Target = "placers"
+	Zone       Target = "zone"
 )
+
+// GoesByLeader reports whether the target depends on who leads the busiest shard.
+func (t Target) GoesByLeader() bool { return t == Leader || t == Follower || t == Zone }
 
 // Seconds is a length of time as a drill file gives it.
 type Seconds float64

@@ -59,7 +59,7 @@ func (f *File) Validate() error {
 	replicas := f.Cluster.ReplicaCount()
 	c.unless(replicas == 3 || replicas == 5 && f.Cluster.Ledgers >= 5, "cluster.replicas must be 3 or 5, and at most the ledgers")
 	c.between("cluster.cache_mib", Exactly(float64(f.Cluster.CacheMiB)), 0, 1<<30)
-	c.unless(f.Cluster.StoreMs != nil || !slices.ContainsFunc(f.Events, func(e Event) bool { return e.Do == ThrottleStore }), "throttle_store needs cluster.store_ms")
+	c.unless(f.Cluster.Zones == 0 || f.Cluster.Zones >= 3 && f.Cluster.Zones <= f.Cluster.Ledgers, "cluster.zones must be at least 3, and at most the ledgers")
 	if f.Cluster.StoreMs != nil {
 		c.between("cluster.store_ms", Exactly(*f.Cluster.StoreMs), 0, maxDelayMs)
 	}
@@ -80,6 +80,8 @@ func (f *File) Validate() error {
 	for i, event := range f.Events {
 		c.where = fmt.Sprintf("events[%d]: ", i)
 		event.validate(&c)
+		c.unless(f.Cluster.StoreMs != nil || !event.OnStore(), "%s needs cluster.store_ms", event.Do)
+		c.unless(f.Cluster.Zones != 0 || event.Target != Zone, "the target zone needs cluster.zones")
 		c.unless(event.Class == "" || classes[event.Class], "the fleet has no class %q", event.Class)
 		for _, name := range event.Owners {
 			_, known := f.enrollmentNamed(name)
@@ -140,12 +142,15 @@ func (j JobClass) validate(c *complaints) {
 	}
 }
 
+// OnStore reports whether the event is a fault of the blob store.
+func (e Event) OnStore() bool { return e.Do == ThrottleStore || e.Do == SlowStore }
+
 func (e Event) validate(c *complaints) {
 	onMachines := e.Do == PauseMachines || e.Do == DropMachines
 	onServers := slices.Contains([]Action{Kill, Pause, Starve, Isolate, Wipe, Rollback}, e.Do)
 	onOwners := e.Do == Merge || e.Do == Suspend
-	if !onMachines && !onServers && !onOwners && e.Do != ThrottleStore {
-		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, suspend, kill, pause, starve, isolate, wipe, rollback or throttle_store", e.Do)
+	if !onMachines && !onServers && !onOwners && !e.OnStore() {
+		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, suspend, kill, pause, starve, isolate, wipe, rollback, throttle_store or slow_store", e.Do)
 		return
 	}
 	field := func(name string, given, wanted bool) {
@@ -153,7 +158,8 @@ func (e Event) validate(c *complaints) {
 		c.unless(wanted || !given, "%s takes no %s", e.Do, name)
 	}
 	field("at", e.At != nil, true)
-	field("share", e.Share != nil, onMachines || e.Do == Starve)
+	field("share", e.Share != nil, onMachines || e.Do == Starve || e.Do == SlowStore)
+	field("delay_ms", e.DelayMs != nil, e.Do == SlowStore)
 	field("class", e.Class != "", onMachines && e.Class != "")
 	field("owners", len(e.Owners) > 0, onOwners)
 	field("target", e.Target != "", onServers)
@@ -165,10 +171,11 @@ func (e Event) validate(c *complaints) {
 	c.unless(e.Share == nil || *e.Share >= 0 && *e.Share <= 1, "share must be from 0 to 1")
 	c.unless(e.Share == nil || *e.Share > 0 || e.Do != Starve, "starve needs a share above 0: use pause for none")
 	c.unless(e.Period == nil || *e.Period >= leastPeriod && *e.Period <= maxSeconds, "period_s must be from %v to %d", leastPeriod, maxSeconds)
+	c.unless(e.DelayMs == nil || *e.DelayMs >= 0 && *e.DelayMs <= maxDelayMs, "delay_ms must be from 0 to %d", maxDelayMs)
 	c.unless(e.For == nil || *e.For >= 0 && *e.For <= maxSeconds, "for_s must be from 0 to %d", maxSeconds)
 	c.unless(e.Age == nil || *e.Age >= 0 && *e.Age <= maxSeconds, "age_s must be from 0 to %d", maxSeconds)
-	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers}, e.Target),
-		"target is %q, but must be leader, follower, ledgers, placer or placers", e.Target)
+	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers, Zone}, e.Target),
+		"target is %q, but must be leader, follower, ledgers, placer, placers or zone", e.Target)
 	c.unless(e.Target != AllLedgers || e.Do != Wipe, "wipe cannot hit all ledgers: no disk would be left")
 }
 

@@ -75,7 +75,7 @@ type Stage struct {
 // Fits reports why a drill cannot run with these options, before anything is started.
 func Fits(cast *scenario.Cast, options Options) error {
 	for _, event := range cast.Events {
-		if event.Target != "" && options.Attach != "" {
+		if (event.Target != "" || event.OnStore()) && options.Attach != "" {
 			return fmt.Errorf("%s: the drill did not start these servers, so take the event out and make the fault from outside", event)
 		}
 		if err := faults.Supported(event); err != nil {
@@ -127,7 +127,7 @@ func (s *Stage) startCluster(ctx context.Context) (token string, err error) {
 	shape := s.cast.Cluster
 	options := localcluster.Options{
 		Binary: s.options.Binary, Dir: s.options.Dir, Blobs: s.options.Blobs,
-		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(), CacheMiB: shape.CacheMiB, Env: s.serverEnv,
+		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(), Zones: shape.Zones, CacheMiB: shape.CacheMiB, Env: s.serverEnv,
 	}
 	if shape.StoreMs != nil {
 		s.Store, err = s3front.Start(s3front.Options{
