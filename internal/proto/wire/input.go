@@ -122,3 +122,11 @@ func (w *WantModule) Decode(body []byte) error {
 	w.Offset = readAtMost[uint32](&r, MaxInput)
 	return exchange.Finish(&r)
 }
+
+// Continue appends the part of the piece that continues an item. The rest is from a transfer that the machine has outrun or restarted.
+func (p *Piece) Continue(item []byte) []byte {
+	if known := len(item) - int(p.Offset); known >= 0 && known < len(p.Data) {
+		return append(item, p.Data[known:]...)
+	}
+	return item
+}

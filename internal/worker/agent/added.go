@@ -50,6 +50,6 @@ func (a *Agent) learnPlacers(reply *exchange.BeatReply, now moment) {
 		l.fail(errWithdrawn)
 	}
 	if a.config.Save != nil {
-		a.workers.Go(a.saveIdentity)
+		a.loop.Go(a.saveIdentity)
 	}
 }

@@ -1,5 +1,6 @@
-// Package agent is the volunteer's side of Capline. It keeps a queue of tasks from all shards and jobs, decrypts and
-// computes each in memory as soon as a core is free, and reports results in the same message that tops the queue up.
+// Package agent is the volunteer's side of Capline. It speaks the machines' protocol: it holds tasks from all shards and jobs,
+// hands each to its runner once the input is whole, and reports results in the same message that asks for more.
+// Its fetcher brings modules and data over the same connection.
 //
 // It writes nothing to disk but its identity and functions' data. After a restart the ledger gives it the tasks that it held again, at no new charge.
 // It reads only the monotonic clock. An idle agent is one goroutine, whose read deadline is its only timer,
@@ -25,10 +26,12 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/pki"
-	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/datacache"
+	"capline/internal/worker/fetcher"
 	"capline/internal/worker/function"
+	"capline/internal/worker/loop"
+	"capline/internal/worker/runner"
 )
 
 // MaxCores is the most tasks that an agent runs at once. It leaves room to hold as many again at one shard.
@@ -51,7 +54,7 @@ type Config struct {
 	// DownloadRate, unless it is zero, limits the input to so many bytes a second. It is at least LeastDownloadRate.
 	DownloadRate int64
 	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
-	Data DataStore
+	Data fetcher.Store
 	// Save keeps an identity that has changed, as it does with new stamps, and when the cluster is restored or gains a placer.
 	Save func(Identity) error
 	// Loader may be shared by many agents, which then compile each module once.
@@ -144,15 +147,14 @@ type Agent struct {
 	// Only the goroutine that reads the connection changes them, under the lock.
 	placers  []string
 	log      *slog.Logger
-	born     time.Time
 	instance uint64
 	ran      atomic.Bool
-	workers  sync.WaitGroup
 	saving   sync.Mutex
-	// garbage is the bytes of large buffers that have been dropped since Config.Collect.
-	garbage atomic.Int64
 
-	mu       sync.Mutex
+	// loop has the lock, which guards the rest.
+	loop     loop.Loop
+	runner   *runner.Runner
+	fetcher  *fetcher.Fetcher
 	identity Identity
 	channel  keys.Channel
 	stamps   stampBook
@@ -160,8 +162,7 @@ type Agent struct {
 	wish      State
 	suspended bool
 	stats     Stats
-	// ctx lasts as long as Run, and finish ends it.
-	ctx    context.Context
+	// finish ends Run.
 	finish context.CancelCauseFunc
 	// link is nil between connections.
 	link *link
@@ -177,36 +178,13 @@ type Agent struct {
 	// beatWithBid is set once a heartbeat has left beside a bid, from which the directory learns what the machine lends.
 	beatWithBid bool
 
-	// tally counts the tasks of all lanes, and queue holds the ready ones in the order in which they start.
-	tally   tally
-	queue   []*task
-	modules []*download
-	data    []*dataFile
-	parts   []*partDownload
-	// busy counts the cores that have a task, and shownBusy is what Hooks.Busy was last told.
-	busy, shownBusy int
-	workedAt        moment
-	// faults counts the machine's own since it last did such work well.
-	faults int
-	// shunned lists the jobs that its bids leave out, and setbacks has those that it rests from or lately did.
-	// missed is set while a task whose input has failed may be held.
-	shunned  []ident.Job
-	setbacks []*setback
-	missed   bool
-	turns    turns
-	// unfit is set, beside Stats.Trouble, if not even the built-in function works.
-	unfit bool
-	// recordBytes and workspaceBytes are the memory in use. taskBytes is what the latest task needs of both.
-	recordBytes, workspaceBytes, taskBytes int64
-	// bufferBytes is the part of workspaceBytes that is in this process.
-	bufferBytes int64
-	// dataReaders counts the running tasks that read each file, and dataBytes is the size of those files.
-	dataReaders map[spec.Data]int
-	dataBytes   int64
+	// tally counts the tasks of all lanes.
+	tally tally
+	// shunned lists the jobs that its bids leave out. missed is set while a task whose input has failed may be held.
+	shunned []ident.Job
+	missed  bool
 
 	pace pace
-	// downloadAt is when Config.DownloadRate next allows input.
-	downloadAt moment
 	// inputMoves counts the connections that have ended since a record last came whole.
 	inputMoves int
 }
@@ -246,7 +224,8 @@ func New(identity Identity, config Config) (*Agent, error) {
 	if config.Loader == nil {
 		config.Loader = new(function.Loader)
 	}
-	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), born: time.Now(), instance: rand.Uint64()}
+	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), instance: rand.Uint64()}
+	a.assemble()
 	a.stamps.latest = Stamps{}
 	maps.Copy(a.stamps.latest, identity.Stamps)
 	a.adopt(identity)
@@ -271,9 +250,7 @@ func (a *Agent) adopt(identity Identity) {
 }
 
 // A moment is a reading of the agent's monotonic clock.
-type moment = time.Duration
-
-func (a *Agent) now() moment { return time.Since(a.born) }
+type moment = loop.Moment
 
 // errDone is the cause with which a drained agent ends its own context.
 var errDone = errors.New("nothing is left to report")
@@ -285,12 +262,12 @@ func (a *Agent) Run(ctx context.Context) error {
 		return errors.New("an agent runs only once")
 	}
 	ctx, finish := context.WithCancelCause(ctx)
-	a.change(func() { a.ctx, a.finish = ctx, finish })
+	a.loop.Change(func() { a.loop.Ctx, a.finish = ctx, finish })
 	if a.config.CheckSandbox {
-		a.checkSandbox(ctx)
+		a.runner.CheckSandbox(ctx)
 	}
 	finish(a.stayConnected(ctx))
-	a.workers.Wait()
+	a.loop.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, errDone) {
 		return err
 	}
@@ -298,11 +275,11 @@ func (a *Agent) Run(ctx context.Context) error {
 }
 
 // Pause finishes the work in hand, and takes no more until Resume.
-func (a *Agent) Pause() { a.change(func() { a.wish = cmp.Or(a.wish, Paused) }) }
+func (a *Agent) Pause() { a.loop.Change(func() { a.wish = cmp.Or(a.wish, Paused) }) }
 
 // Resume undoes Pause.
 func (a *Agent) Resume() {
-	a.change(func() {
+	a.loop.Change(func() {
 		if a.wish == Paused {
 			a.wish = ""
 		}
@@ -311,7 +288,7 @@ func (a *Agent) Resume() {
 
 // Drain finishes and reports the work in hand, and then ends Run.
 func (a *Agent) Drain() {
-	a.change(func() {
+	a.loop.Change(func() {
 		if a.wish != Leaving {
 			a.wish = Draining
 		}
@@ -319,24 +296,17 @@ func (a *Agent) Drain() {
 }
 
 // Leave reports what is finished, gives back the rest of the work in hand, and then ends Run.
-func (a *Agent) Leave() { a.change(func() { a.wish = Leaving }) }
-
-// change makes a change under the lock, and then whatever follows from it.
-func (a *Agent) change(apply func()) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	apply()
-	a.advance(a.now())
-}
+func (a *Agent) Leave() { a.loop.Change(func() { a.wish = Leaving }) }
 
 // Placers returns the addresses that the agent chooses among. The caller must not change them.
 func (a *Agent) Placers() []string { return a.token.Addrs }
 
 // Stats returns the present figures.
 func (a *Agent) Stats() Stats {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	stats := a.stats
+	a.loop.Lock()
+	defer a.loop.Unlock()
+	stats, totals := a.stats, a.runner.Totals()
+	stats.Bytes, stats.Busy, stats.Trouble = totals.Bytes, totals.Busy, a.runner.Trouble()
 	if stats.State = a.state(); a.link != nil {
 		stats.Placer = a.link.address
 	}
@@ -345,17 +315,17 @@ func (a *Agent) Stats() Stats {
 
 func (a *Agent) state() State {
 	switch {
-	case a.ctx != nil && a.ctx.Err() != nil:
+	case a.loop.Ctx != nil && a.loop.Ctx.Err() != nil:
 		return Stopped
 	case a.wish != "":
 		return a.wish
-	case a.busy+a.tally.queued() > 0:
+	case a.held() > 0:
 		return Working
 	case a.link == nil || !a.link.online || !a.link.serving:
 		return Connecting
 	case a.suspended:
 		return Suspended
-	case a.stats.Trouble != "":
+	case a.runner.Trouble() != "":
 		return Unable
 	case a.isFetching():
 		return Fetching

@@ -7,6 +7,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/wire"
+	"capline/internal/worker/loop"
 )
 
 // Slow is not dead. A machine that waits pings ever less often, and leaves only a placer that does not answer those,
@@ -85,7 +86,7 @@ func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 		return min(max(2*probeWhenOwed, l.quietSince-owedSince), l.quiet)
 	case owedSince != never:
 		return min(max(probeWhenOwed, l.quietSince-owedSince), l.quiet)
-	case n.idle == 0 && a.busy > 0: // its next report will tell
+	case n.idle == 0 && a.runner.Busy() > 0: // its next report will tell
 		return wire.MostQuiet
 	}
 	return a.link.quiet
@@ -93,7 +94,7 @@ func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 
 // beats is false for a machine that is paused or unfit, so that jobs do not count on it.
 func (a *Agent) beats() bool {
-	return a.wish != Paused && !a.unfit || !a.link.online
+	return a.wish != Paused && !a.runner.Unfit() || !a.link.online
 }
 
 // beatsBy reports whether a heartbeat is due by some time. The first beside a bid is due at once, since plans go by that.
@@ -107,7 +108,7 @@ func (l *link) beatEvery() time.Duration { return min(3*l.quiet, exchange.BeatEv
 // distrust notes why the placer seems useless, and returns when it will be given up.
 func (l *link) distrust(why error, now moment) moment {
 	if l.doubt == nil {
-		if l.giveUpAt = now + jitter(longestDoubt); now-l.escape.notBefore > longestDoubt {
+		if l.giveUpAt = now + loop.Jitter(longestDoubt); now-l.escape.notBefore > longestDoubt {
 			l.escape.tries = 0 // the last trouble is long past
 		}
 	}
@@ -168,7 +169,7 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 		l.patience = max(leastPatience, l.patience/2)
 	}
 	if l.beat, l.beatAt, a.beatToken = nil, now, reply.Token; !reply.Again {
-		l.beatAt += l.beatEvery() - jitter(l.beatEvery()/5)
+		l.beatAt += l.beatEvery() - loop.Jitter(l.beatEvery()/5)
 		a.noteOnline()
 	}
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter

@@ -25,19 +25,19 @@ type need struct {
 	low bool
 }
 
-func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && !a.unfit }
+func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && !a.runner.Unfit() }
 
 func (a *Agent) need(now moment) need {
 	if !a.willing() || a.tally[deferred] > 0 || len(a.shunned) > exchange.MaxShunned {
 		return need{}
 	}
-	held := a.busy + a.tally.queued()
-	if held == 0 && a.tally[missing] == 0 && !a.link.crowded && now-a.workedAt > forgetPaceAfter+2*a.pace.roundTrip {
+	held := a.held()
+	if a.tally[missing] == 0 && !a.link.crowded && (machine{a}).IdleFor(now) > forgetPaceAfter {
 		a.pace.task, a.pace.record = 0, 0
 	}
 	cores := a.usableCores(held)
 	most, low := a.pace.ahead(cores)
-	if a.changesModules() {
+	if a.runner.ChangesModules() {
 		most, low = 0, -1
 	}
 	want := max(0, min(cores+most-held, a.pace.downloadable()-a.tally[awaited], exchange.MaxGrants))
@@ -49,7 +49,7 @@ func (a *Agent) usableCores(held int) int {
 	if held == 0 && a.pace.task == 0 {
 		return a.config.Cores
 	}
-	return int(max(1, min(int64(a.config.Cores), (a.config.Memory-a.dataBytes)/max(a.taskBytes, 1))))
+	return a.runner.UsableCores()
 }
 
 // A bid is the one that stands on a connection.
@@ -106,7 +106,7 @@ func (a *Agent) bidDue(n need, now moment) moment {
 	case n.idle > 0 && b.idle == 0:
 		return now
 	// A machine that was dealt less than it wanted asks for more only with results, so it never polls.
-	case n.low && n.idle == 0 && (b.want == 0 || b.answered && a.tally[finished] >= max(1, a.tally.queued())):
+	case n.low && n.idle == 0 && (b.want == 0 || b.answered && a.tally[finished] >= max(1, a.queued())):
 		return now
 	}
 	return never
@@ -125,7 +125,7 @@ func (a *Agent) sealBid(n need, now moment) wire.Bid {
 	asked.Drained = a.tally.owed() == a.tally[reported]
 	a.number += uint64(n.want) + exchange.UrgentRoom
 	sealed := a.seal(wire.AnyShard, &asked)
-	a.link.bids.note(sealed, a.born.Add(now))
+	a.link.bids.note(sealed, a.loop.Born.Add(now))
 	return wire.Bid{Want: asked.Want, Idle: asked.Idle, Seen: b.seen, Sealed: sealed}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"capline/internal/proto/wire"
+	"capline/internal/worker/fetcher"
 )
 
 // A placer sends only as much input as the machine has allowed, which is about what its link carries in creditTime.
@@ -11,7 +12,7 @@ import (
 // The same credit keeps to Config.DownloadRate.
 const (
 	creditTime              = time.Second
-	leastCredit, mostCredit = 8 << 10, 16 << 20
+	leastCredit, mostCredit = fetcher.LeastSpan, 16 << 20
 	// creditGrowth bounds each step, since a short sample can look far quicker than the link is.
 	creditGrowth = 8
 	// The wait for an answer's first byte is mostly the ledger's, and says little of the link. One part in ledgersPart
@@ -36,7 +37,12 @@ type credit struct {
 
 // pull asks for modules, and renews the credit when half of it is used. It returns when it is next due.
 func (a *Agent) pull(now moment) (due moment) {
-	a.wantModules(now)
+	if l := a.link; l.trusted {
+		before := len(l.out)
+		if l.out = a.fetcher.AskForModules(l.out); len(l.out) > before {
+			l.quietSince, l.inputAt = now, now
+		}
+	}
 	w := &a.link.credit
 	if waited := now - w.expectingSince; w.expectingSince != 0 {
 		if w.unanswered {
@@ -53,16 +59,27 @@ func (a *Agent) pull(now moment) (due moment) {
 	if used < size/2 && (used < size/4 || len(a.link.out) == 0) {
 		return never
 	}
-	if now < a.downloadAt {
-		return a.downloadAt
+	if now < a.fetcher.AllowedAt() {
+		return a.fetcher.AllowedAt()
 	}
 	a.pace.rate = float64(used) / max(w.waited, time.Microsecond).Seconds()
 	next := max(leastCredit, int64(min(a.pace.rate*(creditTime+2*a.pace.roundTrip).Seconds(), float64(min(creditGrowth*size, mostCredit)))))
 	if limit := a.config.DownloadRate; limit > 0 {
 		next = min(next, limit)
-		a.spendDownload(max(0, w.received+next-w.allowed), now)
+		a.fetcher.Spend(max(0, w.received+next-w.allowed), now)
 	}
 	w.allowed, w.sampled, w.waited = max(w.allowed, w.received+next), w.received, 0
 	a.link.out = (&wire.Credit{Bytes: uint64(w.allowed)}).Append(a.link.out)
 	return never
+}
+
+// pullData asks for the next span of data, and returns when it is next due.
+func (a *Agent) pullData(now moment) (due moment) {
+	a.link.out, due = a.fetcher.AskForData(a.link.out, a.link.dated && a.isFetching(), now)
+	return due
+}
+
+// isFetching is false for a machine that takes no modules, unless a task that it holds may be waiting.
+func (a *Agent) isFetching() bool {
+	return a.fetcher.AwaitsData() && (a.willing() && a.runner.Trouble() == "" || a.runner.Busy() > 0)
 }

@@ -3,6 +3,9 @@ package agent
 import (
 	"context"
 	"net"
+
+	"capline/internal/worker/fetcher"
+	"capline/internal/worker/runner"
 )
 
 // Hasty makes a machine try other placers after about a second.
@@ -25,12 +28,12 @@ func CheckingWith(config Config, check func(context.Context) error) Config {
 
 // Wary makes a machine's first rest from a job outlast a test, however slow the host.
 func Wary(config Config) Config {
-	config.jobRest = longestJobRest
+	config.jobRest = runner.LongestRest
 	return config
 }
 
 // SlowToRetry makes a machine's first wait between tries at data its longest.
 func SlowToRetry(config Config) Config {
-	config.dataRest = longestDataRest
+	config.dataRest = fetcher.LongestRest
 	return config
 }

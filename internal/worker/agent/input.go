@@ -8,6 +8,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
+	"capline/internal/worker/loop"
 )
 
 const (
@@ -29,7 +30,7 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 		a.noteRefusal(&piece)
 	}
 	if piece.Item == wire.ModuleItem {
-		return a.takeModule(&piece)
+		return a.fetcher.TakeModule(&piece)
 	}
 	// A task may have been dropped, given back or deferred while its record was on the way.
 	if l := a.findLane(piece.Shard); l != nil {
@@ -44,7 +45,7 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 func (a *Agent) noteRefusal(piece *wire.Piece) {
 	for _, l := range a.lanes {
 		for _, t := range l.tasks {
-			if t.job == piece.Job && (piece.Item == wire.ModuleItem || t.Task == ident.GroupTask(piece.Item)) {
+			if t.Job == piece.Job && (piece.Item == wire.ModuleItem || t.Task == ident.GroupTask(piece.Item)) {
 				t.refused = piece.Refused
 			}
 		}
@@ -56,34 +57,27 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 		a.miss(t, now)
 		return
 	}
-	if t.record != nil && t.size != int64(piece.Size) { // This placer or the last is lying.
-		a.freeRecord(t)
-		t.size = 0 // or a false size would shut out the true record for good
+	if t.Record != nil && t.Size != int64(piece.Size) { // This placer or the last is lying.
+		a.runner.FreeRecord(&t.work)
+		t.Size = 0 // or a false size would shut out the true record for good
 		a.miss(t, now)
 		return
 	}
-	if t.record == nil {
+	if t.Record == nil {
 		learn(&a.pace.record, int64(piece.Size))
-		if t.size = int64(piece.Size); !a.checkFit(t, now) {
+		if t.Size = int64(piece.Size); !a.runner.Fits(&t.work) {
+			a.giveBack(t, exchange.NoRoom, now)
 			return
 		}
-		if !a.reserveRecord(t) {
+		if !a.runner.Reserve(&t.work) {
 			a.move(t, deferred)
 			return
 		}
 	}
-	if t.record.bytes = appendPiece(t.record.bytes, piece); t.hasInput() {
+	if t.Record.Bytes = piece.Continue(t.Record.Bytes); t.HasInput() {
 		a.inputMoves = 0
-		a.move(t, ready)
+		a.move(t, running)
 	}
-}
-
-// appendPiece adds the part of a piece that continues an item. The rest is from a transfer that the agent has outrun or restarted.
-func appendPiece(item []byte, piece *wire.Piece) []byte {
-	if known := len(item) - int(piece.Offset); known >= 0 && known < len(piece.Data) {
-		return append(item, piece.Data[known:]...)
-	}
-	return item
 }
 
 // miss notes that a task's input has failed.
@@ -99,7 +93,7 @@ func (a *Agent) miss(t *task, now moment) {
 		return
 	}
 	if l := t.lane; l.tally[missing] == 0 {
-		l.refetchAt = now + jitter(backOff(shortestRefetch, longestRefetch, l.refetches))
+		l.refetchAt = now + loop.Jitter(loop.BackOff(shortestRefetch, longestRefetch, l.refetches))
 		// One failure is most likely the blob store's, but a placer that keeps failing may be the only one that does.
 		if l.refetches++; l.refetches%4 == 0 {
 			a.doubtInput()
@@ -119,7 +113,7 @@ func (a *Agent) doubtInput() {
 // refetchDue reports whether a lane should get the shard's list, which is what lets a placer send records a second time.
 func (a *Agent) refetchDue(l *lane, now moment) bool {
 	return l.tally[missing] > 0 && now >= l.refetchAt ||
-		l.tally[deferred] > 0 && slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage == deferred && a.hasRoomFor(t) })
+		l.tally[deferred] > 0 && slices.ContainsFunc(l.tasks, func(t *task) bool { return t.stage == deferred && a.runner.HasRoomFor(&t.work) })
 }
 
 // refetch follows a shard's list. It asks for each record that is lacking, from where it broke off.
@@ -129,14 +123,14 @@ func (a *Agent) refetch(l *lane, now moment) {
 		switch {
 		case t.stage != missing && t.stage != deferred:
 		case t.stage == missing && t.missingSince != 0 && now < l.refetchAt:
-		case t.hasInput():
-			a.move(t, ready)
-		case t.record == nil && t.size > 0 && !a.reserveRecord(t):
+		case t.HasInput():
+			a.move(t, running)
+		case t.Record == nil && t.Size > 0 && !a.runner.Reserve(&t.work):
 			a.move(t, deferred)
 		default:
-			rest := wire.Rest{Job: t.job, Group: t.Task.Index()}
-			if t.record != nil {
-				rest.Offset = uint32(len(t.record.bytes))
+			rest := wire.Rest{Job: t.Job, Group: t.Task.Index()}
+			if t.Record != nil {
+				rest.Offset = uint32(len(t.Record.Bytes))
 			}
 			fetch.Records = append(fetch.Records, rest)
 			a.move(t, awaited)
@@ -148,4 +142,4 @@ func (a *Agent) refetch(l *lane, now moment) {
 }
 
 // awaitsInput reports whether the placer owes any record or module.
-func (a *Agent) awaitsInput() bool { return a.tally[awaited] > 0 || len(a.modules) > 0 }
+func (a *Agent) awaitsInput() bool { return a.tally[awaited] > 0 || a.fetcher.AwaitsModule() }

@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/wire"
+	"capline/internal/worker/runner"
 )
 
 // journal/holding-ahead.md has the measurements behind these.
@@ -15,7 +16,7 @@ const (
 	// A request is worth leastBatch tasks, or one for every second core, or batchTime of work if that is more.
 	// But no task is taken that would wait for a core for longer than longestQueue.
 	leastBatch              = 8
-	batchTime, longestQueue = 500 * time.Millisecond, 2 * reportWithin
+	batchTime, longestQueue = 500 * time.Millisecond, runner.LongestQueue
 	// mostHeld is for each core. More saves few requests, and on a machine that is short of time makes every task late.
 	mostHeld = 32
 	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.

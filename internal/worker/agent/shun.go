@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"capline/internal/base/sleep"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
@@ -13,57 +11,14 @@ import (
 // A machine that cannot read or run a job's tasks would be charged for one after another. So its bids leave that job out
 // for a while, and it goes on with the others.
 
-// longestJobRest is short beside a machine's own, since the job may have no other owner to turn to.
-const longestJobRest = 10 * time.Minute
-
 // A task that fills a lane's last place is kept for the time that it takes to try another placer. A refused one is kept
 // for longer, since the store may be away for all jobs.
 const lastPlacePatience, refusedPlacePatience = 10 * time.Second, 30 * time.Second
 
-// A setback is a job whose sandbox has failed on this machine.
-type setback struct {
-	job     ident.Job
-	faults  int
-	resting bool
-}
-
-func (a *Agent) setbackOf(job ident.Job) *setback {
-	if at := slices.IndexFunc(a.setbacks, func(s *setback) bool { return s.job == job }); at >= 0 {
-		return a.setbacks[at]
-	}
-	return nil
-}
-
-// restFrom shuns a job for a time that doubles with each fault, and reports whether that rest is new.
-func (a *Agent) restFrom(job ident.Job, fault error) bool {
-	s := a.setbackOf(job)
-	if s == nil {
-		s = &setback{job: job}
-		// The oldest make way, so that they never take more than half of a bid's list.
-		a.setbacks = append(a.setbacks[max(0, len(a.setbacks)+1-exchange.MaxShunned/2):], s)
-	} else if s.resting {
-		return false
-	}
-	ctx, rest := a.ctx, backOff(cmp.Or(a.config.jobRest, shortestFaultRest>>a.config.haste), longestJobRest, s.faults)
-	a.log.Warn("takes no work of a job for a while", "job", job, "for", rest, "reason", fault)
-	s.faults, s.resting = s.faults+1, true
-	a.workers.Go(func() {
-		if sleep.For(ctx, rest) {
-			a.change(func() { s.resting = false })
-		}
-	})
-	return true
-}
-
 // reviewShunned brings the list up to date, and with it the bid.
 func (a *Agent) reviewShunned() {
-	shunned := a.unreadableJobs()
-	for _, s := range a.setbacks {
-		if s.resting && !slices.Contains(shunned, s.job) {
-			shunned = append(shunned, s.job)
-		}
-	}
-	if waiting := a.putOff(exchange.MaxShunned - 1 - len(shunned)); len(waiting) > 0 {
+	shunned := a.runner.AppendResting(a.unreadableJobs())
+	if waiting := a.runner.PutOff(exchange.MaxShunned - 1 - len(shunned)); len(waiting) > 0 {
 		shunned = slices.Concat(shunned, []ident.Job{{}}, waiting)
 	}
 	if !slices.Equal(shunned, a.shunned) {
@@ -122,8 +77,8 @@ func (a *Agent) unreadableJobs() (jobs []ident.Job) {
 				continue
 			}
 			if a.missed = true; !t.refused {
-				if failing[t.job]++; failing[t.job] == enough {
-					jobs = append(jobs, t.job)
+				if failing[t.Job]++; failing[t.Job] == enough {
+					jobs = append(jobs, t.Job)
 				}
 			}
 		}

@@ -69,7 +69,7 @@ func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
 	}
 	if a.config.Save != nil && !book.saving {
 		book.saving = true
-		a.workers.Go(a.saveStamps)
+		a.loop.Go(a.saveStamps)
 	}
 }
 
@@ -87,13 +87,13 @@ func (a *Agent) anchor(shard ident.Shard) {
 func (a *Agent) saveStamps() {
 	for a.copyStamps() {
 		a.saveIdentity()
-		sleep.For(a.ctx, saveStampsEvery)
+		sleep.For(a.loop.Ctx, saveStampsEvery)
 	}
 }
 
 func (a *Agent) copyStamps() (changed bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.loop.Lock()
+	defer a.loop.Unlock()
 	book := &a.stamps
 	book.saving, book.unsaved = book.unsaved, false
 	a.identity.Stamps = maps.Clone(book.latest)

@@ -20,8 +20,8 @@ type question struct {
 }
 
 func (a *Agent) openQuestions() questions {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.loop.Lock()
+	defer a.loop.Unlock()
 	open := questions{map[ident.Shard]question{}, a.link.bids}
 	for _, l := range a.lanes {
 		if l.open {
@@ -47,8 +47,8 @@ func (a *Agent) leftovers(conn *tls.Conn, frames *wire.Reader, open questions) f
 }
 
 func (a *Agent) showUnread(answer *wire.Answer, open *questions) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.loop.Lock()
+	defer a.loop.Unlock()
 	letter := open.letters[answer.Shard]
 	if reply, err := a.openReply(letter.sealed, answer); err == nil {
 		showGrants(a.config.Hooks.Unread, open.bids.askedAt(answer, &reply, letter.asked), &reply)

@@ -54,7 +54,7 @@ type download struct {
 	path  string
 }
 
-// Hold implements agent.DataStore. The machine downloads and checks every part for itself.
+// Hold implements fetcher.Store. The machine downloads and checks every part for itself.
 func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (string, error) {
 	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(data.Index))
 	if err != nil {
@@ -76,5 +76,5 @@ func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (
 	return so.path, nil
 }
 
-// Intact implements agent.DataStore. Only the slice writes its files.
+// Intact implements fetcher.Store. Only the slice writes its files.
 func (m *machine) Intact(spec.Data) bool { return true }

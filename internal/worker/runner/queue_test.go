@@ -1,4 +1,4 @@
-package agent
+package runner
 
 import (
 	"slices"
@@ -9,13 +9,13 @@ import (
 )
 
 func TestCombinesPassAGroupOnlyUntilItHasWaitedLong(t *testing.T) {
-	taskOf := func(id ident.Task) *task { return &task{Grant: exchange.Grant{Task: id}} }
+	taskOf := func(id ident.Task) *Task { return &Task{Grant: exchange.Grant{Task: id}} }
 	old, young, early, late := taskOf(ident.GroupTask(0)), taskOf(ident.GroupTask(1)), taskOf(ident.CombineTask(0)), taskOf(ident.CombineTask(1))
 	queue := enqueue(nil, old, 0)
-	queue = enqueue(queue, young, longestQueue/2)
-	queue = enqueue(queue, early, longestQueue/2)
-	queue = enqueue(queue, late, longestQueue)
-	if !slices.Equal(queue, []*task{early, old, late, young}) {
+	queue = enqueue(queue, young, LongestQueue/2)
+	queue = enqueue(queue, early, LongestQueue/2)
+	queue = enqueue(queue, late, LongestQueue)
+	if !slices.Equal(queue, []*Task{early, old, late, young}) {
 		t.Errorf("the queue is %v, %v, %v, %v", queue[0].Task, queue[1].Task, queue[2].Task, queue[3].Task)
 	}
 }

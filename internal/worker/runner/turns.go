@@ -1,4 +1,4 @@
-package agent
+package runner
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/loop"
 )
 
 // Shards deal their jobs in turn. A machine that has no room for all of their modules would compile one at every change
@@ -26,7 +27,7 @@ type turns struct {
 	jobs []moduleJob
 	// compiling counts the modules that are being compiled again, and countedTo is how far their time has been added to until.
 	compiling        int
-	countedTo, until moment
+	countedTo, until loop.Moment
 	// kept is set while bids leave out the jobs whose modules are not loaded.
 	kept bool
 }
@@ -37,48 +38,48 @@ type moduleJob struct {
 }
 
 // takeTurn follows the start of a task, and reports whether its module must be compiled again.
-func (a *Agent) takeTurn(t *task) (again bool) {
-	if t.function.IsBuiltIn() {
+func (m *Runner) takeTurn(t *Task) (again bool) {
+	if t.Function.IsBuiltIn() {
 		return false
 	}
-	s := &a.turns
-	s.jobs = slices.DeleteFunc(s.jobs, func(other moduleJob) bool { return other.id == t.job })
-	s.jobs = append(s.jobs[max(0, len(s.jobs)+1-2*exchange.MaxShunned):], moduleJob{t.job, t.function})
-	if again = a.config.Loader.Dropped(t.function); again {
-		a.noteCompiling(1, a.now())
+	s := &m.turns
+	s.jobs = slices.DeleteFunc(s.jobs, func(other moduleJob) bool { return other.id == t.Job })
+	s.jobs = append(s.jobs[max(0, len(s.jobs)+1-2*exchange.MaxShunned):], moduleJob{t.Job, t.Function})
+	if again = m.config.Loader.Dropped(t.Function); again {
+		m.noteCompiling(1, m.loop.Now())
 	}
 	return again
 }
 
-// changesModules reports that tasks in hand need modules compiled again. A task that was taken to wait behind those
+// ChangesModules reports that tasks in hand need modules compiled again. A task that was taken to wait behind those
 // could lose its own module to them, and so on for ever.
-func (a *Agent) changesModules() bool {
-	return a.turns.compiling > 0 || a.turns.kept && slices.ContainsFunc(a.queue, func(t *task) bool { return a.config.Loader.Dropped(t.function) })
+func (m *Runner) ChangesModules() bool {
+	return m.turns.compiling > 0 || m.turns.kept && slices.ContainsFunc(m.queue, func(t *Task) bool { return m.config.Loader.Dropped(t.Function) })
 }
 
 // noteCompiling follows the start of compiling a module again, with 1, and its end, with -1.
-func (a *Agent) noteCompiling(change int, now moment) {
-	s := &a.turns
-	a.countCompiling(now)
+func (m *Runner) noteCompiling(change int, now loop.Moment) {
+	s := &m.turns
+	m.countCompiling(now)
 	if s.compiling += change; s.kept {
 		return
 	}
 	s.kept = true
-	ctx := a.ctx
-	a.workers.Go(func() {
+	ctx := m.loop.Ctx
+	m.loop.Go(func() {
 		for kept := true; kept && sleep.For(ctx, turnsIdle/4); {
-			a.change(func() { kept = a.reviewTurns(a.now()) })
+			m.loop.Change(func() { kept = m.reviewTurns(m.loop.Now()) })
 		}
 	})
 }
 
 // countCompiling is called several times in each turnsIdle, so in a longer gap the machine did not run.
 // Nor does a change of module cost the time in which no placer could send one.
-func (a *Agent) countCompiling(now moment) {
-	s := &a.turns
+func (m *Runner) countCompiling(now loop.Moment) {
+	s := &m.turns
 	if passed := now - s.countedTo; s.compiling > 0 {
 		// Time spent compiling does not count towards the while.
-		if s.until = max(s.until, s.countedTo) + passed; a.link != nil {
+		if s.until = max(s.until, s.countedTo) + passed; m.machine.Connected() {
 			s.until += turnsPerCompile * min(passed, turnsIdle)
 		}
 	}
@@ -86,23 +87,23 @@ func (a *Agent) countCompiling(now moment) {
 }
 
 // reviewTurns reports whether the machine still keeps to its modules.
-func (a *Agent) reviewTurns(now moment) bool {
-	s := &a.turns
-	a.countCompiling(now)
-	idle := a.busy+a.tally.queued() == 0 && now-a.workedAt > turnsIdle+2*a.pace.roundTrip
+func (m *Runner) reviewTurns(now loop.Moment) bool {
+	s := &m.turns
+	m.countCompiling(now)
+	idle := m.machine.IdleFor(now) > turnsIdle
 	if s.compiling == 0 && (idle || now >= s.until) {
 		s.kept, s.until = false, 0
 	}
 	return s.kept
 }
 
-// putOff lists up to so many of the jobs that must wait for their turn.
-func (a *Agent) putOff(most int) (jobs []ident.Job) {
-	if !a.turns.kept {
+// PutOff lists up to so many of the jobs that must wait for their turn.
+func (m *Runner) PutOff(most int) (jobs []ident.Job) {
+	if !m.turns.kept {
 		return nil
 	}
-	for _, job := range slices.Backward(a.turns.jobs) {
-		if len(jobs) < most && a.config.Loader.Dropped(job.function) {
+	for _, job := range slices.Backward(m.turns.jobs) {
+		if len(jobs) < most && m.config.Loader.Dropped(job.function) {
 			jobs = append(jobs, job.id)
 		}
 	}

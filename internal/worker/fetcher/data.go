@@ -1,0 +1,308 @@
+package fetcher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/datacache"
+	"capline/internal/worker/function"
+	"capline/internal/worker/loop"
+)
+
+// A job with data deals only to machines whose bids list it. So a machine fetches what its placer says that jobs need
+// before it holds any task, and however long that takes, nobody is charged.
+
+// Data that could not be fetched is tried again after a gap that doubles between these.
+const (
+	shortestDataRest = time.Second
+	LongestRest      = time.Minute
+)
+
+// longestWait is how long a task waits for its data.
+const longestWait = 2 * time.Minute
+
+// A Store keeps functions' data, as a *datacache.Cache does.
+type Store interface {
+	// Hold sets room aside for data until ctx ends, and returns the path of a whole copy. Its errors wrap those of get.
+	Hold(ctx context.Context, data spec.Data, get datacache.Get) (path string, err error)
+	// Intact reports that the copy has not been touched since.
+	Intact(data spec.Data) bool
+}
+
+// A dataFile is data that the machine has a use for. The loop's lock guards it.
+type dataFile struct {
+	wire.Need
+	id     spec.DataID
+	cancel context.CancelFunc
+	// path is set once the machine has it. declined is set while the machine itself is what keeps it from that.
+	path     string
+	declined bool
+	// changed is closed and replaced when either does.
+	changed chan struct{}
+	// hurry ends the wait before the next try. During a try it cancels the wait that would follow.
+	hurry context.CancelFunc
+	// unlisted is set if the last review kept it only for the tasks that read it.
+	unlisted bool
+	// doubted is set for good once the file may have changed.
+	doubted bool
+}
+
+// TakeNeeds takes the body of a wire.Needs.
+func (f *Fetcher) TakeNeeds(body []byte) error {
+	if err := f.needs.Decode(body); err != nil {
+		return err
+	}
+	f.reviewData()
+	f.retryDeclined() // One may now come before what has the room.
+	return nil
+}
+
+func (f *Fetcher) retryDeclined() {
+	for _, file := range f.data {
+		if file.declined {
+			file.hurry()
+		}
+	}
+}
+
+// ReleaseData lets go of unlisted data once its last task has ended, and offers the room to what lacked it.
+// It does not go by the placer's list, which is empty at first.
+func (f *Fetcher) ReleaseData() {
+	held := len(f.data)
+	f.data = slices.DeleteFunc(f.data, func(file *dataFile) bool {
+		unused := file.unlisted && !f.readsData(file.Data)
+		if unused {
+			file.cancel()
+		}
+		return unused
+	})
+	if len(f.data) < held {
+		f.retryDeclined()
+	}
+}
+
+// reviewData holds just the data that the placer names, or that a task reads.
+func (f *Fetcher) reviewData() {
+	var needs wire.Needs
+	if !f.connected {
+		return
+	}
+	for _, need := range f.needs {
+		if int64(need.MemoryMiB)<<20 <= f.config.Memory {
+			needs = append(needs, need)
+		}
+	}
+	listed := len(needs)
+	needs = slices.AppendSeq(needs, f.machine.Reads())
+	f.data = slices.DeleteFunc(f.data, func(file *dataFile) bool {
+		at := slices.IndexFunc(needs, func(need wire.Need) bool { return need.Data == file.Data })
+		if at < 0 {
+			file.cancel()
+			return true
+		}
+		if file.Job != needs[at].Job {
+			file.hurry() // Another job's copy may be sound.
+		}
+		file.Need, file.unlisted = needs[at], at >= listed
+		return false
+	})
+	for _, need := range needs {
+		f.holdData(need)
+	}
+}
+
+func (f *Fetcher) holdData(need wire.Need) *dataFile {
+	if file := f.findData(need.Data); file != nil {
+		return file
+	}
+	return f.startData(need, false, 0)
+}
+
+func (f *Fetcher) findData(data spec.Data) *dataFile {
+	if at := slices.IndexFunc(f.data, func(file *dataFile) bool { return file.Data == data }); at >= 0 {
+		return f.data[at]
+	}
+	return nil
+}
+
+func (f *Fetcher) startData(need wire.Need, again bool, after time.Duration) *dataFile {
+	ctx, cancel := context.WithCancel(f.loop.Ctx)
+	file := &dataFile{Need: need, id: need.Data.ID(), cancel: cancel, hurry: func() {}, changed: make(chan struct{})}
+	f.data = append(f.data, file)
+	f.loop.Go(func() {
+		if after == 0 || sleep.For(ctx, after) {
+			f.fetchData(ctx, file, need.Data, again)
+		}
+	})
+	return file
+}
+
+// displace lets go of data that the placer lists after a file, the last first, if that frees so many bytes. It spares what a task reads.
+func (f *Fetcher) displace(file *dataFile, bytes int64) (freed bool) {
+	if !f.connected {
+		return false
+	}
+	at := slices.IndexFunc(f.needs, func(need wire.Need) bool { return need.Data == file.Data })
+	var later []*dataFile
+	for i := len(f.needs) - 1; at >= 0 && i > at && bytes > 0; i-- {
+		if other := f.findData(f.needs[i].Data); other != nil && !other.declined && !f.readsData(other.Data) {
+			later, bytes = append(later, other), bytes-int64(other.Data.Bytes)
+		}
+	}
+	if bytes > 0 {
+		return false
+	}
+	for _, other := range later {
+		other.cancel()
+		f.data = slices.DeleteFunc(f.data, func(file *dataFile) bool { return file == other })
+		f.startData(other.Need, true, shortestDataRest).declined = true
+	}
+	f.machine.Rebid()
+	return true
+}
+
+func (f *Fetcher) readsData(data spec.Data) bool {
+	for need := range f.machine.Reads() {
+		if need.Data == data {
+			return true
+		}
+	}
+	return false
+}
+
+// Recheck follows a sign that the machine's copy of some data has changed or gone.
+func (f *Fetcher) Recheck(data spec.Data) { f.recheckData(f.findData(data)) }
+
+// recheckData follows a sign that a file, which may be nil, has changed or gone.
+func (f *Fetcher) recheckData(file *dataFile) {
+	if at := slices.Index(f.data, file); at >= 0 {
+		file.cancel()
+		close(file.changed)
+		file.changed = make(chan struct{})
+		file.doubted, f.data = true, slices.Delete(f.data, at, at+1)
+		f.config.Forget(file.Data)
+		f.startData(file.Need, true, 0)
+		f.machine.Rebid()
+	}
+}
+
+// kept reports that a file has been right until now.
+func (f *Fetcher) kept(file *dataFile, data spec.Data) bool {
+	intact := f.config.Store.Intact(data)
+	f.loop.Lock()
+	defer f.loop.Unlock()
+	if !intact {
+		f.recheckData(file)
+	}
+	return intact && !file.doubted
+}
+
+// LacksData reports that the machine waits for data that only a placer can give it.
+func (f *Fetcher) LacksData() bool {
+	return slices.ContainsFunc(f.data, func(file *dataFile) bool { return file.path == "" && !file.declined })
+}
+
+// worthMoving reports whether data that has failed so many times in a row before is a reason to try another placer.
+// That grows rare, since the fault may be the job's, which the whole fleet meets at every placer.
+func worthMoving(tries int) bool { return tries&(tries-1) == 0 || tries%16 == 0 }
+
+func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data, again bool) {
+	came := false
+	get := func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+		part, err := f.fetchPart(ctx, file, kind, hash)
+		came = came || err == nil && kind == pack.DataParts
+		return part, err
+	}
+	for tries := 0; ; tries++ {
+		hurried, hurry := context.WithCancel(ctx)
+		f.loop.Change(func() { file.hurry = hurry })
+		path, err := f.config.Store.Hold(ctx, data, get)
+		if ctx.Err() != nil {
+			return
+		} else if err == nil && again {
+			f.config.Forget(data) // A sandbox may have started while the file was being mended.
+		}
+		if short, isShort := errors.AsType[datacache.Shortfall](err); isShort {
+			var freed bool
+			if f.loop.Change(func() { freed = f.displace(file, int64(short)) }); freed {
+				hurry()
+				continue
+			}
+		}
+		unsent := errors.Is(err, errNoPart)
+		if unsent && came {
+			tries, came = 0, false
+		}
+		rest := loop.Jitter(loop.BackOff(cmp.Or(f.config.FirstRest, shortestDataRest>>f.loop.Haste), LongestRest, tries))
+		f.loop.Change(func() {
+			if unsent && worthMoving(tries) {
+				f.machine.DoubtPlacer()
+			}
+			declined := err != nil && !unsent
+			if path != "" || declined != file.declined {
+				close(file.changed)
+				file.path, file.declined, file.changed = path, declined, make(chan struct{})
+				f.machine.Rebid()
+			}
+			f.reviewData() // What tasks that have ended held may be the room that it lacks.
+		})
+		if err == nil {
+			f.loop.Log.Info("has a job's data", "sha256", data.SHA256, "bytes", data.Bytes)
+			hurry()
+			return
+		} else if tries == 0 {
+			f.loop.Log.Warn("takes no work of a job until it has its data", "sha256", data.SHA256, "bytes", data.Bytes, "reason", err)
+		}
+		sleep.For(hurried, rest)
+		if hurry(); ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// ListData tells what the machine has, and what it will not fetch.
+func (f *Fetcher) ListData() (has, declined []spec.DataID) {
+	for _, file := range f.data[:min(len(f.data), exchange.MaxData)] {
+		if file.path != "" {
+			has = append(has, file.id)
+		} else if file.declined {
+			declined = append(declined, file.id)
+		}
+	}
+	return has, declined
+}
+
+// Data returns the path of a job's data, and a test that the file has been right since. It has to wait only while the file is checked, as after a restart.
+func (f *Fetcher) Data(ctx context.Context, job ident.Job, data spec.Data) (path string, kept func() bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, longestWait>>f.loop.Haste)
+	defer cancel()
+	for {
+		var file *dataFile
+		var now dataFile
+		f.loop.Change(func() {
+			file = f.holdData(wire.Need{Job: job, Data: data})
+			now = *file
+		})
+		if now.path != "" {
+			return now.path, func() bool { return f.kept(file, data) }, nil
+		}
+		if !now.declined {
+			select {
+			case <-now.changed:
+				continue
+			case <-ctx.Done():
+			}
+		}
+		return "", nil, fmt.Errorf("%w: it lacks the function's data", function.ErrNoRoom)
+	}
+}

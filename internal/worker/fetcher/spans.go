@@ -1,0 +1,127 @@
+package fetcher
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"time"
+
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/wire"
+	"capline/internal/worker/loop"
+)
+
+// A machine asks for one span of data at a time, of about what its link carries in spanTime. So a record or an answer
+// waits no longer than that behind it.
+const (
+	spanTime = 500 * time.Millisecond
+	// LeastSpan is the fewest bytes that a machine asks for.
+	LeastSpan = 8 << 10
+	// spanPatience is how long a placer may sit on a request, in case it alone is the trouble.
+	spanPatience = 5 * time.Minute
+)
+
+var (
+	errNoPart   = errors.New("the placer did not send a sound part of it")
+	errBadPart  = errors.New("the placer sent damaged input")
+	errLateSpan = errors.New("the placer keeps the machine waiting for data")
+)
+
+// A partDownload is a part of some data, or its index, on its way. It outlasts connections.
+type partDownload struct {
+	file  *dataFile
+	want  wire.WantSpan
+	bytes []byte
+	done  chan struct{}
+}
+
+// spans is how data comes on one connection.
+type spans struct {
+	// open is the download for which a span is owed.
+	open    *partDownload
+	askedAt loop.Moment
+	size    int64
+}
+
+func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+	part := &partDownload{file: file, want: wire.WantSpan{Index: kind == pack.DataIndexes, Hash: hash}, done: make(chan struct{})}
+	f.loop.Change(func() { f.parts = append(f.parts, part) })
+	select {
+	case <-ctx.Done():
+		f.loop.Change(func() { f.forgetPart(part) })
+		return nil, ctx.Err()
+	case <-part.done:
+	}
+	if sha256.Sum256(part.bytes) == hash {
+		return part.bytes, nil
+	}
+	f.loop.Change(func() {
+		// A placer checks what it reads, so it is lying.
+		if len(part.bytes) > 0 {
+			f.machine.DropPlacer(errBadPart)
+		}
+	})
+	return nil, errNoPart
+}
+
+func (f *Fetcher) forgetPart(part *partDownload) {
+	f.parts = slices.DeleteFunc(f.parts, func(other *partDownload) bool { return other == part })
+}
+
+// AwaitsData reports whether a part of some data is on its way.
+func (f *Fetcher) AwaitsData() bool { return len(f.parts) > 0 }
+
+// AskForData appends a request for the next span, if the machine wants one. It returns when it is next due.
+func (f *Fetcher) AskForData(out []byte, wanted bool, now loop.Moment) (_ []byte, due loop.Moment) {
+	switch s := &f.spans; {
+	case s.open != nil:
+		if due = s.askedAt + spanPatience; now >= due {
+			f.machine.DropPlacer(errLateSpan)
+		}
+		return out, due
+	case !wanted || len(f.parts) == 0:
+	case now < f.allowedAt:
+		return out, f.allowedAt
+	default:
+		if s.size = max(s.size, LeastSpan); f.config.Rate > 0 {
+			s.size = min(s.size, max(LeastSpan, f.config.Rate/2))
+		}
+		part := f.parts[0]
+		part.want.Job, part.want.Offset, part.want.Size = part.file.Job, uint32(len(part.bytes)), uint32(s.size)
+		s.open, s.askedAt = part, now
+		f.Spend(s.size, now)
+		return part.want.Append(out), now + spanPatience
+	}
+	return out, loop.Never
+}
+
+// TakeSpan takes the body of a wire.Span.
+func (f *Fetcher) TakeSpan(body []byte, roundTrip time.Duration, now loop.Moment) error {
+	var span wire.Span
+	s := &f.spans
+	part := s.open
+	if err := span.Decode(body); err != nil {
+		return err
+	} else if part == nil || len(span.Data) > int(part.want.Size) {
+		return errUnasked
+	}
+	s.open = nil
+	if took := now - s.askedAt - span.Waited - roundTrip; took > spanTime {
+		s.size /= 2
+	} else if took < spanTime/2 && len(span.Data) == int(s.size) {
+		s.size = min(2*s.size, wire.MaxSpan)
+	}
+	if !slices.Contains(f.parts, part) {
+		return nil
+	}
+	if len(span.Data) == 0 {
+		part.bytes = nil
+	} else if part.bytes = append(slices.Grow(part.bytes, max(0, int(span.Whole)-len(part.bytes))), span.Data...); len(part.bytes) < int(span.Whole) {
+		return nil
+	}
+	f.forgetPart(part)
+	close(part.done)
+	return nil
+}

@@ -1,0 +1,101 @@
+package runner
+
+import (
+	"slices"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/loop"
+	"capline/internal/worker/scratch"
+)
+
+// LongestQueue is the longest that a task should wait for a core.
+const LongestQueue = 2 * exchange.ResultsWait
+
+// A Task is one grant and its input. The loop's lock guards what changes.
+type Task struct {
+	exchange.Grant
+	Job, Input ident.Job
+	Function   spec.Spec
+	Holder     Holder
+	// Prompt tasks belong to a job that is near its end.
+	Prompt bool
+	// Record holds what has come of the record's Size bytes, from Reserve until FreeRecord. A run takes it away while it lasts.
+	Record *scratch.Buffer
+	Size   int64
+
+	// readyAt is when it last joined the queue.
+	readyAt loop.Moment
+	// inflated is the length of the plaintext, once the record has been found to be compressed.
+	inflated int64
+	// run is set while it is running.
+	run *run
+}
+
+// A Holder takes its task back from the runner, under the loop's lock. Each method must call Runner.Drop.
+type Holder interface {
+	// Finished gives the task's report, which may give it back untried.
+	Finished(report exchange.Report, now loop.Moment)
+	// Missing tells that the task's input was not at hand after all.
+	Missing(now loop.Moment)
+	// Evicted tells that another task needs the memory of this one's record, which the holder must free.
+	Evicted()
+	// Withheld tells that Config.Attempt keeps the task from being reported.
+	Withheld()
+}
+
+// HasInput reports whether the task can be queued.
+func (t *Task) HasInput() bool {
+	return t.Task.IsCombine() || t.Record != nil && int64(len(t.Record.Bytes)) == t.Size
+}
+
+// Enqueue takes a task that has its input. StartTasks starts it.
+func (m *Runner) Enqueue(t *Task) { m.queue = enqueue(m.queue, t, m.loop.Now()) }
+
+// Drop takes a task out of the queue, or stops it. Its holder hears no more of that run.
+func (m *Runner) Drop(t *Task) {
+	if t.run == nil {
+		m.queue = without(m.queue, t)
+		return
+	}
+	t.run.stop()
+	t.run = nil
+}
+
+func without[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
+
+// buffers is the most memory that opening the record takes: the packed plaintext, and what that inflates to.
+func (t *Task) buffers() int64 { return t.Size + t.inflated }
+
+// workspace is the memory that running the task needs beside its record. The packed plaintext has gone before its module runs.
+func (t *Task) workspace() int64 {
+	return max(t.buffers(), max(t.Size, t.inflated)+t.Function.ModuleMemory()-t.sharedBytes())
+}
+
+// Urgency orders the queue. A job waits on its combines, and on whatever it deals last.
+func (t *Task) Urgency() int {
+	switch {
+	case t.Task.IsCombine():
+		return 2
+	case t.Prompt:
+		return 1
+	}
+	return 0
+}
+
+// enqueue lets a task pass the less urgent ones, unless they have waited long. Otherwise one job's stream of combines
+// could hold up another's groups until their shard gave them to others too.
+func enqueue(queue []*Task, t *Task, now loop.Moment) []*Task {
+	i := len(queue)
+	for i > 0 && queue[i-1].Urgency() < t.Urgency() && now-queue[i-1].readyAt < LongestQueue {
+		i--
+	}
+	t.readyAt = now
+	return slices.Insert(queue, i, t)
+}
