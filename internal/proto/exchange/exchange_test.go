@@ -22,11 +22,14 @@ type message[T any] interface {
 func sampleRequest() *exchange.Request {
 	first, second := ident.Job{1}, ident.Job{2}
 	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, NoModules: true, Stamp: exchange.Stamp{Seq: 299, Proof: exchange.Proof{9}}, Shunned: []ident.Job{first}, Reports: []exchange.Report{
-		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e12, Witness: [32]byte{1}},
+		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e12, LongestMicros: 1e11, Witness: [32]byte{1}},
 		{Job: first, Task: ident.GroupTask(8), Failure: exchange.Crashed, Witness: [32]byte{2}},
 		{Job: second, Task: ident.GroupTask(9), Failure: exchange.Disowned},
 		{Job: second, Task: ident.GroupTask(10), Failure: exchange.NoRoom},
 		{Job: first, Task: ident.CombineTask(1), Sealed: []byte("partial")},
+	}, Progress: []exchange.Progress{
+		{Name: exchange.Name{Job: second, Task: ident.GroupTask(11)}, Done: exchange.AllDone / 3, WorkedMillis: 1e9, LeftMillis: 7},
+		{Name: exchange.Name{Job: first, Task: ident.CombineTask(2)}},
 	}}
 }
 
