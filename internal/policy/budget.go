@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"cmp"
+
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -130,8 +132,10 @@ func (b *budget) weigh(stalled bool) {
 	j, f, limit := b.job, b.fleet, b.job.Limit()
 	reads, certain := b.needs(), b.certain()
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
-	all, read := int64(len(f.reachable))*int64(limit), int64(j.Counts().Reads)
-	if spare := all/2 - read - j.terms.KeptBack(limit) - reads; limit == j.terms.FirstLimit() && spare > reads && !stalled && j.fitsAny() {
+	first := j.terms.FirstLimit()
+	all, read := int64(len(f.reachable))*int64(first), int64(j.Counts().Reads)
+	if spare := all/2 - read - j.terms.KeptBack(first) - reads; cmp.Or(limit, first) == first && spare > reads && !stalled && j.fitsAny() {
+		b.setLimit(first)
 		b.readers, b.room, b.spare, b.hopeless, b.lacking = int64(len(f.reachable)), all-read, spare, false, false
 		b.roomAt, b.unproven = j.Counts().Reads, false
 		return

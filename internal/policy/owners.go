@@ -22,14 +22,18 @@ type census struct {
 
 	// informed is set once the directory has told of every enrollment.
 	informed bool
-	// stale is set by news, and version is the kernel's as of the last count. counts rises with each, and with news of a machine's memory.
-	stale   bool
-	version uint64
-	counts  int
+	// stale is set by news of owners, which the kernel has by version newsIn. version is the kernel's as of the last count.
+	stale           bool
+	version, newsIn uint64
+	// counts rises with each count, and with news of a machine's memory.
+	counts int
 }
 
 func (c *census) hear(update *feed.Update) {
-	c.informed, c.stale = c.informed || update.Whole, c.stale || len(update.Enrollments) > 0
+	c.informed = c.informed || update.Whole
+	if len(update.Enrollments)+len(update.Merges) > 0 {
+		c.stale, c.newsIn = true, max(c.newsIn, update.To)
+	}
 	for _, e := range update.Enrollments {
 		c.standings = roster.Grow(c.standings, e.ID)
 		c.standings[e.ID] = e
@@ -50,7 +54,7 @@ func (c *census) passEvery() Moment {
 	return surveyEvery + surveyEvery*Moment(len(c.known))/ownersPerSurvey
 }
 
-func (c *census) isStale() bool { return c.stale || c.version != c.kernel.Version() }
+func (c *census) isStale() bool { return c.stale || c.version < min(c.newsIn, c.kernel.Version()) }
 
 func (c *census) recount() {
 	if !c.isStale() {
