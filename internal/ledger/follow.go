@@ -119,7 +119,7 @@ func (n *node) openAssigned(ctx context.Context, l layout.Layout, mayCreate bool
 func (n *node) lacksMemory(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, layoutTimeout)
 	defer cancel()
-	if reserved, err := n.control.Reserved(ctx); err == nil && n.tooSmall != (reserved > n.control.Memory) {
+	if reserved, err := n.control.Room.Reserved(ctx); err == nil && n.tooSmall != (reserved > n.control.Memory) {
 		if n.tooSmall = !n.tooSmall; n.tooSmall {
 			n.log.Warn("this ledger copies no shard until it has the memory for their jobs", "reserved", reserved, "memory", n.control.Memory)
 		}

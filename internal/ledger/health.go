@@ -20,7 +20,7 @@ func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
 		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.escrow.Problem(), n.writes.problem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
-		Protocol: replica.Protocol, Outdated: n.control.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Unreadable(),
+		Protocol: replica.Protocol, Outdated: n.control.Presence.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Archives.Unreadable(),
 	}
 	health.RolledBack = n.control.RolledBack()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()

@@ -37,7 +37,7 @@ func (n *node) pursue(ctx context.Context, h *hosted, goal []replica.Member) (er
 		switch add, remove := nextStep(present, goal); {
 		case add.Node != 0:
 			if h.shard != nil && !slices.ContainsFunc(present, func(m replica.MemberStatus) bool { return m.Node == add.Node }) {
-				if err := n.control.CheckRoom(ctx, layout.NodeID(add.Node)); err != nil {
+				if err := n.control.Room.CheckRoom(ctx, layout.NodeID(add.Node)); err != nil {
 					return err
 				}
 			}

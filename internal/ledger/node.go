@@ -27,6 +27,7 @@ import (
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/replica"
+	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -136,7 +137,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
 		Handicap: n.handicap,
-		Marks:    control.Marks(&n.writes, n.vault),
+		Marks:    restore.Marks(&n.writes, n.vault),
 	})
 	return n, err
 }
@@ -161,7 +162,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.credential.KeepFresh(serving, n.log) })
 	tasks.Go(func() { n.blobs.run(serving) })
 	tasks.Go(func() {
-		n.writes.retryThrottled(serving, control.Marks(&n.writes, n.vault).BurstKey(replica.NodeID(n.config.Node)))
+		n.writes.retryThrottled(serving, restore.Marks(&n.writes, n.vault).BurstKey(replica.NodeID(n.config.Node)))
 	})
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
@@ -170,7 +171,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.adoptPlacers(serving) })
 	tasks.Go(func() { n.admission.Run(serving) })
 	tasks.Go(func() { n.escrow.Run(serving) })
-	tasks.Go(func() { n.control.RecheckArchives(serving) })
+	tasks.Go(func() { n.control.Archives.Recheck(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })
@@ -201,7 +202,7 @@ func (n *node) server() *pki.Server {
 	mux.Handle(escrow.Root, pki.Require(n.escrow.Handler(), pki.Ledger))
 	n.mountAdmission(mux)
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))
-	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.NoteOutdated), pki.Placer))
+	mux.Handle("POST "+rollcall.OutdatedPath, pki.Require(rollcall.OutdatedHandler(n.control.Presence.NoteOutdated), pki.Placer))
 	mux.Handle("POST "+rollcall.AttendPath, pki.Require(n.attendance, pki.Placer))
 	return &pki.Server{Credential: n.credential, AskCertificates: true, Doorman: &n.admission.Doorman, HTTP: n.logConfigCalls(mux), Logger: n.log, Protocols: map[string]pki.Protocol{
 		replicaProtocol:     {Role: pki.Ledger, Serve: func(conn *tls.Conn) { n.host.ServeConn(conn) }},
@@ -220,8 +221,8 @@ func (n *node) dialPeer(ctx context.Context, addr string) (net.Conn, error) {
 
 func (n *node) heartbeat(beat gate.Beat) (exchange.BeatReply, error) {
 	from, _ := netip.ParseAddr(string(beat.Address)) // only a hint, and may be absent
-	n.control.NoteMemory(beat.Machine, beat.MemoryMiB)
-	reply, err := n.control.Heartbeat(beat.Machine, beat.Enrollment, beat.Plaintext, from)
+	n.control.Presence.NoteMemory(beat.Machine, beat.MemoryMiB)
+	reply, err := n.control.Presence.Heartbeat(beat.Machine, beat.Enrollment, beat.Plaintext, from)
 	if err != nil && !errors.Is(err, control.ErrNotLeading) {
 		return reply, codec.ErrMalformed
 	}

@@ -34,7 +34,7 @@ func (c overviewCollector) Collect(metrics chan<- prometheus.Metric) {
 	if !leading {
 		return
 	}
-	gauge(outdatedDesc, float64(c.node.control.Outdated()))
+	gauge(outdatedDesc, float64(c.node.control.Presence.Outdated()))
 	for condition, n := range map[string]int{"running": o.Running, "held": o.Held, "stalled": o.Stalled, "over_cap": o.OverCap, "unread": o.Unread} {
 		gauge(jobsDesc, float64(n), condition)
 	}

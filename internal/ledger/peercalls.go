@@ -79,7 +79,7 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		if err := next.Validate(); err != nil {
 			return nil, err
 		}
-		if err := n.control.CheckLayout(ctx, *next); err != nil {
+		if err := n.control.Room.CheckLayout(ctx, *next); err != nil {
 			return nil, err
 		}
 		// An offer that is no news may be the repeat of one that the register has yet to take.

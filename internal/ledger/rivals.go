@@ -41,7 +41,7 @@ func (n *node) yieldToRivals(ctx context.Context) {
 var errUnknown = errors.New("the blob store does not say")
 
 func (n *node) findRival(ctx context.Context) error {
-	lives, err := n.control.Lives(ctx)
+	lives, err := n.control.Restore.Lives(ctx)
 	if err != nil {
 		return errUnknown
 	}

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/ledger/control"
+	"capline/internal/ledger/restore"
 )
 
 func (w *world) storedKeys() map[string][]byte {
@@ -106,7 +106,7 @@ func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T)
 		for _, p := range w.ledgers {
 			restarts, disks = append(restarts, kill(p)), append(disks, p.volume.dir)
 		}
-		earlier := control.Marks(nil, w.ledgers[0].config.Vault()).Name
+		earlier := restore.Marks(nil, w.ledgers[0].config.Vault()).Name
 		w.install(w.backups[0])
 		for i, p := range w.ledgers { // as in a salvage
 			_ = os.CopyFS(filepath.Join(p.volume.dir, "copies"), os.DirFS(filepath.Join(disks[i], "copies"))) // One may have none.

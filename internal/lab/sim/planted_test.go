@@ -67,15 +67,15 @@ var bugs = []bug{
 		{core + "recovery.go", "case r.markSuffices():", "case r.markSuffices() && !BUG:"},
 	}},
 	{"a merge is acknowledged while it is on its way", "cap:|independence:", []change{
-		{"ledger/control/merge.go", "outcome, err := c.directory.commit(", `if BUG {
-			time.AfterFunc(3*time.Second, func() { c.directory.commit(context.Background(), directory.Command{Merge: &command}, nil) })
+		{"ledger/control/merge.go", "outcome, err := c.directory.Commit(", `if BUG {
+			time.AfterFunc(3*time.Second, func() { c.directory.Commit(context.Background(), directory.Command{Merge: &command}, nil) })
 			return api.MergeReply{Acknowledged: true}, nil
 		}; @`},
 		{"ledger/control/merge.go", `"context"`, `@; "time"`},
 	}},
 	{"a revocation is acknowledged while it is on its way", "closed:", []change{
-		{"ledger/control/accounts.go", "outcome, err := c.directory.commit(ctx, directory.Command{Standing: command}", `if BUG {
-			afterFunc(3e9, func() { c.directory.commit(context.Background(), directory.Command{Standing: command}, nil) })
+		{"ledger/control/accounts.go", "outcome, err := c.directory.Commit(ctx, directory.Command{Standing: command}", `if BUG {
+			afterFunc(3e9, func() { c.directory.Commit(context.Background(), directory.Command{Standing: command}, nil) })
 			return reply, nil
 		}; @`},
 		{"ledger/control/merge.go", "func (c *caller) merges(", "var afterFunc = time.AfterFunc; @"},
@@ -84,11 +84,11 @@ var bugs = []bug{
 		{"ledger/register/numbers.go", "if last.Incarnation != next.Incarnation {", "if !BUG && last.Incarnation != next.Incarnation {"},
 	}},
 	{"an archive is stored without its owners", "lasting:", []change{
-		{"ledger/control/lasting.go", "func (s *Server) keepOwners(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},
+		{"ledger/archive/owners.go", "func (s *Store) keepOwners(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},
 	}},
 	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
-		{"ledger/control/uploads.go", "if now, agreed := s.Clock.Now(); agreed {", "@ if BUG { now.Earliest = s.Clock.Own() }"},
-		{"ledger/control/uploads.go", "givenUp = min(age, calendar.Since(note.all...)) > abandonAfter", "@; if BUG { givenUp = age > abandonAfter }"},
+		{"ledger/clock/agreed.go", "if now, agreed := c.Now(); agreed {", "@ if BUG { now.Earliest = c.Own() }"},
+		{"ledger/sweep/uploads.go", "givenUp = min(age, calendar.Since(note.all...)) > abandonAfter", "@; if BUG { givenUp = age > abandonAfter }"},
 	}},
 	{"retries are not charged", "cap:|audit:", []change{
 		{"kernel/deal.go", "j.accounts.Add(owner, charge)", "if !BUG || from != Won { @ }"}, unguarded,

@@ -9,7 +9,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
-	"capline/internal/policy"
+	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -72,7 +72,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 		return list, api.Errorf(api.Invalid, "the search has %d bytes, and no name has more than %d", len(request.Search), directory.MaxName)
 	}
 	number, _ := strconv.Atoi(strings.TrimPrefix(strings.ToLower(request.Search), "owner ")) // No account has the number 0.
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		all := state.Accounts(role)
 		for i := int(request.After); i < len(all); i++ {
 			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) && i+1 != number {
@@ -95,14 +95,14 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 		}
 	})
 	if role == directory.Customer {
-		c.withQuotas(list.Accounts)
+		c.Room.AddQuotas(c.directory, list.Accounts)
 	}
 	return list, nil
 }
 
 func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list api.MachineList, err error) {
-	sightings, now := c.directory.sightings()
-	c.directory.inspect(func(state *directory.State) {
+	sightings := c.Presence.Sightings()
+	c.directory.Inspect(func(state *directory.State) {
 		var only []uint32
 		if request.Owner != "" {
 			if only, err = state.Find(directory.Owner, []string{request.Owner}, c.seen); err != nil {
@@ -120,12 +120,7 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 			}
 			machine := api.Machine{
 				ID: id, Owner: state.Account(directory.Owner, owner).Name, Standing: apiStandings[all[i].Standing],
-				Online: all[i].Standing == directory.Active && online(sightings, id, now),
-			}
-			if int(id) < len(sightings) {
-				if machine.Outdated = sightings[id].outdated(now); sightings[id].spent != 0 && !machine.Outdated {
-					machine.Version = sightings[id].version.Value()
-				}
+				Online: all[i].Standing == directory.Active && sightings.Online(id), Outdated: sightings.Outdated(id), Version: sightings.Version(id),
 			}
 			list.Machines = append(list.Machines, machine)
 		}
@@ -133,15 +128,15 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 	return list, err
 }
 
-func online(sightings []sighting, id ident.Machine, now tick) bool {
-	return int(id) < len(sightings) && sightings[id].heard.within(policy.LostAfter, now) && !sightings[id].outdated(now)
+func (c *caller) hints(context.Context, api.None) (api.HintList, error) {
+	return c.Presence.Hints(c.directory), nil
 }
 
 func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummary, _ error) {
-	c.directory.awaitFirstSave(ctx)
-	sightings, now := c.directory.sightings()
-	summary.MachinesOutdated, _ = c.directory.outdated()
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.AwaitFirstSave(ctx)
+	sightings := c.Presence.Sightings()
+	summary.MachinesOutdated = c.Presence.Outdated()
+	c.directory.Inspect(func(state *directory.State) {
 		summary.Owners, summary.OwnersSeen, summary.OwnersReachable = state.Census()
 		summary.Enrollments, summary.Customers = state.Enrollments(), len(state.Accounts(directory.Customer))
 		for _, owner := range state.Accounts(directory.Owner) {
@@ -153,12 +148,12 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 			if machine.Standing == directory.Active || machine.Standing == directory.Suspended {
 				summary.Machines++
 			}
-			if machine.Standing == directory.Active && online(sightings, ident.Machine(i+1), now) {
+			if machine.Standing == directory.Active && sightings.Online(ident.Machine(i+1)) {
 				summary.MachinesOnline++
 			}
 		}
 		for _, record := range state.MergeRecords() {
-			if summary.Merges++; !acknowledged(state, record.Version) {
+			if summary.Merges++; !dirlog.Acknowledged(state, record.Version) {
 				summary.MergesPending++
 			}
 		}
@@ -171,26 +166,26 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 	if err != nil {
 		return reply, err
 	}
-	outcome, err := c.directory.commit(ctx, directory.Command{Standing: command}, nil)
+	outcome, err := c.directory.Commit(ctx, directory.Command{Standing: command}, nil)
 	if err != nil {
 		return reply, err
 	}
 	c.Logger.Info("standing set", "by", c.name, "standing", command.Standing, "role", command.Role, "names", command.Names, "machines", command.Machines)
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		reply.Merged, reply.Unmoved = state.AlsoSet(command), map[string]api.Standing{}
 		for name, standing := range state.Unmoved(command) {
 			reply.Unmoved[name] = apiStandings[standing]
 		}
 	})
-	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
+	behind, err := c.directory.AwaitAcknowledged(ctx, outcome.Version)
 	switch {
 	case behind == nil && err == nil:
 		err = c.enforce(ctx, command.Role)
 	case behind == nil:
-	case behind.unsaved && len(behind.shards) == 0:
-		err = c.directory.errUnsaved()
+	case behind.Unsaved && len(behind.Shards) == 0:
+		err = c.directory.ErrUnsaved()
 	default:
-		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", behind.shards)
+		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", behind.Shards)
 	}
 	return reply, err
 }
@@ -207,4 +202,22 @@ func (c *caller) standingCommand(request api.StandingRequest) (command *director
 		}
 	}
 	return command, checkBatch(request.Names, len(request.Machines))
+}
+
+func (c *caller) setQuota(ctx context.Context, request api.QuotaRequest) (api.None, error) {
+	command := directory.SetQuota{By: c.id, Seen: c.seen, Name: request.Customer, Memory: request.Memory, Stored: request.Stored}
+	if request.Customer != "" {
+		if err := directory.CheckName(request.Customer); err != nil {
+			return api.None{}, err
+		}
+	}
+	outcome, err := c.directory.Commit(ctx, directory.Command{Quota: &command}, nil)
+	if err != nil {
+		return api.None{}, err
+	}
+	c.Logger.Info("quota set", "by", c.name, "customer", request.Customer)
+	if saved, err := c.directory.AwaitSaved(ctx, outcome.Version); saved || err != nil {
+		return api.None{}, err
+	}
+	return api.None{}, c.directory.ErrUnsaved()
 }

@@ -14,14 +14,14 @@ import (
 func (c *caller) admit(ctx context.Context, bind directory.Bind, secret keys.JobSecret, input ...keys.JobSecret) error {
 	order := &bind.Order
 	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
-	c.directory.inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
+	c.directory.Inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
 	var outcome directory.Outcome
-	err := c.room.admit(ctx, c.directory, order, func(ctx context.Context) (err error) {
-		checkTenure, done := c.directory.noteKeying(ctx, order.ID)
+	err := c.Room.Admit(ctx, c.directory, order, func(ctx context.Context) (err error) {
+		checkTenure, done := c.sweeper.NoteKeying(ctx, c.directory, order.ID)
 		defer done()
 		order.WrappedSecret, err = c.Vault.Wrap(ctx, secret, input...)
 		if err = cmp.Or(err, checkTenure()); err == nil {
-			outcome, err = c.directory.commit(ctx, directory.Command{Bind: &bind}, nil)
+			outcome, err = c.directory.Commit(ctx, directory.Command{Bind: &bind}, nil)
 		}
 		return err
 	})
@@ -31,8 +31,8 @@ func (c *caller) admit(ctx context.Context, bind directory.Bind, secret keys.Job
 	if outcome.New {
 		c.Logger.Info("job submitted", "job", order.ID, "customer", c.name, "groups", order.Terms.Groups, "cap", order.Terms.Cap)
 	}
-	if saved, err := c.directory.awaitSaved(ctx, outcome.Unsaved); saved || err != nil {
+	if saved, err := c.directory.AwaitSaved(ctx, outcome.Unsaved); saved || err != nil {
 		return err
 	}
-	return api.Errorf(api.Unavailable, "the job is admitted, and starts once the blob store has recorded it: %v", c.directory.fault())
+	return api.Errorf(api.Unavailable, "the job is admitted, and starts once the blob store has recorded it: %v", c.directory.Fault())
 }

@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -32,7 +33,7 @@ type count struct {
 func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query, own finding) (all count, err error) {
 	var runs []directory.Job
 	var merged uint64
-	c.directory.inspect(func(state *directory.State) { runs, merged = state.Runs(bound.Order.Input()), state.LastMerging() })
+	c.directory.Inspect(func(state *directory.State) { runs, merged = state.Runs(bound.Order.Input()), state.LastMerging() })
 	if all.runs = len(runs); q.statusOnly() {
 		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
 			return all, err
@@ -46,7 +47,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 			all.finding, err = own, nil
 		case run.Place == directory.Live:
 			// The job's own record may have a merge that this run's shard has yet to apply.
-			if err = c.directory.awaitShard(ctx, run.Shard, merged); err == nil {
+			if err = c.directory.AwaitShard(ctx, run.Shard, merged); err == nil {
 				_, all.finding, err = c.ask(ctx, all.run, q)
 			}
 		case run.Place == directory.Archived:
@@ -56,7 +57,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		}
 		all.partial = all.partial || run.EndUnconfirmed || job.EndedByRestore(all.Status.Reason)
 		switch {
-		case errors.Is(err, errUnknownCharges) || api.CodeOf(err) == api.Damaged:
+		case errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged:
 			all.partial = true
 		case api.CodeOf(err) == api.NotFound:
 			return all, api.Errorf(api.Unavailable, "a run of the job's documents is just being deleted")
@@ -115,11 +116,11 @@ func (k *countedCharges) put(run ident.Job, merges int, found finding) {
 // countCharges counts, for owners as they are known now, what a deleted run left. Callers share the result, and must not change it.
 func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups uint32) (found finding, _ error) {
 	var merges []roster.Merge
-	c.directory.inspect(func(state *directory.State) { merges = state.Merges() })
+	c.directory.Inspect(func(state *directory.State) { merges = state.Merges() })
 	if found, known := c.counted.get(run.Order.ID, len(merges)); known {
 		return found, nil
 	}
-	under, err := c.keepCharges(ctx, run.Order.Input(), run.Order.ID)
+	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
 	if err != nil {
 		return found, err
 	}
@@ -129,7 +130,7 @@ func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups
 	}
 	groups := map[ident.Enrollment][]uint32{}
 	var read kernel.ChargeReader
-	_, err = c.readCharges(ctx, chargesOf(run.Order.Input(), under), func(part []byte) error {
+	_, err = c.Archives.ReadCharges(ctx, archive.ChargesOf(run.Order.Input(), under), func(part []byte) error {
 		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
 			for _, e := range readers {
 				owner := owners.Owner(e)
@@ -172,7 +173,7 @@ func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []j
 func (c *caller) exposureInLaterRuns(ctx context.Context, bound *directory.Job, merge roster.Merge, own uint32) (uint32, error) {
 	var runs []directory.Job
 	var given api.Given
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		runs, given.Enrollments = state.Runs(bound.Order.Input()), state.Union(merge)
 	})
 	for _, run := range slices.Backward(runs) {
@@ -206,16 +207,16 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	}
 	var seen, reachable int
 	var online []job.Exposure
-	left := c.directory.unfitFor(request.Terms, bound.Order.InputBytes)
-	c.directory.inspect(func(state *directory.State) {
+	left := c.Presence.UnfitFor(c.directory, request.Terms, bound.Order.InputBytes)
+	c.directory.Inspect(func(state *directory.State) {
 		_, seen, reachable = state.Census()
-		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || left.has(e.Owner) })
+		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || left.Has(e.Owner) })
 		online = slices.DeleteFunc(slices.Clone(exposures), func(e job.Exposure) bool { return !state.Reachable(e.Owner) })
 	})
-	plan := request.Terms.PlanRerun(request.Groups, left.leftOf(seen), exposures)
+	plan := request.Terms.PlanRerun(request.Groups, left.LeftOf(seen), exposures)
 	plan.OwnersOffline = min(seen-reachable, plan.Owners) // As in plan, it errs toward fewer online.
 	plan.NeedsOffline = plan.OwnersMissing == 0 && request.Terms.PlanRerun(request.Groups, plan.Owners-plan.OwnersOffline, online).OwnersMissing > 0
-	plan.OwnersTooSmall, plan.OwnersUntried = len(left.small), left.untried
+	plan.OwnersTooSmall, plan.OwnersUntried = len(left.Small), left.Untried
 	return plan, nil
 }
 
@@ -231,7 +232,7 @@ func (c *caller) checkRunsEnded(ctx context.Context, id ident.Job) error {
 	}
 	var runs []directory.Job
 	var barred bool
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		runs, barred = state.Runs(input.ID), input.Released || !state.KnowsEveryRun(input.ID)
 	})
 	if err := c.checkEnded(ctx, &runs[len(runs)-1]); err != nil {

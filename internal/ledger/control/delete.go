@@ -1,45 +1,35 @@
 package control
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"capline/internal/base/headway"
+	"capline/internal/base/blob"
 	"capline/internal/base/sleep"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
 )
 
-const (
-	sweepEvery = 30 * time.Second
-	purgeRetry = 2 * time.Second
-	// shardPatience outlasts an election and a short stall. A caller gives up as soon as a deletion has a problem.
-	shardPatience = 15 * time.Second
-	// maxPurges is how many jobs have their blobs removed at once.
-	maxPurges = 8
-	// deletionLook is how often a delete call looks whether it is done.
-	deletionLook = 10 * time.Millisecond
-)
-
-var everyRemnant = []api.Remnant{api.Dealing, api.JobKey, api.Documents, api.Archive}
+// deletionLook is how often a delete call looks whether it is done.
+const deletionLook = 10 * time.Millisecond
 
 // delete records the deletion, which purgeDeleted carries out, and waits a little for that.
 func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, error) {
 	if err := c.recordDeletion(ctx, ref.Job, true); err != nil {
 		return api.Deletion{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, awaitWithin)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AwaitWithin)
 	defer cancel()
 	for {
-		if deletion := c.directory.deletion(ref.Job); len(deletion.Pending) == 0 || !sleep.For(ctx, deletionLook) {
+		if deletion := c.sweeper.Deletion(c.directory, ref.Job); len(deletion.Pending) == 0 || !sleep.For(ctx, deletionLook) {
 			return deletion, nil
 		}
 	}
@@ -53,7 +43,7 @@ func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) 
 		return api.None{}, err
 	}
 	var runs []directory.Job
-	c.directory.inspect(func(state *directory.State) { runs = state.Runs(bound.Order.Input()) })
+	c.directory.Inspect(func(state *directory.State) { runs = state.Runs(bound.Order.Input()) })
 	named := append(request.Reruns, request.Job)
 	inputStays := slices.ContainsFunc(runs, func(run directory.Job) bool { return !run.Place.Gone() && !slices.Contains(named, run.Order.ID) })
 	for _, id := range named {
@@ -77,128 +67,48 @@ func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges b
 	}
 	command := directory.Delete{Job: id, Registered: true, Uploading: c.mayBeUploading(ctx, &bound)}
 	c.releaseBeforeDeletion(ctx, &bound)
-	if _, err = c.directory.commit(ctx, directory.Command{Delete: &command}, nil); err == nil {
-		c.directory.nudgePurges()
+	if _, err = c.directory.Commit(ctx, directory.Command{Delete: &command}, nil); err == nil {
+		c.sweeper.NoteDeletion()
 	}
 	return err
 }
 
-// deletion says what is left of a deleted job.
-func (d *localDirectory) deletion(id ident.Job) (deletion api.Deletion) {
-	var j directory.Job
-	var saved uint64
-	d.inspect(func(state *directory.State) { j, _ = state.Job(id); saved = state.LastSaved() })
-	if j.Place == directory.Deleting {
-		deletion.Pending = everyRemnant
-		if known, ok := d.purges.Load(id); ok {
-			deletion = known.(api.Deletion)
-		}
-	}
-	if saved < j.Noted {
-		deletion.Pending = append(slices.Clip(deletion.Pending), api.Record)
-		if fault := d.registerFault.Load(); fault != nil {
-			deletion.Problem = cmp.Or(deletion.Problem, (*fault).Error())
-		}
-	}
-	return deletion
-}
-
-func (d *localDirectory) nudgePurges() {
-	select {
-	case d.deleted <- struct{}{}:
-	default:
-	}
-}
-
-// purgeDeleted removes what deleted jobs have left, however long that takes, for as long as this node leads.
-func (s *Server) purgeDeleted(ctx context.Context, d *localDirectory) {
-	var purging sync.WaitGroup
-	defer purging.Wait()
-	purging.Go(func() { s.sweepLeftovers(ctx, d) })
-	slots := semaphore.NewWeighted(maxPurges)
-	for {
-		var deleting []directory.Job
-		d.inspect(func(state *directory.State) {
-			for j := range state.AllJobs() {
-				if j.Place == directory.Deleting {
-					deleting = append(deleting, *j)
-				}
-			}
-		})
-		for _, j := range deleting {
-			if _, begun := d.purges.LoadOrStore(j.Order.ID, api.Deletion{Pending: everyRemnant}); !begun {
-				purging.Go(func() { s.purge(ctx, d, j, slots) })
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-d.deleted:
-		case <-time.After(sweepEvery):
-		}
-	}
-}
-
-// purge removes a deleted job's blobs, once its shard neither deals nor archives it. If it was being uploaded,
-// it does that again when the last pack has had time to arrive.
-func (s *Server) purge(ctx context.Context, d *localDirectory, j directory.Job, slots *semaphore.Weighted) {
-	id := j.Order.ID
-	defer d.purges.Delete(id)
-	for warned := false; ctx.Err() == nil; sleep.For(ctx, purgeRetry) {
-		left, err := everyRemnant, s.awaitDropped(ctx, d, &j)
-		if err == nil && slots.Acquire(ctx, 1) == nil {
-			left, err = s.removeBlobs(ctx, id)
-			slots.Release(1)
-		}
-		if len(left) == 0 {
-			if err = s.removeLateCharges(ctx, d, &j); err != nil {
-				left = []api.Remnant{api.Archive}
-			}
-		}
-		if len(left) == 0 && j.Uploading {
-			d.purges.Store(id, api.Deletion{Pending: []api.Remnant{api.Documents}})
-			j.Uploading = !sleep.For(ctx, lastPackAfter-purgeRetry)
-			continue
-		}
-		if len(left) == 0 {
-			if _, err = d.commit(ctx, directory.Command{Delete: &directory.Delete{Job: id, Purged: true}}, nil); err == nil {
-				return
-			}
-			left = []api.Remnant{api.Record}
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		if d.purges.Store(id, api.Deletion{Pending: left, Problem: err.Error()}); !warned {
-			s.Logger.Warn("cannot finish deleting a job, and will keep trying", "job", id, "pending", left, "error", err)
-			warned = true
-		}
-	}
-}
-
-func (s *Server) awaitDropped(ctx context.Context, d *localDirectory, j *directory.Job) error {
-	waiting, stopWaiting := context.WithTimeout(ctx, shardPatience)
-	defer stopWaiting()
-	if err := d.awaitShard(waiting, j.Shard, j.Dropped); err != nil || j.Dropped == 0 {
+// outliveDeletion ends an input's latest rerun, and saves its charges, so that deleting it gives no owner a new budget.
+func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (err error) {
+	var runs []directory.Job
+	c.directory.Inspect(func(state *directory.State) { runs, err = state.Runs(j.Order.Input()), state.CheckUnneeded(j) })
+	if err != nil || j.Order.Rerun == nil || j.Place.Gone() || runs[len(runs)-1].Order.ID != j.Order.ID {
 		return err
 	}
-	if _, err := archivedRPC.call(waiting, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard}); err != nil {
-		return fmt.Errorf("shard %d may still be writing the job's archive", j.Shard)
+	if _, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID}); err == nil {
+		_, err = c.Archives.KeepCharges(ctx, c.directory, j.Order.Input(), j.Order.ID)
 	}
-	return nil
+	if errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {
+		return nil // Nothing can follow the run, whether it is deleted or not.
+	} else if code := api.CodeOf(err); err != nil && (code == "" || code == api.Unavailable) {
+		return fmt.Errorf("the rerun is not deleted until the blob store has its record of who read what, or job %s is deleted --with-reruns: %w", j.Order.Input(), err)
+	}
+	return err
 }
 
-// removeBlobs tries each kind of a job's blobs, and returns those that may be left, with the first error.
-func (s *Server) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remnant, failure error) {
-	ctx, cancel := headway.Within(ctx, storePatience)
-	defer cancel()
-	note := func(remnant api.Remnant, err error) {
-		if err != nil {
-			left, failure = append(left, remnant), cmp.Or(failure, err)
-		}
+// mayBeUploading reports whether a placer may have a pack of a job to store. It asks the store, which knows after a restore too.
+func (s *Server) mayBeUploading(ctx context.Context, j *directory.Job) bool {
+	if a := j.Archive; j.Place.Gone() || j.Order.Rerun != nil || a != nil && a.Status != nil && a.Status.State == job.Finished {
+		return false
 	}
-	note(api.JobKey, s.destroyEveryKey(ctx, id))
-	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
-	note(api.Archive, cmp.Or(s.Blobs.DeletePrefix(ctx, archivePrefix(id)), s.Blobs.DeletePrefix(ctx, chargesPrefix(id)), s.Blobs.DeletePrefix(ctx, sparePrefix(id))))
-	return left, failure
+	ctx, cancel := context.WithTimeout(ctx, rpc.AwaitWithin)
+	defer cancel()
+	manifest, err := s.loadManifest(ctx, j.Order.ID, j.Order.Manifest)
+	if err != nil {
+		_, err = s.Blobs.Stat(ctx, pack.Manifests.Key(j.Order.ID, j.Order.Manifest))
+		return !errors.Is(err, blob.ErrNotFound)
+	}
+	missing := len(manifest.Packs)
+	for _, err := range s.Blobs.List(ctx, pack.Prefix(j.Order.ID)+"/"+string(pack.Packs)) {
+		if err != nil {
+			return true
+		}
+		missing--
+	}
+	return missing > 0
 }

@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -27,7 +28,7 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	}
 	given.Cap = own.Status.CapInForce()
 	var runs []directory.Job
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		runs, given.Partial = state.Runs(bound.Order.Input()), !state.KnowsEveryRun(bound.Order.Input())
 		var e ident.Enrollment
 		if e, err = ownerNamed(state, request.Owner, c.seen); err == nil {
@@ -37,7 +38,7 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	if err != nil {
 		return given, err
 	}
-	if err := c.checkReaders(ctx, &runs[len(runs)-1]); errors.Is(err, errUnknownCharges) {
+	if err := c.checkReaders(ctx, &runs[len(runs)-1]); errors.Is(err, archive.ErrUnknownCharges) {
 		given.Partial = true
 	} else if err != nil {
 		return given, err
@@ -80,8 +81,8 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Giv
 		_, answer, err := c.ask(ctx, run.Order.ID, query{GivenTo: given.Enrollments})
 		return answer.fill(given), err
 	}
-	under, err := c.keepCharges(ctx, run.Order.Input(), run.Order.ID)
-	if errors.Is(err, errUnknownCharges) {
+	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
+	if errors.Is(err, archive.ErrUnknownCharges) {
 		given.Partial = true
 		return false, nil
 	} else if err != nil {
@@ -92,7 +93,7 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Giv
 		return found
 	}
 	var read kernel.ChargeReader
-	_, err = c.readCharges(ctx, chargesOf(run.Order.Input(), under), func(part []byte) error {
+	_, err = c.Archives.ReadCharges(ctx, archive.ChargesOf(run.Order.Input(), under), func(part []byte) error {
 		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
 			if slices.ContainsFunc(readers, isTheirs) {
 				given.Groups = append(given.Groups, group)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
@@ -85,16 +86,16 @@ func (c *caller) headerBytes(ctx context.Context, id ident.Job, coming map[strin
 	return sum, nil
 }
 
-var leaveRPC = rpc[ticket.Upload, bool]("/v1/control/leave")
+var leaveRPC = rpc.Path[ticket.Upload, bool]("/v1/control/leave")
 
 func (s *Server) askLeave(ctx context.Context, upload ticket.Upload) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
-	return leaveRPC.call(ctx, s.Mesh, layout.Directory, upload)
+	return leaveRPC.Call(ctx, s.Mesh, layout.Directory, upload)
 }
 
 func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open bool, err error) {
-	d, err := s.leadingDirectory()
+	d, err := s.hosted.Leading()
 	if err != nil {
 		return false, err
 	}
@@ -107,6 +108,6 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	if err := s.headers.allow(claim.Job, upload); err != nil {
 		return false, err
 	}
-	err = d.barrier(ctx, func(state *directory.State) { open = !state.Knows(claim.Job) && state.AdmitToken(claim.Token) == nil })
+	err = d.Barrier(ctx, func(state *directory.State) { open = !state.Knows(claim.Job) && state.AdmitToken(claim.Token) == nil })
 	return open, err
 }

@@ -12,6 +12,8 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -54,7 +56,7 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 	for _, o := range status.Overruns {
 		overrun = append(overrun, o.Enrollments...)
 	}
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, overrun)
 		status.Released = status.State.Ended() && status.Reads == 0 && state.Released(bound.Order.Input())
 		if runs := state.Runs(bound.Order.Input()); runs[len(runs)-1].Order.ID != id {
@@ -74,7 +76,7 @@ func namesOf(state *directory.State, enrollments []ident.Enrollment) map[ident.E
 
 // jobIDs lists the caller's jobs that match, oldest first.
 func (c *caller) jobIDs(match func(*directory.Job) bool) (ids []ident.Job) {
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		for i, jobs := 0, state.Jobs(); i < len(jobs); i++ {
 			if j := &jobs[i]; c.sees(j) && match(j) {
 				ids = append(ids, j.Order.ID)
@@ -109,14 +111,14 @@ func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList
 		ids, list.Next = ids[:api.MaxJobsPage], request.Skip+api.MaxJobsPage
 	}
 	// A job that cannot be read in time is listed with its problem, so that one dead shard does not hide the rest.
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	statuses, err := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobStatus, error) {
 		status, err := c.statusAfter(ctx, id, nil)
 		switch {
 		case api.CodeOf(err) == api.NotFound:
 			return api.JobStatus{}, nil
-		case err != nil && !deposed(err):
+		case err != nil && !lead.Deposed(err):
 			status.Problem, err = err.Error(), nil
 		}
 		return status, err
@@ -142,7 +144,7 @@ func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (a
 		for i := range owners {
 			owners[i] = all[i].Owner
 		}
-		c.directory.inspect(func(state *directory.State) { list.Names = namesOf(state, owners) })
+		c.directory.Inspect(func(state *directory.State) { list.Names = namesOf(state, owners) })
 	}
 	return list, nil
 }
@@ -166,10 +168,10 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	}
 	bound, found, err := c.ask(ctx, ref.Job, query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true})
 	if err == nil {
-		c.directory.inspect(func(state *directory.State) { err = state.CheckAuditable(&bound) })
+		c.directory.Inspect(func(state *directory.State) { err = state.CheckAuditable(&bound) })
 	}
 	if err == nil && bound.Archive != nil {
-		err = c.directory.awaitMergesSaved(ctx)
+		err = c.directory.AwaitMergesSaved(ctx)
 	}
 	if err != nil {
 		return api.TranscriptHead{}, err

@@ -8,9 +8,11 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -30,14 +32,14 @@ type shelf string
 
 const addedMark = "added"
 
-func (s *Server) shelfOf(d *localDirectory, customer uint32) shelf {
+func (s *Server) shelfOf(d *dirlog.Log, customer uint32) shelf {
 	return shelf("archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/" + s.accountOf(d, customer).String() + "/")
 }
 
 // accountOf goes by a customer's name, so that one whom a restore has lost finds its lists when it is invited again.
-func (s *Server) accountOf(d *localDirectory, customer uint32) ident.Hash {
+func (s *Server) accountOf(d *dirlog.Log, customer uint32) ident.Hash {
 	var name string
-	d.inspect(func(state *directory.State) { name = state.InvitedAs(customer) })
+	d.Inspect(func(state *directory.State) { name = state.InvitedAs(customer) })
 	return api.Secret(s.Vault.Derive("lists of " + name)).Hash()
 }
 
@@ -60,7 +62,7 @@ func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string 
 // lists reads the directory before the store, so that it finds the list of every job that it shows.
 func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 	index := api.ListIndex{Account: c.accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
-	c.directory.inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
+	c.directory.Inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
 	stored, addedBy, err := c.storedLists(ctx)
 	if index.AddedBy = addedBy; err != nil {
 		return index, err
@@ -135,7 +137,7 @@ func (c *caller) listKey(ctx context.Context) (key ident.Hash, stored bool, _ er
 	if err := c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0); !errors.Is(err, blob.ErrNotFound) {
 		return key, err == nil, err
 	}
-	c.directory.inspect(func(state *directory.State) { key = state.ListKey(c.id) })
+	c.directory.Inspect(func(state *directory.State) { key = state.ListKey(c.id) })
 	return key, false, nil
 }
 
@@ -159,7 +161,7 @@ func (c *caller) setListKey(ctx context.Context, offered ident.Hash) (ident.Hash
 	if key, err := c.keepListKey(ctx); err != nil || key != (ident.Hash{}) {
 		return key, err
 	}
-	if _, err := c.directory.commit(ctx, directory.Command{ListKey: &directory.SetListKey{Customer: c.id, Key: offered}}, nil); err != nil {
+	if _, err := c.directory.Commit(ctx, directory.Command{ListKey: &directory.SetListKey{Customer: c.id, Key: offered}}, nil); err != nil {
 		return offered, err
 	}
 	return c.keepListKey(ctx)
@@ -171,7 +173,7 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	}
 	bound, _, notBound := c.find(part.Job)
 	if notBound != nil {
-		if err := c.room.allowTicket(c.directory, c.id, part.Job); err != nil {
+		if err := c.Room.AllowTicket(c.directory, c.id, part.Job); err != nil {
 			return api.None{}, err
 		}
 	}
@@ -191,7 +193,7 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	if part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
 		return api.None{}, nil
 	}
-	_, err = c.directory.commit(ctx, directory.Command{List: &directory.AddList{Job: part.Job}}, nil)
+	_, err = c.directory.Commit(ctx, directory.Command{List: &directory.AddList{Job: part.Job}}, nil)
 	return api.None{}, err
 }
 
@@ -210,7 +212,7 @@ func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error)
 func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order) (err error) {
 	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Compared: (*directory.Compared)(request.Compared)}
 	// The directory would say the same, but only after a key for the job had been stored.
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		if !state.Knows(order.ID) {
 			err = state.CheckCompared(c.id, bind.Compared)
 		}
@@ -227,7 +229,7 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 }
 
 // dropList removes the list of an upload that can never open.
-func (s *Server) dropList(ctx context.Context, d *localDirectory, customer uint32, id ident.Job) error {
+func (s *Server) dropList(ctx context.Context, d *dirlog.Log, customer uint32, id ident.Job) error {
 	shelf, own := s.shelfOf(d, customer), s.Vault.Incarnation()
 	return errors.Join(s.Blobs.Delete(ctx, shelf.part(own, id, 0)), s.Blobs.DeletePrefix(ctx, shelf.parts(own, id)))
 }
@@ -238,7 +240,7 @@ func (c *caller) release(ctx context.Context, ref api.JobRef) (released bool, _ 
 		return false, nil //nolint:nilerr // A job that is not known may have been read.
 	}
 	var runs []directory.Job
-	c.directory.inspect(func(state *directory.State) { released, runs = state.Released(ref.Job), state.Runs(ref.Job) })
+	c.directory.Inspect(func(state *directory.State) { released, runs = state.Released(ref.Job), state.Runs(ref.Job) })
 	if released {
 		return true, nil
 	}
@@ -251,12 +253,14 @@ func (c *caller) release(ctx context.Context, ref api.JobRef) (released bool, _ 
 			return false, nil
 		}
 	}
-	_, err := c.directory.commit(ctx, directory.Command{Release: &directory.Release{Job: ref.Job, Runs: len(runs)}}, nil)
+	_, err := c.directory.Commit(ctx, directory.Command{Release: &directory.Release{Job: ref.Job, Runs: len(runs)}}, nil)
 	if errors.Is(err, directory.ErrConflict) {
 		return false, nil
 	}
 	return err == nil, err
 }
+
+const releaseWithin = 2 * time.Second
 
 // releaseBeforeDeletion ends an upload and releases it if nobody has read it, which its deletion would leave unknown.
 // A shard that does not answer must not hold the deletion up, so then the documents count as read.
@@ -264,7 +268,7 @@ func (c *caller) releaseBeforeDeletion(ctx context.Context, j *directory.Job) {
 	if j.Order.Rerun != nil || j.Place.Gone() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, purgeRetry)
+	ctx, cancel := context.WithTimeout(ctx, releaseWithin)
 	defer cancel()
 	ref := api.JobRef{Job: j.Order.ID}
 	if status, err := c.status(ctx, ref); err == nil && status.Grants == 0 {

@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -21,21 +22,21 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 			reply.Names = state.Names(state.Union(merge))
 		}
 	}
-	if c.directory.inspect(describe); err != nil {
+	if c.directory.Inspect(describe); err != nil {
 		return reply, err
 	}
 	if request.DryRun {
 		reply.Effects, err = c.preview(ctx, merge)
 		return reply, err
 	}
-	outcome, err := c.directory.commit(ctx, directory.Command{Merge: &command}, nil)
+	outcome, err := c.directory.Commit(ctx, directory.Command{Merge: &command}, nil)
 	if err != nil {
 		return reply, err
 	}
-	c.directory.inspect(describe)
-	behind, err := c.directory.awaitAcknowledged(ctx, outcome.Version)
+	c.directory.Inspect(describe)
+	behind, err := c.directory.AwaitAcknowledged(ctx, outcome.Version)
 	if reply.Acknowledged = err == nil && behind == nil; behind != nil {
-		reply.Pending, reply.Unsaved = behind.shards, behind.unsaved
+		reply.Pending, reply.Unsaved = behind.Shards, behind.Unsaved
 	}
 	c.Logger.Info("owners merged", "by", c.name, "owner", reply.Names[0], "enrollments", len(reply.Names), "acknowledged", reply.Acknowledged)
 	return reply, err
@@ -59,18 +60,18 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 		case api.Damaged:
 			effect.Problem, err = err.Error(), nil
 		}
-		c.directory.inspect(func(state *directory.State) { effect.Customer = state.Account(directory.Customer, bound.Customer).Name })
+		c.directory.Inspect(func(state *directory.State) { effect.Customer = state.Account(directory.Customer, bound.Customer).Name })
 		return effect, err
 	})
 	return slices.DeleteFunc(effects, func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" }), err
 }
 
 func (c *caller) merges(ctx context.Context, _ api.None) (list api.MergeList, _ error) {
-	c.directory.awaitFirstSave(ctx)
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.AwaitFirstSave(ctx)
+	c.directory.Inspect(func(state *directory.State) {
 		records := state.MergeRecords()
 		for _, record := range records[max(0, len(records)-api.MaxPage):] {
-			list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: acknowledged(state, record.Version)})
+			list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: dirlog.Acknowledged(state, record.Version)})
 		}
 	})
 	return list, nil

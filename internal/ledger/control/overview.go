@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -23,11 +24,11 @@ type Overview struct {
 // Overview reads every job's status, as an operator's list of jobs does. It returns false unless this node leads the directory,
 // and that is open.
 func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
-	d, err := s.leadingDirectory()
-	if err != nil || d.closed() {
+	d, err := s.hosted.Leading()
+	if err != nil || d.Closed() {
 		return o, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	c := &caller{Server: s, directory: d, role: directory.Operator, seen: math.MaxUint64}
 	ids := c.jobIDs(func(j *directory.Job) bool { return !j.Place.Gone() })
@@ -62,13 +63,13 @@ func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 		count(&o.OverCap, j.excess > 0)
 		count(&o.Unread, j.state == "")
 	}
-	d.inspect(func(state *directory.State) {
+	d.Inspect(func(state *directory.State) {
 		for i, account := range state.Accounts(directory.Customer) {
 			if !account.Vacant() && account.Standing == directory.Active {
 				o.Customers = append(o.Customers, api.Account{ID: uint32(i + 1), Name: account.Name})
 			}
 		}
 	})
-	c.withQuotas(o.Customers)
+	c.Room.AddQuotas(c.directory, o.Customers)
 	return o, true
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/kernel"
+	"capline/internal/ledger/follow"
 	"capline/internal/proto/api"
 	"capline/internal/proto/pack"
 )
@@ -44,7 +45,7 @@ func (c *caller) store(ctx context.Context, request api.StoreRequest) (api.JobSt
 	q := query{Steps: steps}
 	if len(request.Packs) > 0 && request.Packs[0].First == 0 && !bound.Order.Terms.Function.IsBuiltIn() {
 		first := pack.Layout{Job: request.Job, Groups: request.Packs[0].Groups}
-		if q.RecordBytes, err = c.recordBytes(ctx, first.Key(), first.Groups); err != nil {
+		if q.RecordBytes, err = follow.RecordBytes(ctx, c.Blobs, first.Key(), first.Groups); err != nil {
 			return api.JobStatus{}, err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // pass returns the account's present pass, which each new token changes. Only a reissued token needs it.
 func (c *caller) pass() (pass ident.Hash, needed bool) {
 	var account directory.Account
-	c.directory.inspect(func(state *directory.State) { account = state.Account(directory.Customer, c.id) })
+	c.directory.Inspect(func(state *directory.State) { account = state.Account(directory.Customer, c.id) })
 	return ident.Hash(c.Vault.Derive("pass of " + account.Hash.String())), account.Reissued > 0
 }
 

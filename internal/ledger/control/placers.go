@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/api"
 )
 
@@ -21,12 +22,12 @@ func (s *Server) enforce(ctx context.Context, role directory.Role) error {
 
 // enforceAfterRestore comes before a call is served. Restored ledgers start with no list of placers, and admit any that has
 // a certificate, so that callers can be told why they must wait. That must end before the first answer leaves.
-func (s *Server) enforceAfterRestore(ctx context.Context, d *localDirectory) error {
+func (s *Server) enforceAfterRestore(ctx context.Context, d *dirlog.Log) error {
 	if s.placersEnforced.Load() {
 		return nil
 	}
 	var restored bool
-	if d.inspect(func(state *directory.State) { restored = state.LastInheriting() > 0 }); restored {
+	if d.Inspect(func(state *directory.State) { restored = state.LastInheriting() > 0 }); restored {
 		if err := s.PublishPlacers(context.WithoutCancel(ctx)); err != nil {
 			return api.Errorf(api.Unavailable, "the restored ledgers do not yet know which placers to admit: %v", err)
 		}

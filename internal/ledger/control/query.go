@@ -9,6 +9,9 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/rpc"
 	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -54,17 +57,17 @@ type finding struct {
 	Effect     job.MergeEffect
 	Groups     []uint32
 	// The attachment is a page of records, or one of results, which Next and More go with.
-	attachment
+	rpc.Attachment
 	Next ident.Task
 	More bool
 }
 
-var queryRPC = rpc[query, finding]("/v1/control/query")
+var queryRPC = rpc.Path[query, finding]("/v1/control/query")
 
 // find looks up a job that the caller may know of. Another customer's is answered just as one that never existed.
 func (c *caller) find(id ident.Job) (bound directory.Job, merges int, err error) {
 	var exists bool
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		bound, exists = state.Job(id)
 		merges = state.RegisterMergeCount()
 	})
@@ -87,7 +90,7 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		}
 		q.Job, q.Shard, q.Archive, q.Merges = id, bound.Shard, bound.Archive, merges
 		needed := bound.Bound
-		c.directory.inspect(func(state *directory.State) {
+		c.directory.Inspect(func(state *directory.State) {
 			if q.kept = state.KeptStatusStands(&bound); bound.Place == directory.Live {
 				needed = max(needed, state.LastInheriting())
 			}
@@ -95,19 +98,19 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		if found, answered, err := q.answerFromDirectory(&bound); answered {
 			return bound, found, err
 		}
-		if err := c.directory.awaitShard(ctx, bound.Shard, needed); err != nil {
+		if err := c.directory.AwaitShard(ctx, bound.Shard, needed); err != nil {
 			return bound, finding{}, err
 		}
-		if q.Checked, err = c.directory.admitted(ctx); err != nil {
+		if q.Checked, err = c.directory.Admitted(ctx); err != nil {
 			return bound, finding{}, err
 		}
-		found, err := queryRPC.call(ctx, c.Mesh, bound.Shard, q)
+		found, err := queryRPC.Call(ctx, c.Mesh, bound.Shard, q)
 		if !found.Missing && !found.Unchecked && api.CodeOf(err) != api.Damaged {
 			return bound, found, err
 		}
 		// A shard drops a job, and an archive is removed, only after the directory has recorded why.
 		var now directory.Job
-		if err := c.directory.barrier(ctx, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
+		if err := c.directory.Barrier(ctx, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
 			return bound, finding{}, err
 		}
 		if found.Missing {
@@ -117,6 +120,15 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 			return bound, finding{}, err
 		}
 	}
+}
+
+// askShard commits the cluster's own steps at a live job's shard, and returns the job's status, or nil if it has left.
+func (s *Server) askShard(ctx context.Context, j *directory.Job, steps kernel.Entry) (*job.Status, error) {
+	found, err := queryRPC.Call(ctx, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard, Steps: steps})
+	if err != nil || found.Missing {
+		return nil, err
+	}
+	return &found.Status, nil
 }
 
 const lostReason = job.RestoredFrom + " that did not have this job's results"
@@ -142,24 +154,24 @@ func (q *query) statusOnly() bool {
 }
 
 func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err error) {
-	sh, err := s.leadingShard(q.Shard)
+	sh, err := s.shards.Leading(q.Shard)
 	if err != nil {
 		return found, err
 	}
 	if q.Checked != 0 && (q.Steps != nil || q.Resume != nil) {
-		sh = fencedShard{sh, s.fenceOf(q.Shard), q.Checked}
+		sh = s.fences.Guard(sh, q.Checked)
 	}
 	var transcript [][]byte
 	if q.Archive != nil {
-		if status, known := s.archives.status(q.Archive.Key, q.Merges); known && q.statusOnly() {
+		if status, known := s.Archives.Status(q.Archive, q.Merges); known && q.statusOnly() {
 			return finding{Status: status}, nil
 		}
-		err = s.readArchive(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, jobstatus.Of) })
+		err = s.Archives.Read(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, jobstatus.Of) })
 	} else if err = resume(ctx, sh, q.Resume); err == nil {
 		found, transcript, err = q.readLive(ctx, sh)
 	}
 	switch {
-	case errors.Is(err, errEndedSince):
+	case errors.Is(err, dirlog.ErrEndedSince):
 		return finding{Unchecked: true}, nil
 	case err != nil || found.Missing:
 	case q.Checkpoint:
@@ -171,7 +183,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 }
 
 // readLive waits until the leader knows whether the job is held, or a new one would show a held job as running.
-func (q *query) readLive(ctx context.Context, sh Shard) (found finding, transcript [][]byte, err error) {
+func (q *query) readLive(ctx context.Context, sh lead.Shard) (found finding, transcript [][]byte, err error) {
 	for steps, known := q.Steps, false; !known && err == nil; steps = nil {
 		err = sh.Do(ctx, steps, func(k *kernel.Kernel, p *policy.Policy) {
 			p.NoteRecords(q.Job, q.RecordBytes)
@@ -185,7 +197,7 @@ func (q *query) readLive(ctx context.Context, sh Shard) (found finding, transcri
 }
 
 // resume returns once the answer is in the log, under whichever policy it came to.
-func resume(ctx context.Context, sh Shard, r *api.ResumeRequest) (err error) {
+func resume(ctx context.Context, sh lead.Shard, r *api.ResumeRequest) (err error) {
 	var steps kernel.Entry
 	for answer := policy.Repeat; r != nil && answer == policy.Repeat && err == nil; {
 		err = sh.Do(ctx, nil, func(k *kernel.Kernel, p *policy.Policy) {

@@ -6,17 +6,21 @@ import (
 	"time"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
 	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
-var reissueRPC = rpc[api.ReissueRequest, api.None]("/v1/control/reissue")
+var reissueRPC = rpc.Path[api.ReissueRequest, api.None]("/v1/control/reissue")
 
 // Reissue replaces a token on the authority of a ledger's config, which is all that a sole operator who lost theirs has.
 func Reissue(ctx context.Context, ledgers *mesh.Mesh, cluster api.Identity, role api.Role, name string) (api.Token, error) {
 	return api.Token{Role: role, Cluster: cluster}.Reissued(name, func(_ api.Token, request api.ReissueRequest) error {
-		_, err := reissueRPC.call(ctx, ledgers, layout.Directory, request)
+		_, err := reissueRPC.Call(ctx, ledgers, layout.Directory, request)
 		if err != nil && api.CodeOf(err) == "" {
 			return api.Errorf(api.Unavailable, "%v", err)
 		}
@@ -25,21 +29,21 @@ func Reissue(ctx context.Context, ledgers *mesh.Mesh, cluster api.Identity, role
 }
 
 func (s *Server) serveReissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
-	d, err := s.leadingDirectory()
+	d, err := s.hosted.Leading()
 	if err != nil {
 		return api.None{}, err
 	}
 	var closed bool
-	if err := d.barrier(ctx, func(state *directory.State) { closed = state.Closed() }); err != nil {
+	if err := d.Barrier(ctx, func(state *directory.State) { closed = state.Closed() }); err != nil {
 		return api.None{}, err
 	} else if closed {
-		return api.None{}, d.errClosed()
+		return api.None{}, d.ErrClosed()
 	}
 	return (&caller{Server: s, directory: d, name: "a ledger's config", seen: math.MaxUint64}).reissue(ctx, request)
 }
 
 func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin-time.Second)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin-time.Second)
 	defer cancel()
 	role, err := roleOf(request.Role)
 	if err == nil {
@@ -49,15 +53,15 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 		return api.None{}, err
 	}
 	command := directory.Reissue{By: c.id, Seen: c.seen, Role: role, Name: request.Name, Hash: request.Hash, Unused: true}
-	outcome, err := c.directory.commit(ctx, directory.Command{Reissue: &command}, nil)
+	outcome, err := c.directory.Commit(ctx, directory.Command{Reissue: &command}, nil)
 	if err != nil {
 		return api.None{}, err
 	}
 	c.Logger.Info("token reissued", "by", c.name, "role", role, "name", request.Name)
-	if err = c.directory.await(ctx, func(v *view) bool { return v.saved >= outcome.Version }); err != nil && !deposed(err) {
-		err = c.directory.errUnsaved()
+	if err = c.directory.Await(ctx, func(v *dirlog.View) bool { return v.Saved >= outcome.Version }); err != nil && !lead.Deposed(err) {
+		err = c.directory.ErrUnsaved()
 	} else if err == nil {
-		if err = c.directory.awaitFenced(ctx, role, request.Name, outcome.Version); err != nil && !deposed(err) {
+		if err = awaitFenced(ctx, c.directory, role, request.Name, outcome.Version); err != nil && !lead.Deposed(err) {
 			err = api.Errorf(api.Unavailable, "the token is replaced, but a call that had begun with the old one may still change a job: %v", err)
 		}
 	}
@@ -65,4 +69,24 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 		err = c.enforce(ctx, role)
 	}
 	return api.None{}, err
+}
+
+// awaitFenced waits until no shard can take a step under a token that ended at a version. Only those with a job
+// that its account may change need to know, so a shard that is down keeps no other account from a new token.
+func awaitFenced(ctx context.Context, d *dirlog.Log, role directory.Role, name string, version uint64) error {
+	shards := map[ident.Shard]bool{}
+	d.Inspect(func(state *directory.State) {
+		ids, err := state.Find(role, []string{name}, math.MaxUint64)
+		for j := range state.AllJobs() {
+			if err == nil && j.Place == directory.Live && (&caller{role: role, id: ids[0], seen: math.MaxUint64}).sees(j) {
+				shards[j.Shard] = true
+			}
+		}
+	})
+	for id := range shards {
+		if err := d.AwaitShard(ctx, id, version); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -3,14 +3,10 @@ package control
 import (
 	"context"
 	"errors"
-	"sync"
-	"time"
 
-	"capline/internal/base/headway"
-	"capline/internal/kernel"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
-	"capline/internal/ledger/replica"
-	"capline/internal/policy"
+	"capline/internal/ledger/follow"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -18,13 +14,7 @@ import (
 	"capline/internal/proto/pack"
 )
 
-const (
-	// inheritBytes closes an entry of charges, and maxPartBytes leaves room in it for the machines' turns.
-	inheritBytes = 512 << 10
-	maxPartBytes = replica.MaxCommand / 2
-
-	finishLocally = "`capline finish` runs them on your own machine"
-)
+const finishLocally = "`capline finish` runs them on your own machine"
 
 // bindRerun binds a job that shares its input, and so its budget, with the runs before it.
 func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manifest *pack.Manifest, order job.Order) error {
@@ -34,7 +24,7 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manif
 	}
 	var runs []directory.Job
 	var whole bool
-	c.directory.inspect(func(state *directory.State) { runs, whole = state.Runs(input.ID), state.KnowsEveryRun(input.ID) })
+	c.directory.Inspect(func(state *directory.State) { runs, whole = state.Runs(input.ID), state.KnowsEveryRun(input.ID) })
 	switch latest := &runs[len(runs)-1]; {
 	case !whole:
 		return api.Errorf(api.Refused, "the cluster was restored without a whole record of these documents' runs, so another could take an owner past the cap: "+finishLocally)
@@ -81,17 +71,17 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 	if err := c.checkEnded(ctx, latest); err != nil {
 		return nil, err
 	}
-	after, err := c.keepCharges(ctx, input, id)
+	after, err := c.Archives.KeepCharges(ctx, c.directory, input, id)
 	if err == nil {
 		err = c.checkReaders(ctx, latest)
 	}
-	if errors.Is(err, errUnknownCharges) {
+	if errors.Is(err, archive.ErrUnknownCharges) {
 		return nil, unknownCharges(id)
 	} else if err != nil {
 		return nil, err
 	}
-	read, err := c.chargesFor(ctx, manifest, after, func(part []byte) error {
-		if len(part) > maxPartBytes {
+	read, err := c.Archives.ChargesFor(ctx, manifest, after, func(part []byte) error {
+		if len(part) > follow.MaxPartBytes {
 			return api.Errorf(api.Refused, "these documents have had more readers, over all their runs, than a ledger can take in: "+finishLocally)
 		}
 		return nil
@@ -112,78 +102,4 @@ func (c *caller) checkEnded(ctx context.Context, run *directory.Job) error {
 		return api.Errorf(api.Refused, "documents have one run at a time, and job %s has not ended: wait for it, or cancel it, which keeps its results", run.Order.ID)
 	}
 	return nil
-}
-
-// chargesFor shows visit each part of what a rerun inherits from a run.
-func (s *Server) chargesFor(ctx context.Context, manifest *pack.Manifest, after ident.Job, visit func(part []byte) error) (read kernel.ChargeReader, err error) {
-	_, err = s.readCharges(ctx, chargesOf(manifest.Rerun.Job, after), func(part []byte) error {
-		return visit(read.Next(part, func(group uint32, _ []ident.Enrollment) bool { return manifest.Skipped.Has(group) }))
-	})
-	return read, err
-}
-
-func awaitsCharges(j *kernel.Job) bool { return !j.Ended() && !j.Inherited() }
-
-// feedCharges gives a shard's reruns the charges of the runs before them, while this node leads it.
-// Each also gets the size of its records, as do the jobs that an earlier leader left without.
-func (s *Server) feedCharges(ctx context.Context, sh Shard, waiting <-chan struct{}) {
-	var sizing sync.WaitGroup
-	defer sizing.Wait()
-	sizing.Go(func() { s.sizeEarlierRecords(ctx, sh) })
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-waiting:
-		}
-		ids, _ := jobsThat(ctx, sh, awaitsCharges) // The signal comes again.
-		// A rerun deals nothing until it has its charges, and those are whole only if no shard has lost a later run.
-		mustered := sync.OnceValue(func() error { return s.awaitMusters(ctx) })
-		chore{}.doEach(ctx, ids, func(ctx context.Context, id ident.Job) error {
-			if err := mustered(); err != nil {
-				return err
-			}
-			return s.feed(ctx, sh, id)
-		}, s.Logger, "cannot give a rerun the charges of its earlier runs, and will keep trying")
-	}
-}
-
-// feedTimeout is how long a try may make no headway. One that fails may leave the next less to do: the kernel passes over the parts that it has.
-const feedTimeout = 2 * time.Minute
-
-func (s *Server) feed(ctx context.Context, sh Shard, id ident.Job) error {
-	ctx, cancel := headway.Within(ctx, feedTimeout)
-	defer cancel()
-	var order *job.Order // nil once the job needs no more
-	look := func(k *kernel.Kernel, _ *policy.Policy) {
-		order = nil
-		if j := k.Job(id); j != nil && awaitsCharges(j) {
-			order = j.Order()
-		}
-	}
-	if err := sh.Do(ctx, nil, look); err != nil || order == nil {
-		return err
-	}
-	manifest, err := pack.LoadManifest(ctx, withSpare{s.Blobs, spareKey(id, order.Manifest)}, id, order.Manifest)
-	if err != nil {
-		return err
-	}
-	if err := s.sizeRecords(ctx, sh, order); err != nil {
-		s.Logger.Warn("cannot tell the size of a rerun's groups, so it takes machines with room for them uncompressed", "job", id, "error", err)
-	}
-	var steps kernel.Entry
-	var parts uint32
-	_, err = s.chargesFor(ctx, manifest, order.Rerun.After, func(part []byte) (err error) {
-		if steps, parts = steps.Inherit(id, parts, part), parts+1; len(steps) >= inheritBytes {
-			steps, err = nil, sh.Do(ctx, steps, nil)
-		}
-		return err
-	})
-	if err == nil {
-		err = sh.Do(ctx, steps, look)
-	}
-	if err == nil && order != nil {
-		err = errors.New("they do not match the digest in its order")
-	}
-	return err
 }

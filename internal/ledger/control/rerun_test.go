@@ -2,104 +2,32 @@ package control
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"log/slog"
 	"testing"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/codec"
-	"capline/internal/base/must"
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
-	"capline/internal/ledger/custody"
-	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
-	"capline/internal/proto/pack"
 )
 
-// A mortalShard is a kernel whose leader dies after committing so many entries.
-type mortalShard struct {
-	Shard
-	k           *kernel.Kernel
-	entriesLeft int
-}
-
-func (s *mortalShard) Do(_ context.Context, steps []byte, read func(*kernel.Kernel, *policy.Policy)) error {
-	if steps != nil {
-		s.k.Apply(append(kernel.NewEntry(nil), steps...), false)
-		if s.entriesLeft--; s.entriesLeft == 0 {
-			return errors.New("the leader died")
-		}
+// unfedRerun returns a kernel with a rerun that has none of its charges yet.
+func unfedRerun() (*kernel.Kernel, *job.Order) {
+	order := job.Order{
+		ID: ident.Job{2}, Terms: job.Terms{Groups: 10_000, Documents: 10_000, Cap: 5, Checks: 1, Weight: 1},
+		Rerun: &job.Rerun{Input: ident.Job{1}, After: ident.Job{1}, Readers: 10_000},
 	}
-	if read != nil {
-		read(s.k, nil)
-	}
-	return nil
-}
-
-// awaitingRerun returns a shard with a rerun of the odd groups of an input, each of whose groups has had four readers.
-func awaitingRerun(t testing.TB, groups uint32) (*Server, *mortalShard, *job.Order) {
-	ctx, input, store := t.Context(), ident.Job{1}, must.Get(blob.Open(t.TempDir()))
-	s := New(Config{Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Blobs: store, Logger: slog.New(slog.DiscardHandler)})
-	manifest := &pack.Manifest{
-		Job: ident.Job{2}, Rerun: &pack.Source{Job: input}, Skipped: pack.NewGroupSet(groups),
-		Terms: job.Terms{Groups: groups, Documents: uint64(groups), Cap: groups / 200, Checks: 1, Weight: 1},
-	}
-	var parts [][]byte
-	for group := range groups {
-		if group%4096 == 0 {
-			parts = append(parts, nil)
-		}
-		if group%2 == 0 {
-			manifest.Skipped.Add(group)
-		}
-		e, last := 1+4*(group%5500), &parts[len(parts)-1]
-		*last = codec.AppendList(codec.AppendBool(*last, false), []uint32{e, e + 1, e + 2, e + 3})
-	}
-	must.Get(0, s.writeCharges(ctx, chargesOf(input, input), chargesHead{input}, parts))
-	data, hash, err := manifest.Encode()
-	must.Get(0, errors.Join(err, store.Put(ctx, pack.Manifests.Key(manifest.Job, hash), bytes.NewReader(data), int64(len(data)))))
-	read := must.Get(s.chargesFor(ctx, manifest, input, func([]byte) error { return nil }))
-	order := job.Order{ID: manifest.Job, Terms: manifest.Terms, Manifest: hash, Rerun: &job.Rerun{Input: input, After: input, Charges: read.Sum, Readers: read.Readers}}
-	sh := &mortalShard{k: new(kernel.Kernel)}
-	sh.k.Apply(kernel.NewEntry(nil).Follow(&feed.Update{To: 1, Open: []job.Order{order}}), false)
-	return s, sh, &order
-}
-
-func TestANewLeaderCarriesOnFeedingARerunItsCharges(t *testing.T) {
-	const groups = 150_000
-	s, sh, order := awaitingRerun(t, groups)
-	j := sh.k.Job(order.ID)
-	for entries := range 2 {
-		if sh.entriesLeft = 1 + entries; s.feed(t.Context(), sh, order.ID) == nil || j.Inherited() || j.Attempts() == 0 {
-			t.Fatalf("a leader that died midway left %d attempts", j.Attempts())
-		}
-	}
-	if err := s.feed(t.Context(), sh, order.ID); err != nil || j.Counts().Reads != 4*groups || j.Counts().Skipped != groups/2 {
-		t.Fatalf("got %+v and %v", j.Counts(), err)
-	}
-	if order.Rerun.Readers != uint64(j.Attempts()) || order.Reservation() < order.Terms.Reservation()+int64(12*j.Attempts()) {
-		t.Errorf("%d bytes are reserved for %d inherited attempts", order.Reservation()-order.Terms.Reservation(), j.Attempts())
-	}
-}
-
-func TestARerunWhoseChargesWereSwappedNeverDeals(t *testing.T) {
-	s, sh, order := awaitingRerun(t, 1000)
-	nobody := bytes.Repeat([]byte{0, 0}, 1000)
-	must.Get(0, s.writeCharges(t.Context(), chargesOf(order.Input(), order.Input()), chargesHead{order.Input()}, [][]byte{nobody}))
-	if err := s.feed(t.Context(), sh, order.ID); err == nil || sh.k.Job(order.ID).Inherited() {
-		t.Errorf("the rerun took them, with %v", err)
-	}
+	k := new(kernel.Kernel)
+	k.Apply(kernel.NewEntry(nil).Follow(&feed.Update{To: 1, Open: []job.Order{order}}), false)
+	return k, &order
 }
 
 func TestARerunThatHasYetToInheritAnOverrunIsNotShownAsRunning(t *testing.T) {
-	_, sh, order := awaitingRerun(t, 1000)
+	k, order := unfedRerun()
 	for want, overruns := range map[job.State][]job.Overrun{job.Running: nil, job.Held: {{Owner: 1}}} {
-		status := api.JobStatus{ID: order.ID, Status: jobstatus.Of(sh.k.Job(order.ID))}
+		status := api.JobStatus{ID: order.ID, Status: jobstatus.Of(k.Job(order.ID))}
 		earlier := count{run: order.Input(), finding: finding{Status: job.Status{Overruns: overruns}}}
 		if earlier.show(&status); status.State != want || (status.Hold == job.HoldOverrun) != (want == job.Held) {
 			t.Errorf("with %d overruns it is %s (%q)", len(overruns), status.State, status.Hold)
@@ -107,22 +35,11 @@ func TestARerunThatHasYetToInheritAnOverrunIsNotShownAsRunning(t *testing.T) {
 	}
 }
 
-func BenchmarkFeedingTheChargesOf600000Groups(b *testing.B) {
-	for b.Loop() {
-		b.StopTimer()
-		s, sh, order := awaitingRerun(b, 600_000)
-		b.StartTimer()
-		must.Get(0, s.feed(b.Context(), sh, order.ID))
-		b.ReportMetric(float64(-sh.entriesLeft), "entries")
-		b.ReportMetric(float64(must.Get(s.Blobs.Stat(b.Context(), chargesOf(order.Input(), order.Input()).Key)).Size), "stored-B")
-	}
-}
-
 func TestARerunThatHasOnlySomeOfItsChargesAddsNothingToWhatWasGiven(t *testing.T) {
-	s, sh, order := awaitingRerun(t, 150_000)
-	sh.entriesLeft = 1
-	_ = s.feed(t.Context(), sh, order.ID) // Its leader dies midway.
-	answer, _ := (&query{GivenTo: []ident.Enrollment{1}}).read(sh.k.Job(order.ID), jobstatus.Of)
+	k, order := unfedRerun()
+	firstPart := bytes.Repeat(codec.AppendList(codec.AppendBool(nil, false), []uint32{1}), 4096)
+	k.Apply(kernel.NewEntry(nil).Inherit(order.ID, 0, firstPart), false)
+	answer, _ := (&query{GivenTo: []ident.Enrollment{1}}).read(k.Job(order.ID), jobstatus.Of)
 	var given api.Given
 	if len(answer.Groups) == 0 || answer.fill(&given) || given.Groups != nil {
 		t.Errorf("of the %d groups that it has, it gave %v", len(answer.Groups), given.Groups)

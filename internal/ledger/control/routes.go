@@ -6,16 +6,8 @@ import (
 	"time"
 
 	"capline/internal/base/erase"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
-)
-
-const (
-	// answerWithin is under a client's first time-out, so that it hears why a call is stuck.
-	answerWithin = 5 * time.Second
-	// awaitWithin leaves a call that has waited in vain the time to say what for.
-	awaitWithin = answerWithin - time.Second
-	// slowAnswerWithin is for calls whose work grows with the job or the blob store.
-	slowAnswerWithin = 2 * time.Minute
 )
 
 // A cost is how long a call may take, and whether its reply may be megabytes.
@@ -25,10 +17,10 @@ type cost struct {
 }
 
 var (
-	quick     = cost{within: answerWithin}
-	paged     = cost{within: answerWithin, bulky: true}
-	slow      = cost{within: slowAnswerWithin}
-	slowPaged = cost{within: slowAnswerWithin, bulky: true}
+	quick     = cost{within: rpc.AnswerWithin}
+	paged     = cost{within: rpc.AnswerWithin, bulky: true}
+	slow      = cost{within: rpc.SlowAnswerWithin}
+	slowPaged = cost{within: rpc.SlowAnswerWithin, bulky: true}
 )
 
 type handler struct {

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
 	"capline/internal/proto/ident"
@@ -25,14 +26,14 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
 	}
 	var seen, reachable, suspended int
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		_, seen, reachable = state.Census()
 		suspended = state.SeenSuspended()
 	})
-	left := c.directory.unfitFor(terms, request.InputBytes)
-	plan := terms.Plan(left.leftOf(seen))
+	left := c.Presence.UnfitFor(c.directory, terms, request.InputBytes)
+	plan := terms.Plan(left.LeftOf(seen))
 	plan.OwnersOffline = min(seen-reachable, plan.Owners)                                                                                          // Some of those may be left out already, so it errs toward fewer online.
-	if plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.outdated), len(left.small), left.untried; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
+	if plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.Outdated), len(left.Small), left.Untried; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + suspended).Limit
 	}
 	return plan, nil
@@ -44,7 +45,7 @@ func (c *caller) bindingOf(secret api.Secret) (id ident.Job, bound *directory.Jo
 		return id, nil, api.Errorf(api.Invalid, "the call has no job secret")
 	}
 	id = keys.JobSecret(secret).ID()
-	c.directory.inspect(func(state *directory.State) {
+	c.directory.Inspect(func(state *directory.State) {
 		if j, exists := state.Job(id); exists {
 			bound = &j
 		}
@@ -63,20 +64,20 @@ func (c *caller) prepare(ctx context.Context, request api.PrepareRequest) (api.P
 		if err := bound.Reusable(c.id); err != nil || bound.Place != directory.Live {
 			return prepared, err
 		}
-	} else if err := c.checkClaim(ctx, id, c.root()); err != nil && !errors.Is(err, blob.ErrNotFound) {
+	} else if err := c.sweeper.CheckUnclaimed(ctx, id); err != nil {
 		return api.Prepared{}, err
 	}
-	now, err := c.agreedTime(ctx)
+	now, err := c.Clock.Agreed(ctx)
 	if err == nil {
-		err = c.noteUpload(ctx, id, now.Latest)
+		err = c.sweeper.NoteUpload(ctx, c.directory, c.id, id, now.Latest)
 	}
 	if err == nil {
-		_, err = c.directory.admitted(ctx)
+		_, err = c.directory.Admitted(ctx)
 	}
 	if err != nil {
 		return api.Prepared{}, err
 	}
-	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted, Token: tokenOf(ctx)}, now.Latest)
+	prepared.Ticket = ticket.Issue(c.Vault.TicketKey(), ticket.Claim{Job: id, Manifest: prepared.Submitted, Token: dirlog.TokenOf(ctx)}, now.Latest)
 	return prepared, nil
 }
 
@@ -88,14 +89,14 @@ func (c *caller) submit(ctx context.Context, request api.SubmitRequest) (api.Job
 		err = bound.Repeats(c.id, request.Manifest)
 	default:
 		err = c.bind(ctx, id, request)
-		if refusal, sure := errors.AsType[*api.Error](coded(err)); sure && refusal.Code != api.Unavailable {
+		if refusal, sure := errors.AsType[*api.Error](rpc.Coded(err)); sure && refusal.Code != api.Unavailable {
 			c.discardSpareManifest(ctx, request)
 		}
 	}
 	if err != nil {
 		return api.JobStatus{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	return c.status(ctx, api.JobRef{Job: id})
 }
@@ -112,7 +113,7 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	} else if err != nil {
 		return err
 	}
-	if err := c.claim(ctx, id, c.root()); err != nil {
+	if err := c.sweeper.ClaimToOpen(ctx, id); err != nil {
 		return err
 	}
 	seed, _ := c.signer.Seed(request.Manifest)
@@ -157,5 +158,5 @@ func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash)
 	if err := manifest.CheckData(ctx, c.Blobs); err != nil {
 		return nil, err
 	}
-	return manifest, c.saveSpareManifest(ctx, id, hash)
+	return manifest, c.Archives.SaveSpareManifest(ctx, id, hash)
 }

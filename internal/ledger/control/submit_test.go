@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -35,7 +36,9 @@ func TestTheLargestManifestsAreLoadedOneAtATimeOnASmallLedger(t *testing.T) {
 		store := &stalledStore{size: pack.MaxManifestBytes}
 		c := &caller{Server: New(Config{Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Blobs: store, Memory: 1 << 30})}
 		for token := range byte(10) {
-			go func() { _, _ = c.checkUpload(onBehalfOf(t.Context(), ident.Hash{token}), ident.Job{1}, ident.Hash{1}) }()
+			go func() {
+				_, _ = c.checkUpload(dirlog.OnBehalfOf(t.Context(), ident.Hash{token}), ident.Job{1}, ident.Hash{1})
+			}()
 		}
 		if synctest.Wait(); store.reads.Load() != 1 {
 			t.Errorf("%d manifests are being loaded", store.reads.Load())

@@ -1,0 +1,248 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/base/sleep"
+	"capline/internal/jobstatus"
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/rpc"
+	"capline/internal/migrate"
+	"capline/internal/proto/job"
+)
+
+const (
+	// archiveCacheBytes bounds the memory of loaded archives. One that is larger still is loaded alone.
+	archiveCacheBytes = 1536 << 20
+	// loadedPerStored and loadedOverhead estimate a loaded job's memory from its archive's size.
+	loadedPerStored = 2
+	loadedOverhead  = 1 << 20
+	// archiveIdle is how long an unread archive stays loaded, so that a ledger's memory follows its running jobs.
+	archiveIdle = 30 * time.Second
+	// archiveBusy protects an archive between two pages of one download. With more downloads than fit,
+	// the later ones wait their turn, where taking turns page by page would load a whole job for each page.
+	archiveBusy = 2 * time.Second
+	// roomWithin bounds a load's wait for its turn, after which its readers have long left.
+	roomWithin  = 10 * time.Minute
+	maxStatuses = 10_000
+)
+
+// An archiveCache keeps the archives that are being read in memory.
+type archiveCache struct {
+	load     func(context.Context, *directory.Archive) (*kernel.Job, error)
+	capacity int64
+	// admission lets one load at a time wait for room, in order of arrival.
+	admission *semaphore.Weighted
+
+	mu      sync.Mutex
+	used    int64
+	entries map[string]*cachedArchive
+	// statuses outlive their archives, so that listing jobs after a merge loads each only once.
+	statuses map[string]cachedStatus
+}
+
+type cachedArchive struct {
+	loaded chan struct{}
+	err    error
+
+	// The cache's lock guards these three. size is zero until the archive has room.
+	size     int64
+	readers  int
+	lastRead time.Time
+
+	mu     sync.Mutex
+	job    *kernel.Job
+	merges int
+}
+
+type cachedStatus struct {
+	status job.Status
+	merges int
+}
+
+func newArchiveCache(load func(context.Context, *directory.Archive) (*kernel.Job, error), capacity int64) *archiveCache {
+	return &archiveCache{
+		load: load, capacity: capacity, admission: semaphore.NewWeighted(1),
+		entries: map[string]*cachedArchive{}, statuses: map[string]cachedStatus{},
+	}
+}
+
+// status returns an archived job's status, if it is known after at least so many merges.
+func (c *archiveCache) status(key string, merges int) (job.Status, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cached, known := c.statuses[key]
+	return cached.status, known && cached.merges >= merges
+}
+
+// read runs read on the archived job, after the merges. A load goes on if ctx ends, so that a retry finds it done.
+func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, merges []roster.Merge, read func(*kernel.Job)) error {
+	entry := c.open(archive)
+	defer c.release(entry)
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("job %s is still being loaded from its archive: %w", archive.Job, ctx.Err())
+	case <-entry.loaded:
+	}
+	if entry.err != nil {
+		return entry.err
+	}
+	entry.mu.Lock()
+	defer entry.mu.Unlock()
+	if len(merges) > entry.merges {
+		if migrate.CanCatchUp(entry.job) {
+			entry.job.CatchUp(merges)
+		} else if lacksAny(entry.job, merges) {
+			loaded, err := c.load(ctx, archive)
+			if err != nil {
+				return err
+			}
+			entry.job = loaded
+		}
+		entry.merges = len(merges)
+		c.remember(archive.Key, cachedStatus{jobstatus.Of(entry.job), entry.merges})
+	}
+	read(entry.job)
+	return nil
+}
+
+// lacksAny does not go by their number, since the job may have a merge that a restore has lost.
+func lacksAny(j *kernel.Job, merges []roster.Merge) bool {
+	var seen roster.Roster
+	for _, merge := range j.Merges() {
+		seen.Merge(merge)
+	}
+	return slices.ContainsFunc(merges, func(merge roster.Merge) bool { return !seen.Implies(merge) })
+}
+
+func (c *archiveCache) remember(key string, status cachedStatus) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.statuses) >= maxStatuses {
+		clear(c.statuses)
+	}
+	if delete(c.statuses, key); isBrief(&status.status) {
+		c.statuses[key] = status
+	}
+}
+
+func (c *archiveCache) open(archive *directory.Archive) *cachedArchive {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry := c.entries[archive.Key]
+	if entry == nil {
+		entry = &cachedArchive{loaded: make(chan struct{}), readers: 1}
+		c.entries[archive.Key] = entry
+		go c.fill(entry, archive)
+	}
+	entry.readers++
+	return entry
+}
+
+func (c *archiveCache) release(entry *cachedArchive) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry.readers, entry.lastRead = entry.readers-1, time.Now()
+}
+
+// fill loads an entry. It counts as a reader meanwhile, so that nothing evicts the entry.
+func (c *archiveCache) fill(entry *cachedArchive, archive *directory.Archive) {
+	ctx, cancel := context.WithTimeout(context.Background(), roomWithin)
+	defer cancel()
+	if entry.err = c.reserve(ctx, entry, LoadedSize(archive)); entry.err == nil {
+		entry.job, entry.err = c.load(context.Background(), archive)
+	}
+	if entry.err != nil {
+		c.mu.Lock()
+		c.evict(archive.Key)
+		c.mu.Unlock()
+	} else {
+		c.expireLater(archive.Key)
+	}
+	c.release(entry)
+	close(entry.loaded)
+}
+
+// LoadedSize estimates the memory that an archive takes once it is loaded.
+func LoadedSize(archive *directory.Archive) int64 {
+	return loadedOverhead + loadedPerStored*archive.Bytes
+}
+
+// withinCapacity keeps the cache from holding an archive that is larger than its capacity, until done is called.
+// Such an archive takes the room that is kept for checking a new one.
+func (c *archiveCache) withinCapacity(ctx context.Context) (done func(), err error) {
+	token := new(cachedArchive)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.used -= token.size
+	}, c.reserve(ctx, token, 1)
+}
+
+func (c *archiveCache) expireLater(key string) {
+	time.AfterFunc(archiveIdle, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if entry := c.entries[key]; entry != nil && entry.idle(archiveIdle/2) {
+			c.evict(key)
+		} else if entry != nil {
+			c.expireLater(key)
+		}
+	})
+}
+
+func (e *cachedArchive) idle(d time.Duration) bool {
+	return e.readers == 0 && time.Since(e.lastRead) >= d
+}
+
+func (c *archiveCache) evict(key string) {
+	c.used -= c.entries[key].size
+	delete(c.entries, key)
+}
+
+func (c *archiveCache) reserve(ctx context.Context, entry *cachedArchive, size int64) error {
+	if err := c.admission.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.admission.Release(1)
+	// After archiveIdle even a download in progress gives way, so that no reader can keep the others out.
+	for start := time.Now(); ; {
+		busy := archiveBusy
+		if time.Since(start) > archiveIdle {
+			busy = 0
+		}
+		if c.tryReserve(entry, size, busy) {
+			return nil
+		}
+		if !sleep.For(ctx, rpc.RetryPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *archiveCache) tryReserve(entry *cachedArchive, size int64, busy time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.used > 0 && c.used+size > c.capacity {
+		oldest := ""
+		for key, e := range c.entries {
+			if e.idle(busy) && (oldest == "" || e.lastRead.Before(c.entries[oldest].lastRead)) {
+				oldest = key
+			}
+		}
+		if oldest == "" {
+			return false
+		}
+		c.evict(oldest)
+	}
+	c.used, entry.size = c.used+size, size
+	return true
+}

@@ -1,0 +1,97 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/rpc"
+)
+
+func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const downloads, room, pages = 12, 3, 20
+		var loads atomic.Int32
+		var cache *archiveCache
+		cache = newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
+			loads.Add(1)
+			time.Sleep(200 * time.Millisecond)
+			cache.mu.Lock()
+			defer cache.mu.Unlock()
+			if cache.used > cache.capacity {
+				t.Errorf("%d bytes are loaded, with room for %d", cache.used, cache.capacity)
+			}
+			return nil, nil
+		}, room*loadedOverhead)
+		var wg sync.WaitGroup
+		for i := range downloads {
+			wg.Go(func() {
+				for range pages {
+					if err := cache.read(t.Context(), &directory.Archive{Key: fmt.Sprint(i)}, nil, func(*kernel.Job) {}); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+			})
+		}
+		wg.Wait()
+		if loads.Load() != downloads {
+			t.Errorf("%d downloads took %d loads", downloads, loads.Load())
+		}
+		time.Sleep(3 * archiveIdle)
+		cache.mu.Lock()
+		defer cache.mu.Unlock()
+		if cache.used != 0 || len(cache.entries) != 0 {
+			t.Errorf("%d archives of %d bytes stay loaded with no reader", len(cache.entries), cache.used)
+		}
+	})
+}
+
+func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var loads atomic.Int32
+		down := errors.New("the store is down")
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
+			if loads.Add(1) == 1 {
+				return nil, down
+			}
+			time.Sleep(3 * rpc.AnswerWithin / 2)
+			return nil, nil
+		}, 1)
+		for _, want := range []error{down, context.DeadlineExceeded, nil} {
+			ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
+			if err := cache.read(ctx, &directory.Archive{Key: "larger than the cache"}, nil, func(*kernel.Job) {}); !errors.Is(err, want) {
+				t.Errorf("read = %v, and not %v", err, want)
+			}
+			cancel()
+		}
+		if loads.Load() != 2 {
+			t.Errorf("there were %d loads", loads.Load())
+		}
+	})
+}
+
+func TestAnArchiveBeyondTheCachesCapacityIsNotHeldWhileAnotherIsChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var loads atomic.Int32
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) { loads.Add(1); return nil, nil }, loadedOverhead/2)
+		read := func() { _ = cache.read(t.Context(), &directory.Archive{Key: "large"}, nil, func(*kernel.Job) {}) }
+		read()
+		done, err := cache.withinCapacity(t.Context())
+		go read()
+		if time.Sleep(time.Minute); err != nil || loads.Load() != 1 {
+			t.Errorf("during a check there were %d loads: %v", loads.Load(), err)
+		}
+		done()
+		if time.Sleep(2 * archiveIdle); loads.Load() != 2 {
+			t.Errorf("after it there were %d", loads.Load())
+		}
+	})
+}

@@ -1,0 +1,179 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/rpc"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// archiveOverdue is how long an ended job may wait for its archive before the status says so.
+	archiveOverdue = 10 * time.Second
+	// mostNamed is how many jobs the status names.
+	mostNamed = 5
+	// mostFailedRechecks end a round, so that thousands of lost archives cost the store no more than a few.
+	mostFailedRechecks = 20
+)
+
+// unreadable is what a ledger knows of ended jobs whose results cannot be read.
+type unreadable struct {
+	// awaited has an awaitedArchive for each ended job of the shards that the ledger leads, until that is archived.
+	awaited sync.Map
+	// faulty has a faultyArchive under each key that could not be read, until it has been, or its job is deleted.
+	faulty sync.Map
+}
+
+type awaitedArchive struct {
+	since   time.Time
+	failure error
+}
+
+type faultyArchive struct {
+	*directory.Archive
+	fault error
+	// restUntil spares the store another reading of a large archive.
+	restUntil time.Time
+}
+
+// noteReading takes the outcome of a reading of an archive that the directory has.
+func (u *unreadable) noteReading(archive *directory.Archive, err error) {
+	if err == nil {
+		u.faulty.Delete(archive.Key)
+	} else if !errors.Is(err, context.Canceled) {
+		u.faulty.Store(archive.Key, faultyArchive{Archive: archive, fault: err})
+	}
+}
+
+// Unreadable says which ended jobs this ledger knows that their customers cannot read, and why.
+func (s *Store) Unreadable() (sentences []string) {
+	say := func(id ident.Job, why any) {
+		sentences = append(sentences, fmt.Sprintf("the results of job %s cannot be read: %v", id, why))
+	}
+	for id, value := range s.unreadable.awaited.Range {
+		if a := value.(awaitedArchive); a.failure != nil {
+			say(id.(ident.Job), "its archive has yet to be stored: "+a.failure.Error())
+		} else if waited := time.Since(a.since); waited >= archiveOverdue {
+			say(id.(ident.Job), fmt.Sprintf("its archive has been on its way to the blob store for %.0f s", waited.Seconds()))
+		}
+	}
+	for _, value := range s.unreadable.faulty.Range {
+		say(value.(faultyArchive).Job, value.(faultyArchive).fault)
+	}
+	if slices.Sort(sentences); len(sentences) > mostNamed+1 {
+		return append(sentences[:mostNamed], fmt.Sprintf("the results of %d more jobs cannot be read", len(sentences)-mostNamed))
+	}
+	return sentences
+}
+
+// Recheck notices when an archive that could not be read is mended or deleted, until ctx ends.
+func (s *Store) Recheck(ctx context.Context) {
+	for sleep.For(ctx, sleep.ToBeat(archiveRetry)) {
+		s.forgetUnwantedFaults(ctx)
+		var due []faultyArchive
+		for _, value := range s.unreadable.faulty.Range {
+			if f := value.(faultyArchive); time.Now().After(f.restUntil) {
+				due = append(due, f)
+			}
+		}
+		slices.SortFunc(due, func(a, b faultyArchive) int { return a.restUntil.Compare(b.restUntil) })
+		for failures := 0; len(due) > 0 && failures < mostFailedRechecks; due = due[1:] {
+			if mended := s.recheck(ctx, due[0].Archive); !mended {
+				failures++
+			}
+		}
+	}
+}
+
+// recheck rests by how long it read, and not by how long it waited, or a store that hung would be blamed long after its return.
+func (s *Store) recheck(ctx context.Context, archive *directory.Archive) (mended bool) {
+	var reading atomic.Int64
+	err := s.checkStored(ctx, archive)
+	if began := time.Now(); err == nil {
+		moved := func() { reading.Store(int64(time.Since(began))) }
+		err = s.streamArchive(headway.Listen(ctx, moved), archive, func(io.Reader) error { return nil })
+	}
+	if err == nil {
+		s.unreadable.faulty.Delete(archive.Key)
+	} else {
+		s.unreadable.faulty.Store(archive.Key, faultyArchive{archive, err, time.Now().Add(lead.PauseAfter(time.Duration(reading.Load()), 0))})
+	}
+	return err == nil
+}
+
+func (s *Store) forgetUnwantedFaults(ctx context.Context) {
+	var keys []string
+	for key := range s.unreadable.faulty.Range {
+		keys = append(keys, key.(string))
+	}
+	if len(keys) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
+	defer cancel()
+	unwanted, _ := s.Unwanted(ctx, keys) // Otherwise they stand until the next round.
+	for _, key := range unwanted {
+		s.unreadable.faulty.Delete(key)
+	}
+}
+
+// checkStored finds an archive that is missing or has the wrong size, without reading it.
+func (s *Store) checkStored(ctx context.Context, archive *directory.Archive) error {
+	ctx, cancel := headway.Within(ctx, StorePatience)
+	defer cancel()
+	info, err := s.Blobs.Stat(ctx, archive.Key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return damagedArchive(archive, err)
+	} else if err == nil && info.Size != archive.Bytes {
+		return s.damagedUnlessCopied(ctx, archive, fmt.Errorf("it has %d bytes, and should have %d", info.Size, archive.Bytes))
+	}
+	return err
+}
+
+// SeekLost finds those that nobody has tried to read, for as long as this node leads the directory.
+func (s *Store) SeekLost(ctx context.Context, d *dirlog.Log) {
+	lead.Repeat(ctx, s.Logger, "cannot look for lost archives, and will keep trying", func() error {
+		unseen := map[string]*directory.Archive{}
+		d.Inspect(func(state *directory.State) {
+			for j := range state.AllJobs() {
+				if j.Place == directory.Archived && j.Archive != nil && !state.Closed() {
+					unseen[j.Archive.Key] = j.Archive
+				}
+			}
+		})
+		if len(unseen) == 0 {
+			return nil
+		}
+		for info, err := range s.Escrow.Store.List(ctx, "archives") {
+			if err != nil {
+				return err
+			} else if archive := unseen[info.Key]; archive != nil && archive.Bytes == info.Size {
+				delete(unseen, info.Key)
+			}
+		}
+		for _, archive := range unseen {
+			if err := s.checkStored(ctx, archive); api.CodeOf(err) == api.Damaged {
+				d.Inspect(func(state *directory.State) {
+					if !isUnwanted(state, archive.Key) { // It may have been deleted during the listing.
+						s.unreadable.noteReading(archive, err)
+					}
+				})
+			}
+		}
+		return nil
+	})
+}

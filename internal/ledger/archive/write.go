@@ -1,0 +1,233 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
+	"capline/internal/jobstatus"
+	"capline/internal/kernel"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/rpc"
+	"capline/internal/policy"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
+)
+
+const (
+	// StorePatience is how long a transfer to or from the blob store may make no headway.
+	StorePatience = time.Minute
+	// archivesAtOnce is for each shard.
+	archivesAtOnce = 8
+	archiveRetry   = 5 * time.Second
+	// destroyAgainEvery is for the keys of jobs that wait for their archives.
+	destroyAgainEvery = 30 * time.Second
+)
+
+// recordRPC has the directory record an archive.
+var recordRPC = rpc.Path[directory.Archive, bool]("/v1/control/record")
+
+func (s *Store) serveRecord(ctx context.Context, archive directory.Archive) (bool, error) {
+	d, err := s.Directory.Leading()
+	if err == nil {
+		_, err = d.Commit(ctx, directory.Command{Archive: &archive}, nil)
+	}
+	return err == nil, err
+}
+
+// Prefix is where a job's archives are stored.
+func Prefix(id ident.Job) string { return "archives/" + id.String() }
+
+// RunShard destroys the keys of a shard's ended jobs and moves the jobs to the blob store, while this node leads it.
+// The two go side by side, so that neither waits for the other.
+func (s *Store) RunShard(ctx context.Context, sh lead.Shard, ended <-chan struct{}) {
+	archiver := &archiver{Store: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce), begun: lead.Chore{}}
+	defer archiver.tasks.Wait()
+	again := time.NewTicker(destroyAgainEvery)
+	defer again.Stop()
+	for destroyed := (lead.Chore{}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-again.C: // The store may have undone a deletion, and sweepKeys leaves a job alone until it is archived.
+			clear(destroyed)
+			continue
+		case <-ended:
+		}
+		ids, err := lead.JobsThat(ctx, sh, (*kernel.Job).Ended)
+		if err != nil {
+			continue
+		}
+		archiver.begin(ctx, ids)
+		destroyed.DoEach(ctx, ids, s.destroyKey, s.Logger, "cannot destroy the key of an ended job, and will keep trying")
+	}
+}
+
+// An archiver writes a shard's archives side by side, so that one that is slow or fails holds up no other.
+type archiver struct {
+	*Store
+	shard lead.Shard
+	slots *semaphore.Weighted
+	begun lead.Chore
+	tasks sync.WaitGroup
+}
+
+func (a *archiver) begin(ctx context.Context, ended []ident.Job) {
+	begun := lead.Chore{}
+	for _, id := range ended {
+		if begun[id] = true; !a.begun[id] {
+			a.tasks.Go(func() { a.persist(ctx, id) })
+		}
+	}
+	a.begun = begun
+}
+
+// persist returns once a job is archived or has left its shard, or ctx has ended.
+func (a *archiver) persist(ctx context.Context, id ident.Job) {
+	defer a.unreadable.awaited.Delete(id)
+	since := time.Now()
+	a.unreadable.awaited.Store(id, awaitedArchive{since: since})
+	for a.slots.Acquire(ctx, 1) == nil {
+		err := a.archive(ctx, a.shard, id)
+		if a.slots.Release(1); err == nil || ctx.Err() != nil {
+			return
+		}
+		a.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
+		a.unreadable.awaited.Store(id, awaitedArchive{since, err})
+		sleep.For(ctx, archiveRetry)
+	}
+}
+
+// archive writes a job, has it read back here and elsewhere, and only then has the directory tell the shard to drop it.
+func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error {
+	ctx, done := s.noteArchiving(ctx, id)
+	defer done()
+	// Each attempt has its own key, so a deposed leader's write can never replace one that was verified.
+	archive := &directory.Archive{Job: id, Key: Prefix(id) + "/" + rand.Text()}
+	var write func(io.Writer) error
+	var status job.Status
+	var transcript [][]byte
+	var highest ident.Enrollment
+	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
+		if j := state.Job(id); j != nil {
+			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
+			highest = HighestOwner(j)
+		}
+	})
+	if err != nil || write == nil {
+		return err
+	}
+	if err = s.keepOwners(ctx, highest); err != nil {
+		return errors.Join(err, write(io.Discard)) // the job keeps a capture until it is written
+	}
+	Describe(archive, &status)
+	var rerun *charges
+	if err = s.writeArchive(ctx, archive, write); err == nil {
+		rerun, err = s.verifyArchive(ctx, archive, &status)
+	}
+	if err == nil {
+		err = s.readBackElsewhere(ctx, archive)
+	}
+	if err == nil && rerun != nil {
+		err = s.saveCharges(ctx, rerun) // They outlast its deletion, for which the store may be too full to take them.
+	}
+	if err != nil {
+		s.discard(ctx, archive)
+		return err
+	}
+	archive.Tally = TallyResults(transcript)
+	_, err = recordRPC.Call(ctx, s.Mesh, layout.Directory, *archive)
+	if api.CodeOf(err) == api.Conflict {
+		// An earlier leader archived the job, or its customer deleted it.
+		s.discard(ctx, archive)
+		return nil
+	}
+	if err == nil {
+		s.Logger.Info("job archived", "job", id, "state", status.State, "bytes", archive.Bytes)
+		if rerun != nil {
+			s.discardEarlierCharges(ctx, rerun)
+		}
+	}
+	return err
+}
+
+// Describe puts in an archive's record what the directory keeps of its job's status.
+func Describe(archive *directory.Archive, status *job.Status) {
+	if archive.Work = directory.Work(status); isBrief(status) {
+		archive.Status = status
+	}
+}
+
+// isBrief reports whether a status is small enough to keep for every job.
+func isBrief(status *job.Status) bool {
+	return len(status.Overruns)+len(status.Dependent)+len(status.Disputed) == 0
+}
+
+// discard removes an archive that the directory has certainly not recorded.
+func (s *Store) discard(ctx context.Context, archive *directory.Archive) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveRetry)
+	defer cancel()
+	if err := s.Blobs.Delete(ctx, archive.Key); err != nil {
+		s.Logger.Warn("cannot remove an unused archive", "key", archive.Key, "error", err)
+	}
+}
+
+func (s *Store) writeArchive(ctx context.Context, archive *directory.Archive, write func(io.Writer) error) error {
+	ctx, cancel := headway.Within(ctx, StorePatience)
+	defer cancel()
+	from, to := io.Pipe()
+	go func() {
+		sealed, err := s.Vault.SealArchive(to, archive.Key)
+		if err == nil {
+			err = write(sealed)
+		} else {
+			_ = write(io.Discard) // the job keeps a capture until it is written
+		}
+		if err == nil {
+			err = sealed.Close()
+		}
+		to.CloseWithError(err)
+	}()
+	err := s.Blobs.Put(ctx, archive.Key, from, blob.UnknownSize)
+	from.CloseWithError(err)
+	if err != nil {
+		return err
+	}
+	info, err := s.Blobs.Stat(ctx, archive.Key)
+	archive.Bytes = info.Size
+	return err
+}
+
+// verifyArchive also returns the job's charges, if it is a rerun.
+func (s *Store) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) (rerun *charges, err error) {
+	var got job.Status
+	err = s.Inspect(ctx, archive, func(j *kernel.Job) {
+		if got = jobstatus.Of(j); j.Order().Rerun != nil {
+			rerun = chargesIn(j)
+		}
+	})
+	if err == nil && (got.State != want.State || got.Accepted != want.Accepted || got.CombinesAccepted != want.CombinesAccepted || got.Grants != want.Grants) {
+		return nil, errors.New("the archive reads back as another job than was written")
+	}
+	return rerun, err
+}
+
+// DestroyTimeout bounds one try to destroy a job's key.
+const DestroyTimeout = 10 * time.Second
+
+func (s *Store) destroyKey(ctx context.Context, id ident.Job) error {
+	ctx, cancel := context.WithTimeout(ctx, DestroyTimeout)
+	defer cancel()
+	return s.Vault.DestroyKey(ctx, id)
+}

@@ -1,0 +1,149 @@
+package capacity
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+const (
+	// sharedPercent of the room for jobs is divided among the customers that want it. The rest lets a newcomer start at once.
+	sharedPercent = 90
+	// wantingFor is how long a customer that was crowded out keeps its share, so that room which comes free is left for it.
+	wantingFor    = time.Hour
+	defaultStored = 4 << 40
+	// maxUnsubmitted bounds what a customer stores outside its quota: the header and module of each job that is not bound.
+	maxUnsubmitted = 1000
+)
+
+// A use is what some jobs take. Only those in the ledgers count as jobs.
+type use struct{ jobs, memory, stored int64 }
+
+func (u use) plus(other use, times int64) use {
+	return use{u.jobs + times*other.jobs, u.memory + times*other.memory, u.stored + times*other.stored}
+}
+
+// useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
+func useOf(order *job.Order) use {
+	memory := order.Reservation()
+	return use{1, memory, uploaded(order) + memory}
+}
+
+func uploaded(order *job.Order) int64 {
+	if order.Rerun != nil {
+		return int64(order.HeaderBytes)
+	}
+	return int64(order.HeaderBytes + order.InputBytes)
+}
+
+// An accounting is what every customer uses at one moment. It is valid only while its state does not change.
+type accounting struct {
+	state *directory.State
+	uses  map[uint32]use
+	// wanting has the customers that divide shared between them.
+	wanting map[uint32]bool
+	shared  int64
+}
+
+func (r *Room) accounting(state *directory.State, now time.Time) accounting {
+	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}}
+	for j := range state.AllJobs() {
+		u := use{stored: uploaded(&j.Order)}
+		if j.Place == directory.Live {
+			u = useOf(&j.Order)
+		} else if j.Archive != nil {
+			u.stored += j.Archive.Bytes
+		}
+		a.uses[j.Customer] = a.uses[j.Customer].plus(u, 1)
+	}
+	maps.DeleteFunc(r.crowdedOut, func(_ uint32, at time.Time) bool { return now.Sub(at) > wantingFor })
+	for customer := range r.crowdedOut {
+		a.wanting[customer] = true
+	}
+	for customer, u := range a.uses {
+		if u.jobs > 0 {
+			a.wanting[customer] = true
+		}
+	}
+	for _, node := range state.Layout().Nodes {
+		if !node.Leaving {
+			a.shared += r.limitOf(node.ID) / int64(state.Layout().Replicas) / 100 * sharedPercent
+		}
+	}
+	return a
+}
+
+// quotaOf returns the most that a customer may use.
+func (a accounting) quotaOf(customer uint32) use {
+	sharers := int64(len(a.wanting))
+	if !a.wanting[customer] {
+		sharers++
+	}
+	set := a.state.Quota(customer)
+	return use{max(1, directory.MaxLiveJobs/100*sharedPercent/sharers), cmp.Or(set.Memory, a.shared/sharers), cmp.Or(set.Stored, defaultStored)}
+}
+
+func (a accounting) refusal(customer uint32, needed use) error {
+	used, quota := a.uses[customer], a.quotaOf(customer)
+	switch after := used.plus(needed, 1); {
+	case after.stored > quota.stored:
+		return api.Errorf(api.Refused, "the job would store up to %s, and your other jobs have %s of your quota of %s: "+
+			"delete jobs that you no longer need, or ask the operator to raise the quota", size(needed.stored), size(used.stored), size(quota.stored))
+	case after.memory > quota.memory:
+		return api.Errorf(api.Refused, "your quota has no room for the job now: it needs %s of the ledgers' memory, and your running jobs have %s of your %s. "+
+			"Submit again when jobs have ended, or ask the operator to raise the quota", size(needed.memory), size(used.memory), size(quota.memory))
+	case after.jobs > quota.jobs:
+		return api.Errorf(api.Refused, "you have %d jobs running, which is your share of the cluster's %d: submit again when some have ended", used.jobs, directory.MaxLiveJobs)
+	}
+	return nil
+}
+
+// AllowTicket counts a job among its customer's that are not bound, unless those are too many.
+func (r *Room) AllowTicket(d *dirlog.Log, customer uint32, id ident.Job) (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d.Inspect(func(state *directory.State) { err = r.ticket(state, customer, id) })
+	return err
+}
+
+// ForgetTicket stops counting a job that the directory will never know.
+func (r *Room) ForgetTicket(customer uint32, id ident.Job) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.ticketed[customer], id)
+}
+
+func (r *Room) ticket(state *directory.State, customer uint32, id ident.Job) error {
+	if r.ticketed[customer] == nil {
+		r.ticketed[customer] = map[ident.Job]bool{}
+	}
+	jobs := r.ticketed[customer]
+	if jobs[id] || state.Knows(id) {
+		return nil
+	}
+	if maps.DeleteFunc(jobs, func(id ident.Job, _ bool) bool { return state.Knows(id) }); len(jobs) >= maxUnsubmitted {
+		return api.Errorf(api.Refused, "you have begun %d jobs that were never admitted, which is the limit: "+
+			"carry on with some of those, or wait for the cluster to remove them after a week", len(jobs))
+	}
+	jobs[id] = true
+	return nil
+}
+
+// AddQuotas adds to a list of customers what each uses and may use.
+func (r *Room) AddQuotas(d *dirlog.Log, customers []api.Account) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d.Inspect(func(state *directory.State) {
+		a := r.accounting(state, time.Now())
+		for i := range customers {
+			used, quota := a.uses[customers[i].ID], a.quotaOf(customers[i].ID)
+			customers[i].Memory, customers[i].Stored = &api.Usage{Used: used.memory, Quota: quota.memory}, &api.Usage{Used: used.stored, Quota: quota.stored}
+		}
+	})
+}

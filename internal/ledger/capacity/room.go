@@ -1,0 +1,219 @@
+// Package capacity decides, at the directory's leader, what the ledgers have the memory for: a new job, within
+// its customer's quota, a job that has outgrown its reservation, and a move of shards.
+package capacity
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/archive"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/mesh"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
+)
+
+// How a ledger's memory is shared out, in percent. The rest is for retries beyond the usual, connections and garbage.
+const (
+	// admitPercent is for jobs' reservations. The largest counts twice, because an archive is read back before its job is dropped.
+	admitPercent = 70
+	// archivesPercent is for the archives that customers are reading. A job whose archive needs more keeps its second count until it is deleted.
+	archivesPercent = 15
+)
+
+const (
+	admitPause = 5 * time.Millisecond
+	// bindTimeout is how long a job's room is kept for an entry that does not settle.
+	bindTimeout = 30 * time.Second
+)
+
+// Config is what a Room needs from its ledger.
+type Config struct {
+	Node layout.NodeID
+	// Memory is how many bytes this ledger may use.
+	Memory    int64
+	Mesh      *mesh.Mesh
+	Directory *dirlog.Host
+	Shards    *lead.Shards
+}
+
+// ForArchives returns how much of a ledger's memory is for the archives that are being read.
+func ForArchives(memory int64) int64 { return memory / 100 * archivesPercent }
+
+// A Room is what the directory's leader knows of the ledgers' memory. No command is judged by it,
+// where a limit that depends on the hardware would make replicas differ.
+type Room struct {
+	Config
+	// overfull names the ledgers that lack the memory for their shards, while this node leads.
+	overfull atomic.Pointer[[]string]
+
+	mu sync.Mutex
+	// memory is by node, as this leader has heard it, and recorded as the directory has it.
+	// One that has never been heard from is taken to be like this one.
+	memory, recorded map[layout.NodeID]int64
+	// hosting has the shards that each node last said it holds. A shard that moves stays on its giver until the move is done.
+	hosting map[layout.NodeID][]ident.Shard
+	// binding sums, by customer, the admitted jobs that the directory may not show yet.
+	binding map[uint32]use
+	// crowdedOut has when each customer was last refused for want of room that others had taken.
+	crowdedOut map[uint32]time.Time
+	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
+	ticketed map[uint32]map[ident.Job]bool
+	// overgrown has the live jobs that take more than they reserved.
+	overgrown map[ident.Job]Overgrowth
+}
+
+// New returns a Room that has heard from no other ledger.
+func New(config Config) *Room {
+	return &Room{
+		Config: config, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{},
+		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, overgrown: map[ident.Job]Overgrowth{},
+	}
+}
+
+func (r *Room) memoryOf(node layout.NodeID) int64 {
+	return cmp.Or(r.memory[node], r.recorded[node], r.Memory)
+}
+
+func (r *Room) limitOf(node layout.NodeID) int64 { return r.memoryOf(node) / 100 * admitPercent }
+
+// A load is the memory of some jobs.
+type load struct{ sum, largest int64 }
+
+func (l load) plus(other load) load { return load{l.sum + other.sum, max(l.largest, other.largest)} }
+
+func (l load) plusJob(bytes int64) load { return l.plus(load{bytes, bytes}) }
+
+func (l load) peak() int64 { return l.sum + l.largest }
+
+// Admit runs bind if the ledgers have room for a job and its customer's quota allows it, and keeps that room until bind has settled.
+func (r *Room) Admit(ctx context.Context, d *dirlog.Log, order *job.Order, bind func(context.Context) error) error {
+	for {
+		var admitted bool
+		var refusal error
+		r.mu.Lock()
+		d.Inspect(func(state *directory.State) { admitted, refusal = r.reserve(state, order, time.Now()) })
+		r.mu.Unlock()
+		if refusal != nil {
+			return refusal
+		} else if admitted {
+			break
+		} else if !sleep.For(ctx, admitPause) {
+			return ctx.Err()
+		}
+	}
+	defer r.settle(order)
+	// The entry commits even if the caller hangs up.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bindTimeout)
+	defer cancel()
+	return bind(ctx)
+}
+
+// reserve neither admits nor refuses while the answer depends on how other submits settle.
+// A submit that was overtaken by its own repeat must not be refused, since its job is running.
+func (r *Room) reserve(state *directory.State, order *job.Order, now time.Time) (admitted bool, refusal error) {
+	if r.recorded = state.LedgersMemory(); !state.Knows(order.ID) {
+		if refusal = r.refusal(state, order, now); refusal != nil && len(r.binding) > 0 {
+			return false, nil
+		} else if refusal != nil {
+			return false, refusal
+		}
+	}
+	r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), 1)
+	return true, nil
+}
+
+func (r *Room) settle(order *job.Order) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), -1); r.binding[order.Customer].jobs == 0 {
+		delete(r.binding, order.Customer)
+	}
+}
+
+// refusal counts each job that is being bound on every ledger, since it has no shard yet.
+func (r *Room) refusal(state *directory.State, order *job.Order, now time.Time) error {
+	needed, promised, binding := useOf(order), r.promised(state, state.Layout()), r.bindingMemory()
+	var shortage error
+	next := state.Layout().Groups[state.NextShard()]
+	for _, node := range state.Layout().Nodes {
+		taken, limit := promised[node.ID].plusJob(binding), r.limitOf(node.ID)
+		switch {
+		case binding == 0 && !r.holds(node.ID, next):
+		case 2*needed.memory > limit:
+			return tooLarge(order, limit)
+		case taken.plusJob(needed.memory).peak() > limit:
+			shortage = noRoom(needed.memory, taken, limit)
+		}
+	}
+	if err := r.accounting(state, now).refusal(order.Customer, needed); err != nil {
+		return err
+	}
+	if shortage != nil && binding == 0 {
+		r.crowdedOut[order.Customer] = now
+	}
+	return shortage
+}
+
+func (r *Room) bindingMemory() (bytes int64) {
+	for _, u := range r.binding {
+		bytes += u.memory
+	}
+	return bytes
+}
+
+func (r *Room) holds(node layout.NodeID, group layout.Group) bool {
+	return slices.Contains(group.Members, node) || slices.Contains(r.hosting[node], group.ID)
+}
+
+// promised returns, for each node, what its jobs have reserved under a layout and on the way there.
+func (r *Room) promised(state *directory.State, l layout.Layout) map[layout.NodeID]load {
+	shards, archived := map[ident.Shard]load{}, map[ident.Shard]int64{}
+	for j := range state.AllJobs() {
+		if j.Place == directory.Live {
+			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation() + r.overgrown[j.Order.ID].Bytes)
+		} else if j.Archive != nil {
+			archived[j.Shard] = max(archived[j.Shard], min(j.Order.Reservation(), archive.LoadedSize(j.Archive)))
+		}
+	}
+	nodes := map[layout.NodeID]load{}
+	for _, group := range l.Groups {
+		for _, node := range l.Nodes {
+			if !r.holds(node.ID, group) {
+				continue
+			}
+			if nodes[node.ID] = nodes[node.ID].plus(shards[group.ID]); archived[group.ID] > ForArchives(r.memoryOf(node.ID)) {
+				nodes[node.ID] = nodes[node.ID].plus(load{largest: archived[group.ID]})
+			}
+		}
+	}
+	return nodes
+}
+
+func tooLarge(order *job.Order, limit int64) error {
+	remedy := "put more documents in a group"
+	if !order.Terms.Function.IsBuiltIn() {
+		remedy = "declare smaller results with --result-bytes and --summary-bytes"
+	}
+	return api.Errorf(api.Refused, "the job needs %s of a ledger's memory, and a ledger has %s for all jobs: "+
+		"%s, split the job, or ask the operator for larger ledgers", size(2*order.Reservation()), size(limit), remedy)
+}
+
+func noRoom(needed int64, taken load, limit int64) error {
+	return api.Errorf(api.Refused, "the ledgers have no room for the job now: it needs %s of memory, and other jobs have %s of the %s that there is. "+
+		"Submit again when some have ended, or ask the operator to add a ledger",
+		size(taken.plusJob(needed).peak()-taken.peak()), size(taken.peak()), size(limit))
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -1,0 +1,18 @@
+package dirlog
+
+import (
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+)
+
+// RolledBack reports whether the directory has a shard's verdict that the cluster was rolled back.
+func (d *Log) RolledBack() (rolledBack bool) {
+	d.Inspect(func(state *directory.State) { rolledBack = state.IsRolledBack() })
+	return rolledBack
+}
+
+// ErrRolledBack is the answer to every call after that verdict.
+func ErrRolledBack() error {
+	return api.Errorf(api.RolledBack, "the cluster has stopped, to be safe, until its operator acts: it was rolled back, "+
+		"and a machine has proved that it lacks what it once confirmed. `capline cluster status` tells the operator what to do")
+}

@@ -1,0 +1,174 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/kernel"
+	"capline/internal/ledger/capacity"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/rpc"
+	"capline/internal/ledger/scribe"
+	"capline/internal/policy"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+const (
+	// pollWait is the longest that a poll waits for pressing news, and so the most that presence lags.
+	pollWait = 500 * time.Millisecond
+	// pollTimeout gives up on a frozen directory leader long before the shard would stop granting.
+	pollTimeout = 3 * time.Second
+	// standingsPerEntry keeps an update for a very large fleet under replica.MaxCommand.
+	standingsPerEntry = 50_000
+	// portionBytes does the same for its merges and jobs.
+	portionBytes = 2 << 20
+)
+
+// A poll says what a shard has applied, and asks for what came after.
+type poll struct {
+	directory.Progress
+	// Whole asks for every enrollment's presence, which a shard keeps outside its log.
+	Whole bool
+	// RolledBack is the kernel's verdict.
+	RolledBack bool `json:",omitempty"`
+	Backlog    feed.Backlog
+	Overgrown  map[ident.Job]capacity.Overgrowth `json:",omitempty"`
+}
+
+var pollRPC = rpc.Path[poll, feed.Update]("/v1/control/poll")
+
+func (f *Feed) servePoll(ctx context.Context, poll poll) (update feed.Update, err error) {
+	d, err := f.Directory.Leading()
+	if err != nil {
+		return update, err
+	}
+	if poll.RolledBack {
+		if err := f.takeVerdict(ctx, d); err != nil {
+			return update, err
+		}
+	}
+	f.backlogs.post(poll.Shard, poll.Backlog, time.Now())
+	progress := directory.Command{Progress: &poll.Progress}
+	if v := d.View(); !v.Followers.Has(poll.Shard, min(poll.Version, v.Pressing)) {
+		// Someone may be waiting for this, so it does not wait for the news.
+		if _, err := d.Commit(ctx, progress, nil); err != nil {
+			return update, err
+		}
+	}
+	waiting, cancel := context.WithTimeout(ctx, pollWait)
+	defer cancel()
+	if err := d.Await(waiting, func(v *dirlog.View) bool { return v.Pressing > poll.Version || poll.Whole }); lead.Deposed(err) {
+		return update, err
+	}
+	// The update comes from a state that is proved current, so a deposed leader cannot keep a shard granting.
+	read := func(state *directory.State) {
+		if update = state.Update(poll.Shard, poll.Version); poll.Whole {
+			state.MakeWhole(&update)
+		}
+		if poll.Whole || state.LastPressing() > poll.Version {
+			update.Shares = state.Shares(poll.Shard)
+			update.Revoked, update.Suspended = state.JobsOf(directory.Revoked, poll.Shard), state.JobsOf(directory.Suspended, poll.Shard)
+		}
+		state.Portion(&update, portionBytes)
+		update.Ending, update.RolledBack = state.LastEnding(), state.IsRolledBack()
+	}
+	if d.View().Followers.Has(poll.Shard, poll.Version) {
+		err = d.Barrier(ctx, read)
+	} else {
+		_, err = d.Commit(ctx, progress, func(state *directory.State, _ directory.Outcome) { read(state) })
+	}
+	if len(poll.Overgrown) > 0 {
+		update.Crowding = f.Room.Crowding(d, poll.Shard, poll.Overgrown)
+	}
+	update.Backlogs, update.Unsure = f.backlogs.current(time.Now()), f.Presence.IsYoung()
+	return update, err
+}
+
+// follow keeps a shard that this node leads up to date with the directory, and signals when it holds an ended job,
+// or a rerun that waits for its charges.
+func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- struct{}) {
+	progress := poll{Progress: directory.Progress{Shard: sh.ID()}}
+	last := followed{at: time.Now()}
+	f.followed.Store(sh.ID(), last)
+	defer f.followed.Delete(sh.ID())
+	read := func(state *kernel.Kernel, p *policy.Policy) {
+		progress.Version, progress.Whole, progress.Backlog = state.Version(), !p.Informed(), p.Backlog()
+		progress.Overgrown, progress.RolledBack = capacity.OvergrownOf(state, p), state.RolledBack()
+		signalIf(slices.ContainsFunc(state.Jobs(), (*kernel.Job).Ended), ended)
+		signalIf(slices.ContainsFunc(state.Jobs(), awaitsCharges), waiting)
+	}
+	for sh.Do(ctx, nil, read) != nil {
+		if !sleep.For(ctx, rpc.RetryPause) {
+			return
+		}
+	}
+	for failing := false; ctx.Err() == nil; {
+		err := f.sync(ctx, sh, progress, read)
+		if err != nil && !failing && ctx.Err() == nil && !lead.Deposed(err) {
+			f.Logger.Warn("shard cannot follow the directory", "shard", sh.ID(), "error", err)
+		} else if err == nil && failing {
+			f.Logger.Info("shard follows the directory again", "shard", sh.ID())
+		}
+		if last.failure = err; err == nil {
+			last.at = time.Now()
+		}
+		f.followed.Store(sh.ID(), last)
+		if failing = err != nil; failing {
+			sleep.For(ctx, rpc.RetryPause)
+		}
+	}
+}
+
+func signalIf(due bool, to chan<- struct{}) {
+	if due {
+		select {
+		case to <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func(*kernel.Kernel, *policy.Policy)) error {
+	polling, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	update, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
+	if err == nil {
+		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
+	}
+	// Each part's news is worked out from the kernel as it then is, and goes into the next entry.
+	var news kernel.Entry
+	for _, part := range splitUpdate(update) {
+		if err == nil {
+			err = sh.Do(ctx, news, func(k *kernel.Kernel, p *policy.Policy) {
+				p.Follow(part)
+				news = scribe.News(k, part)
+				read(k, p)
+			})
+		}
+	}
+	if err == nil && news != nil {
+		err = sh.Do(ctx, news, read)
+	}
+	return err
+}
+
+// splitUpdate moves the bulk of a large update into earlier ones that leave the shard's version as it is.
+// Standings are states and not changes, so it does no harm to apply some early or twice.
+func splitUpdate(update feed.Update) []feed.Update {
+	var parts []feed.Update
+	for len(update.Enrollments) > standingsPerEntry {
+		parts = append(parts, feed.Update{From: update.From, To: update.From, Enrollments: update.Enrollments[:standingsPerEntry]})
+		update.Enrollments = update.Enrollments[standingsPerEntry:]
+	}
+	for len(update.Machines) > standingsPerEntry {
+		parts = append(parts, feed.Update{From: update.From, To: update.From, Machines: update.Machines[:standingsPerEntry]})
+		update.Machines = update.Machines[standingsPerEntry:]
+	}
+	return append(parts, update)
+}

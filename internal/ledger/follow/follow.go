@@ -1,0 +1,56 @@
+// Package follow is the feed, at both ends: a shard's leader polls the directory's for what it has yet to apply, and tells
+// of its backlog, its overgrown jobs and any rollback. It also gives a shard what a rerun inherits from the runs before it.
+package follow
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+
+	"capline/internal/base/blob"
+	"capline/internal/ledger/archive"
+	"capline/internal/ledger/capacity"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/presence"
+)
+
+// Config is what a Feed needs from its ledger.
+type Config struct {
+	Blobs     blob.Store
+	Mesh      *mesh.Mesh
+	Logger    *slog.Logger
+	Directory *dirlog.Host
+	Shards    *lead.Shards
+	Fences    *dirlog.Fences
+	Presence  *presence.Tracker
+	Room      *capacity.Room
+	Archives  *archive.Store
+}
+
+// A Feed is one ledger's part in the feed.
+type Feed struct {
+	Config
+	backlogs backlogs
+	followed sync.Map // ident.Shard → followed, for those that this node leads
+}
+
+// New returns a Feed that no shard follows yet.
+func New(config Config) *Feed { return &Feed{Config: config} }
+
+// Mount serves the other ledgers' calls.
+func (f *Feed) Mount(mux *http.ServeMux) {
+	pollRPC.Mount(mux, f.servePoll)
+	musteredRPC.Mount(mux, f.serveMustered)
+}
+
+// RunShard feeds a shard that this node leads until ctx ends, and signals when the shard holds an ended job.
+func (f *Feed) RunShard(ctx context.Context, sh lead.Shard, ended chan<- struct{}) {
+	waiting := make(chan struct{}, 1)
+	var wg sync.WaitGroup
+	wg.Go(func() { f.feedCharges(ctx, sh, waiting) })
+	f.follow(ctx, sh, ended, waiting)
+	wg.Wait()
+}

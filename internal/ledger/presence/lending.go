@@ -1,0 +1,79 @@
+package presence
+
+import (
+	"time"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
+)
+
+// What a machine lends is known from the bid that its placer shows with its heartbeat. It changes what `plan` is told, and nothing that is dealt.
+
+// NoteMemory takes a machine's word on the memory that it lends.
+func (t *Tracker) NoteMemory(machine ident.Machine, memoryMiB uint32) {
+	if p := t.heard.Load(); p != nil && memoryMiB > 0 {
+		p.noteMemory(machine, memoryMiB)
+	}
+}
+
+func (p *presence) noteMemory(machine ident.Machine, memoryMiB uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.machines = roster.Grow(p.machines, machine)
+	p.machines[machine].memoryMiB = memoryMiB
+}
+
+// An Unfit is who a plan leaves out, of the owners seen in the last day.
+type Unfit struct {
+	Outdated, Small map[ident.Enrollment]bool
+	// Untried counts those who stay in, though none of their machines has shown that it is sure to lend enough.
+	Untried int
+}
+
+// Has reports whether an owner is left out.
+func (u Unfit) Has(owner ident.Enrollment) bool { return u.Outdated[owner] || u.Small[owner] }
+
+// LeftOf returns how many are left of all who were seen.
+func (u Unfit) LeftOf(seen int) int { return max(0, seen-len(u.Outdated)-len(u.Small)) }
+
+// UnfitFor returns the owners whom the plan of a job leaves out.
+func (t *Tracker) UnfitFor(d *dirlog.Log, terms job.Terms, inputBytes uint64) (u Unfit) {
+	_, u.Outdated = t.outdated(d)
+	// What a job needs lies between these, according to how well its groups compress.
+	leastMiB, mostMiB := terms.MemoryMiB(inputBytes, 1), terms.MemoryMiB(inputBytes, 0)
+	if p := t.heard.Load(); p != nil && mostMiB > spec.LeastMemory>>20 {
+		d.Inspect(func(state *directory.State) { p.findSmall(&u, state, leastMiB, mostMiB, time.Now()) })
+	}
+	return u
+}
+
+// findSmall goes by each owner's machines that are in good standing and may have beaten in the last day, if only under an earlier leader.
+func (p *presence) findSmall(u *Unfit, state *directory.State, leastMiB, mostMiB uint64, at time.Time) {
+	now, accounts := p.tickAt(at), state.Accounts(directory.Owner)
+	largest, unknown := make([]uint32, len(accounts)+1), make([]bool, len(accounts)+1)
+	p.mu.Lock()
+	p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
+	for i, machine := range state.Machines() {
+		if machine.Standing != directory.Active || accounts[machine.Enrollment-1].Standing != directory.Active {
+			continue
+		}
+		if m, owner := &p.machines[i+1], state.OwnerOf(machine.Enrollment); max(m.heard, 1).within(seenFor, now) && !m.outdated(now) {
+			largest[owner], unknown[owner] = max(largest[owner], m.memoryMiB), unknown[owner] || m.memoryMiB == 0
+		}
+	}
+	p.mu.Unlock()
+	u.Small = map[ident.Enrollment]bool{}
+	for i := range accounts {
+		switch e := ident.Enrollment(i + 1); {
+		case uint64(largest[e]) >= mostMiB || state.OwnerOf(e) != e || u.Outdated[e] || !state.Seen(e):
+		case largest[e] == 0 || unknown[e] || uint64(largest[e]) >= leastMiB:
+			u.Untried++
+		default:
+			u.Small[e] = true
+		}
+	}
+}

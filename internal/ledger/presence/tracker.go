@@ -1,0 +1,35 @@
+// Package presence answers machines' heartbeats at the directory's leader, and logs which owners are reachable or were seen.
+// It also says what else heartbeats show: outdated workers, the memory that machines lend, and signs that two owners are one.
+package presence
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"capline/internal/ledger/clock"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/ident"
+)
+
+// A Tracker is one ledger's knowledge of the fleet. It knows nothing unless the ledger leads the directory.
+type Tracker struct {
+	Directory *dirlog.Host
+	Clock     *clock.Clock
+	heard     atomic.Pointer[presence]
+}
+
+// New returns a Tracker that has heard nothing.
+func New(directory *dirlog.Host, clock *clock.Clock) *Tracker {
+	return &Tracker{Directory: directory, Clock: clock}
+}
+
+// NoteEnrolled counts a machine's first enrollment as a heartbeat.
+func (t *Tracker) NoteEnrolled(machine ident.Machine, enrollment ident.Enrollment, from netip.Addr) {
+	if p := t.heard.Load(); p != nil {
+		p.enrolled(machine, enrollment, from, time.Now())
+	}
+}
+
+// IsYoung reports whether this leader has listened too briefly for a machine's silence to mean anything.
+func (t *Tracker) IsYoung() bool { return t.heard.Load().isYoung(time.Now()) }

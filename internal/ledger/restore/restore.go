@@ -1,0 +1,25 @@
+// Package restore carries a cluster's decisions from one incarnation to the next. At the directory's leader it ends the
+// earlier incarnations, claims a life, takes in what they saved in the register, and from then on saves each new fact there.
+package restore
+
+import (
+	"log/slog"
+
+	"capline/internal/base/blob"
+	"capline/internal/ledger/archive"
+	"capline/internal/ledger/clock"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/register"
+)
+
+// A Keeper keeps the register. Its own state lasts for one call of Run, since the directory and the store have the rest.
+type Keeper struct {
+	Vault    *custody.Vault
+	Blobs    blob.Store
+	Clock    *clock.Clock
+	Logger   *slog.Logger
+	Register *register.Register
+	Archives *archive.Store
+	// Inherited is called once the directory has all that earlier incarnations saved, their deletions too.
+	Inherited func()
+}

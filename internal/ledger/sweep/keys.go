@@ -1,0 +1,95 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/archive"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/rpc"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+const sweepKeysEvery = 5 * time.Second
+
+// destroyEveryKey is for a deleted job, which may be from before a restore.
+func (s *Sweeper) destroyEveryKey(ctx context.Context, id ident.Job) error {
+	ctx, cancel := context.WithTimeout(ctx, archive.DestroyTimeout)
+	defer cancel()
+	return s.Vault.DestroyKeyInAll(ctx, id)
+}
+
+// sweepKeys destroys the keys that no shard's leader will, for as long as this node leads the directory.
+// A repeated submit may write one after its job has ended. And a submit that the directory refused has left its secrets
+// in the log all the same, among which a rerun has those of documents that were sent.
+func (s *Sweeper) sweepKeys(ctx context.Context, d *dirlog.Log) {
+	for failing := false; ctx.Err() == nil; sleep.For(ctx, sweepKeysEvery) {
+		err := s.sweepKeysOnce(ctx, d)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.Logger.Warn("cannot destroy the keys of ended jobs, and will keep trying", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *Sweeper) sweepKeysOnce(ctx context.Context, d *dirlog.Log) error {
+	ctx, cancel := context.WithTimeout(ctx, rpc.SlowAnswerWithin)
+	defer cancel()
+	keyed, err := s.Vault.KeyedJobs(ctx)
+	if len(keyed) > 0 {
+		err = errors.Join(err, s.Vault.AnswerChallenge(ctx))
+	}
+	for id, names := range keyed {
+		var j directory.Job
+		var bound bool
+		if d.Inspect(func(state *directory.State) { j, bound = state.Job(id) }); bound {
+			if j.Place != directory.Live {
+				err = errors.Join(err, s.Vault.DestroyKey(ctx, id))
+			}
+		} else if !s.isKeying(id) {
+			err = errors.Join(err, s.destroyUnlessBound(ctx, d, id, names))
+		}
+	}
+	return err
+}
+
+// destroyUnlessBound is for keys whose submits have made their proposals, or never will. drain follows those.
+func (s *Sweeper) destroyUnlessBound(ctx context.Context, d *dirlog.Log, id ident.Job, names []custody.KeyName) (failures error) {
+	var known bool
+	if err := d.Drain(ctx, func(state *directory.State) { known = state.Knows(id) }); err != nil || known {
+		return err
+	}
+	for _, name := range names {
+		failures = errors.Join(failures, s.Vault.DestroyAttempt(ctx, name))
+	}
+	return failures
+}
+
+// NoteKeying keeps this node's sweep from a job's keys until done is called or ctx ends. Another leader's sweep
+// knows nothing of that, so the submit may bind its key only if checkTenure passes after it has stored it.
+func (s *Sweeper) NoteKeying(ctx context.Context, d *dirlog.Log, id ident.Job) (checkTenure func() error, done func()) {
+	changed := d.LeaderChanged()
+	s.keying.Store(ctx, id)
+	return func() error {
+		select {
+		case <-changed:
+			return api.Errorf(api.Unavailable, "the directory's leader changed while the job's key was being stored")
+		default:
+			return nil
+		}
+	}, func() { s.keying.Delete(ctx) }
+}
+
+func (s *Sweeper) isKeying(id ident.Job) bool {
+	for ctx, keyed := range s.keying.Range {
+		if keyed == id && ctx.(context.Context).Err() == nil {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,66 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"capline/internal/base/blob"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
+	"capline/internal/proto/ident"
+)
+
+// A store may carry out a write long after its sender has given up or died, so no wait rules out a blob that lands
+// after its job's deletion. The sweep for those goes by the store alone, and so has nothing for a new leader to forget.
+
+// sweepLeftovers removes the blobs of deleted jobs, for as long as this node leads.
+func (s *Sweeper) sweepLeftovers(ctx context.Context, d *dirlog.Log) {
+	lead.Repeat(ctx, s.Logger, "cannot look for what is left of deleted jobs, and will keep trying", func() error { return s.sweepLeftoversOnce(ctx, d) })
+}
+
+func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failures error) {
+	deleted := map[ident.Job]bool{}
+	d.Inspect(func(state *directory.State) {
+		for j := range state.AllJobs() {
+			if j.Place == directory.Deleted {
+				deleted[j.Order.ID] = true
+			}
+		}
+	})
+	for _, folder := range []string{"jobs/", "archives/"} {
+		if len(deleted) == 0 {
+			break
+		}
+		for key, err := range s.Blobs.Traces(ctx, folder) {
+			failures = errors.Join(failures, err)
+			var id ident.Job
+			for _, prefix := range []string{folder, "charges/", "manifests/"} {
+				key = strings.TrimPrefix(key, prefix)
+			}
+			name, _, _ := strings.Cut(key, "/")
+			if id.UnmarshalText([]byte(name)) == nil && deleted[id] {
+				delete(deleted, id)
+				failures = errors.Join(failures, s.removeLeftovers(ctx, id))
+			}
+		}
+	}
+	return failures
+}
+
+// removeLeftovers spares a job that an earlier release abandoned here, and that has gone to another cluster since.
+func (s *Sweeper) removeLeftovers(ctx context.Context, id ident.Job) error {
+	err := s.checkClaim(ctx, id, s.Vault.Incarnation())
+	if errors.Is(err, blob.ErrNotFound) {
+		err = s.checkManifestsAreOwn(ctx, id)
+	}
+	if errors.Is(err, errClaimed) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
+	_, err = s.removeBlobs(ctx, id)
+	return err
+}
