@@ -2,7 +2,7 @@
 //
 // Activations are float32 in the module's memory. Weights stay in the job's data, and are named by their offsets in
 // it, which are multiples of 4, and best of 64. Every operation gives the same bits on every machine, with any number
-// of cores. None writes a NaN, whose bits differ between processors: negative infinity stands in its place.
+// of cores. None makes a NaN, whose bits differ between processors: negative infinity stands in its place.
 //
 // An argument that breaks a rule stops the module. What an operation writes may overlap nothing else that it is
 // given, unless its comment says so. docs/tensors.md has the imports, for modules in other languages.
@@ -16,6 +16,8 @@ const Set = "capline_tensor_1"
 const (
 	// MaxWidth bounds the inputs of a Matrix.
 	MaxWidth = 1 << 16
+	// MaxPitch bounds the Pitch of Rows, and so their Width.
+	MaxPitch = 1 << 24
 	// MaxTokens bounds the keys that Attend is given, and MaxHeadSize the width of one head.
 	MaxTokens   = 1 << 17
 	MaxHeadSize = 1 << 10

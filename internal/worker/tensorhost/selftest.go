@@ -1,0 +1,54 @@
+package tensorhost
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+
+	"capline/guest/tensor"
+	"capline/internal/worker/tensorhost/vector"
+)
+
+// frozen is the digest of what exercise gives. If a change alters it, that change makes a new tensor.Set.
+const frozen = "dc9e1906bea5a910de8b8e197395c2d5528b306e534f7e475a447ce44761e0a1"
+
+// SelfTest reports whether a set of instructions gives, on this processor, the results that all machines must.
+func SelfTest(set *vector.Set) error {
+	if got := exercise(set); got != frozen {
+		return fmt.Errorf("this processor's %s instructions give wrong results in %s (%s)", set.Name, tensor.Set, got)
+	}
+	return nil
+}
+
+// exercise runs every loop, and every height of tile, and returns a digest of the results.
+func exercise(set *vector.Set) string {
+	const width, rows = 128, 100
+	// Any bytes are weights, so floats throughout make a matrix of any layout.
+	random, numbers := rand.NewPCG(1, 2), make([]float32, 2*rows*width)
+	for i := range numbers {
+		numbers[i] = float32(int32(random.Uint64())) / (1 << 30)
+	}
+	h, digest := NewWith(vector.View[byte](numbers), set), sha256.New()
+	all, others, out := tensor.Dense(numbers, rows, width), tensor.Dense(numbers[rows*width:], rows, width), make([]float32, rows*width)
+	for n := 1; n <= vector.TileRows; n++ {
+		to, from := tensor.Dense(out, n, width), all.Slice(0, n)
+		record := func() { digest.Write(vector.View[byte](to.Data)) }
+		m := tensor.Matrix{Bits: 8, Group: width, Rotation: n % 3 * lanes}
+		h.Linear(to, from, m, tensor.Activation(n-1))
+		record()
+		m = tensor.Matrix{Bits: 16, Group: lanes}
+		h.Gated(to, from, m, m, tensor.SiLU)
+		record()
+		h.Normalize(to, to, from, tensor.Norm{Epsilon: 1e-5, Centred: n%2 == 0})
+		h.Rotate(to, 32, 0)
+		record()
+		for _, queries := range []int{n, 50} {
+			to = tensor.Dense(out, queries, 2*n)
+			keys, values := all.Slice(0, chunk-2+n).Columns(0, 2*n), others.Slice(0, chunk-2+n).Columns(0, 2*n)
+			h.Attend(to, values.Slice(0, queries), keys, values, tensor.Attention{HeadSize: 2 * n, Scale: 1, Causal: n%2 == 0})
+			record()
+		}
+	}
+	return hex.EncodeToString(digest.Sum(nil))
+}

@@ -1,0 +1,62 @@
+package vector
+
+func bytesGo(t *Tile) {
+	integersGo(t, func(sums *[Lanes]int32, left *[4]byte, right *[LineBytes]byte) {
+		for n, a := range left {
+			for j := range sums {
+				sums[j] += int32(int8(a)) * (int32(right[4*j+n]) - 128)
+			}
+		}
+	})
+}
+
+func wordsGo(t *Tile) {
+	integersGo(t, func(sums *[Lanes]int32, left *[4]byte, right *[LineBytes]byte) {
+		a, w := View[int16](left[:]), View[int16](right[:])
+		for j := range sums {
+			sums[j] += int32(a[0])*int32(w[2*j]) + int32(a[1])*int32(w[2*j+1])
+		}
+	})
+}
+
+func integersGo(t *Tile, step func(sums *[Lanes]int32, left *[4]byte, right *[LineBytes]byte)) {
+	for i := range t.Rows {
+		out := *t.Biases
+		for g := range t.Groups {
+			var sums [Lanes]int32
+			for k := g * t.Steps; k < (g+1)*t.Steps; k++ {
+				step(&sums, (*[4]byte)(t.Left[i*t.LeftPitch+4*k:]), (*[LineBytes]byte)(t.Right[k*LineBytes:]))
+			}
+			for j, sum := range sums {
+				out[j] = clean(fma(float32(sum), mul(t.Roundings[g*TileRows+i].Scale, t.Scales[g*Lanes+j]), out[j]))
+			}
+		}
+		copy(t.To[i*t.ToPitch:], out[:])
+	}
+}
+
+func floatsGo(t *Tile) {
+	left, right := View[float32](t.Left), View[float32](t.Right)
+	for i := range t.Rows {
+		for j := range t.Columns {
+			var sum float32
+			for k := range t.Steps {
+				sum = fma(left[(i*t.LeftPitch+k*t.LeftStep)/4], right[k*Lanes+j], sum)
+			}
+			if t.Keep != nil {
+				sum = fma(t.To[i*t.ToPitch+j], t.Keep[j], sum)
+			}
+			t.To[i*t.ToPitch+j] = sum
+		}
+	}
+}
+
+func transposeGo(to, from *[Side][]float32, toStep, fromStep, squares int) {
+	for n := range squares {
+		for i := range Side {
+			for j := range Side {
+				to[i][n*toStep+j] = from[j][n*fromStep+i]
+			}
+		}
+	}
+}
