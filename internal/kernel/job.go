@@ -30,6 +30,8 @@ type Job struct {
 	// digests stand for the answers that have not been accepted, so that no lie takes the room of a result.
 	digests map[answerKey]digest
 	results results
+	// storedBytes sums up the large ones. It follows from the rest of the state.
+	storedBytes int64
 
 	fresh *deck.Deck
 	// window is how many fresh cards are kept. The groups before frontier have been given theirs.

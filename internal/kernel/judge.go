@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/transcript"
 )
 
@@ -42,7 +43,10 @@ func (j *Job) report(e ident.Enrollment, report *Report) (vote Answer, accepted 
 		j.recordAttempt(transcript.Fail, e, id, uint32(report.Failure))
 		return 0, false
 	}
-	vote = j.answerTo(id, report)
+	vote, sum, isNew := j.findAnswer(report)
+	if isNew {
+		j.digests[keyOf(id, vote)] = sum
+	}
 	if j.setState(at, uint8(vote)); j.peek(id).verdict == Rechecking {
 		place, _ := slices.BinarySearch(j.rechecks, at)
 		j.rechecks = slices.Insert(j.rechecks, place, at)
@@ -51,7 +55,7 @@ func (j *Job) report(e ident.Enrollment, report *Report) (vote Answer, accepted 
 	switch t := j.peek(id); {
 	case j.votesLacking(id, vote) > 0:
 	case t.verdict == Open:
-		j.accept(id, vote, report.Sealed)
+		j.accept(vote, report)
 		accepted = true
 	case vote == Answer(t.decided):
 		j.setVerdict(id, Accepted)
@@ -62,26 +66,23 @@ func (j *Job) report(e ident.Enrollment, report *Report) (vote Answer, accepted 
 	return vote, accepted
 }
 
-// answerTo returns the number of a result among the task's, and gives a new one the next.
-func (j *Job) answerTo(id ident.Task, report *Report) Answer {
+// findAnswer returns the number of a result among its task's. A new one has the next, and comes with its digest.
+func (j *Job) findAnswer(report *Report) (_ Answer, sum digest, isNew bool) {
+	id := report.Task
 	var flag, standing Answer
 	if report.Faulty {
 		flag = faultyAnswer
 	}
 	if t := j.peek(id); t.verdict.HasResult() {
-		if standing = Answer(t.decided); standing.Faulty() == report.Faulty && bytes.Equal(j.results.at(t.result), report.Sealed) {
-			return standing
+		accepted, _ := j.resultOf(id)
+		if standing = Answer(t.decided); standing.Faulty() == report.Faulty && bytes.Equal(accepted, report.Sealed) {
+			return standing, sum, false
 		}
 	}
-	sum := digestOf(report.Sealed, report.Faulty)
+	sum = digestOf(report.Sealed, report.Faulty)
 	for n := Answer(1); ; n++ {
-		earlier, taken := j.digests[keyOf(id, n)]
-		if !taken && n != standing&^faultyAnswer {
-			j.digests[keyOf(id, n)] = sum
-			return n | flag
-		}
-		if taken && earlier == sum {
-			return n | flag
+		if earlier, taken := j.digests[keyOf(id, n)]; taken && earlier == sum || !taken && n != standing&^faultyAnswer {
+			return n | flag, sum, !taken
 		}
 	}
 }
@@ -113,12 +114,18 @@ func (j *Job) voters(id ident.Task, answer Answer) int {
 }
 
 // accept is the only way for an entry to store a result. Its caller has seen that the task is open, which it never is again.
-func (j *Job) accept(id ident.Task, answer Answer, sealed []byte) {
+func (j *Job) accept(answer Answer, report *Report) {
+	id, sealed := report.Task, report.Sealed
 	invariant(j.peek(id).verdict == Open && j.voters(id, answer) >= j.terms().Quorum())
+	if j.isLarge(id) {
+		invariant(report.Location != job.Location{})
+		sealed = slices.Concat(sealed, report.Location[:])
+	}
 	j.keepResult(id, answer, sealed)
 	delete(j.digests, keyOf(id, answer))
 	j.record(transcript.Event{Kind: transcript.Accept, Task: id, Number: uint32(answer)})
 	j.setVerdict(id, Accepted)
+	j.countRecords(id)
 }
 
 func (j *Job) keepResult(id ident.Task, answer Answer, sealed []byte) {

@@ -19,6 +19,8 @@
 // Should the log go back in time even so, a machine that remembers more stops the shard by [Entry.Confront].
 //
 // One result. Only [Job.accept]* stores a result, and only for a task that is open. [Job.setVerdict]* never leads back to open.
+// A large result is stored as a stub, whose digest pins its records, and [Job.accept]* takes it only with their location.
+// That the records are durable there is the word of the code that writes reports, as it is that each voter sent them.
 //
 // Independence. An owner has at most one live attempt at a task, and so one vote, however many of its machines are handed
 // the task: [Job.price] refuses it a second, and a merge voids all but one. The same two keep an owner from being on

@@ -3,9 +3,9 @@ package kernel
 import (
 	"encoding/binary"
 
-	"capline/internal/base/codec"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -48,18 +48,27 @@ func (j *Job) Results(from ident.Task, maxBytes int) (page []byte, next ident.Ta
 	total := j.listOf(from).Len()
 	end := min(total, int(from.Index())+pageScan)
 	for next = from; int(next.Index()) < end && len(page) < max(1, maxBytes); next += 2 {
-		switch t := j.peek(next); {
-		case t.verdict.HasResult():
-			page = codec.AppendUint(codec.AppendUint(page, next), exchange.NoFailure)
-			page = codec.AppendBytes(codec.AppendBool(page, t.verdict == Disputed), j.results.at(t.result))
-		case t.verdict == GivenUp:
-			page = codec.AppendUint(codec.AppendUint(page, next), t.decided)
-		default:
-			continue
-		}
-		if next.IsCombine() {
-			page = codec.AppendList(page, j.Inputs(next))
-		}
+		page = j.AppendResult(page, next)
 	}
 	return page, next, int(next.Index()) < total
+}
+
+// AppendResult adds one of the job's tasks to a page, if it is settled.
+func (j *Job) AppendResult(page []byte, id ident.Task) []byte {
+	t := j.peek(id)
+	if !t.verdict.HasResult() && t.verdict != GivenUp {
+		return page
+	}
+	result := job.Result{Task: id, Disputed: t.verdict == Disputed}
+	if t.verdict == GivenUp {
+		result.Failure = exchange.Failure(t.decided)
+	} else {
+		sealed, location := j.resultOf(id)
+		result.Sealed = sealed
+		copy(result.Location[:], location)
+	}
+	if id.IsCombine() {
+		result.Inputs = j.Inputs(id)
+	}
+	return result.Append(page)
 }

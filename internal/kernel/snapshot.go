@@ -124,6 +124,9 @@ func (j *Job) visit(im *image.Image) {
 	for group := 0; im.Loading() && j.counts.Skipped > 0 && group < min(int(j.frontier), j.groups.Len()); group++ {
 		j.pass(ident.GroupTask(uint32(group)))
 	}
+	for group := 0; im.Loading() && im.Check(true) && j.terms().Function.Large && group < j.groups.Len(); group++ {
+		j.countRecords(ident.GroupTask(uint32(group)))
+	}
 }
 
 func visitTask(im *image.Image, t *task) {

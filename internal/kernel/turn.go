@@ -7,6 +7,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A Turn is one request of a machine that the caller has authenticated, and what the policy offers it.
@@ -27,7 +28,15 @@ type Report struct {
 	// Faulty tells that the sealed result marks a document as failed.
 	Faulty bool
 	Sealed []byte
+	// Location, unless it is zero, is where the caller has made a large result's records durable. In any case it has hashed them.
+	Location job.Location
 }
+
+// A report's flags in an entry.
+const (
+	isFaulty uint8 = 1 << iota
+	hasLocation
+)
 
 // An Offer is up to N draws from a job's deck or, if Deck is Won or Again, one Task.
 type Offer struct {
@@ -51,7 +60,11 @@ func (e Entry) Turn(t *Turn) Entry {
 		report := &t.Reports[i]
 		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, report.Job), report.Task), report.Failure)
 		if report.Failure == exchange.NoFailure {
-			b = codec.AppendBytes(codec.AppendBool(b, report.Faulty), report.Sealed)
+			if b = codec.AppendBool(b, report.Faulty); report.Location != (job.Location{}) {
+				b[len(b)-1] |= hasLocation
+				b = append(b, report.Location[:]...)
+			}
+			b = codec.AppendBytes(b, report.Sealed)
 		}
 	}
 	b = codec.AppendLen(codec.AppendUint(b, t.Want), len(t.Offers))
@@ -69,7 +82,11 @@ func (t *Turn) read(r *codec.Reader) {
 	for range r.Len(exchange.MaxHeld) {
 		report := Report{Held: Held{codec.Uint[uint32](r), codec.Uint[ident.Task](r)}, Failure: codec.Uint[exchange.Failure](r)}
 		if report.Failure == exchange.NoFailure {
-			report.Faulty, report.Sealed = r.Bool(), r.Bytes(exchange.MaxSealedResult)
+			flags := codec.Uint[uint8](r)
+			if flags&hasLocation != 0 {
+				r.Fill(report.Location[:])
+			}
+			report.Faulty, report.Sealed = flags&isFaulty != 0, r.Bytes(exchange.MaxSealedResult)
 		}
 		t.Reports = append(t.Reports, report)
 	}
@@ -156,12 +173,12 @@ func (k *Kernel) turn(t *Turn) {
 }
 
 func (k *Kernel) takeReport(m *machine, report *Report) {
-	at := slices.Index(m.held, report.Held)
-	if at < 0 {
+	at, j := slices.Index(m.held, report.Held), k.numbered(report.Job)
+	if at < 0 || j != nil && j.lacksRecords(m.enrollment, report) {
 		return
 	}
 	m.held = slices.Delete(m.held, at, at+1)
-	if j := k.numbered(report.Job); j != nil {
+	if j != nil {
 		closed := Closed{Held: report.Held, Failure: report.Failure}
 		closed.Answer, closed.Accepted = j.report(m.enrollment, report)
 		k.out.close(closed)
@@ -216,7 +233,7 @@ func (k *Kernel) grant(id ident.Machine, m *machine, j *Job, task ident.Task, fr
 	if task.IsCombine() {
 		grant.inputs = make([]exchange.Input, len(j.Inputs(task)))
 		for i, group := range j.Inputs(task) {
-			grant.inputs[i] = exchange.Input{Group: group, Sealed: j.results.at(j.peek(ident.GroupTask(group)).result)}
+			grant.inputs[i] = exchange.Input{Group: group, Sealed: j.inputOf(ident.GroupTask(group))}
 		}
 	}
 	k.out.grants = append(k.out.grants, grant)

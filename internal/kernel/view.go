@@ -31,6 +31,9 @@ func (j *Job) Counts() *Counts { return &j.counts }
 // Transcript returns the job's closed records, which never change.
 func (j *Job) Transcript() [][]byte { return j.transcript.Records() }
 
+// OpenRecord returns the events that follow those. The caller must not change or keep it.
+func (j *Job) OpenRecord() []byte { return j.transcript.OpenRecord() }
+
 // Window returns how many fresh cards are kept, and the first group that has not been given its own.
 func (j *Job) Window() (cards, frontier uint32) { return j.window, j.frontier }
 

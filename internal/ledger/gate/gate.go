@@ -17,9 +17,11 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/depot"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -40,6 +42,7 @@ type Beat struct {
 // Config is what a Gate needs from its node.
 type Config struct {
 	Vault *custody.Vault
+	Depot *depot.Depot
 	// Heartbeat answers a heartbeat, without blocking. An error that is codec.ErrMalformed
 	// refuses the heartbeat, and any other sends it elsewhere.
 	Heartbeat func(Beat) (exchange.BeatReply, error)
@@ -62,6 +65,7 @@ type Gate struct {
 
 	answerers sync.Pool
 	answering chan struct{}
+	detained  *semaphore.Weighted
 
 	mu     sync.Mutex
 	links  map[*link]struct{}
@@ -78,6 +82,7 @@ func New(config Config) *Gate {
 		metrics:   newMetrics(config.Metrics),
 		answerers: sync.Pool{New: func() any { return &answerer{releaser: config.Vault.Releaser()} }},
 		answering: make(chan struct{}, maxAnswering),
+		detained:  semaphore.NewWeighted(detainedBytes),
 		links:     map[*link]struct{}{},
 		claims:    map[ident.Shard][]byte{},
 	}

@@ -10,6 +10,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // sealOverhead is how much longer a sealed result is than its plaintext.
@@ -47,6 +48,9 @@ func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 
 // A Scribe keeps the requests of one entry while the policy decides what to offer them. The zero value has none.
 type Scribe struct {
+	// Locate returns where a large result's records are, if they are durable.
+	Locate func(ident.Job, ident.Task, []byte) job.Location
+
 	turns   []kernel.Turn
 	reports []kernel.Report
 }
@@ -84,6 +88,9 @@ func (s *Scribe) Hear(k *kernel.Kernel, machine ident.Machine, e ident.Enrollmen
 			report.Failure = exchange.BadOutput
 		}
 		s.reports = append(s.reports, kernel.Report{Held: held, Failure: report.Failure, Faulty: report.Faulty, Sealed: sealed})
+		if j.Order().Terms.Function.Large {
+			s.reports[len(s.reports)-1].Location = s.Locate(report.Job, report.Task, sealed)
+		}
 	}
 	s.turns = append(s.turns, kernel.Turn{Machine: machine, Enrollment: e, Seq: request.Seq, Reports: s.reports[first:]})
 }

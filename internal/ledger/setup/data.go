@@ -29,6 +29,9 @@ func (c LedgerConfig) GroupsDir() string { return filepath.Join(c.Data, "groups"
 // CopiesDir is where the ledger keeps its copies of recent blobs.
 func (c LedgerConfig) CopiesDir() string { return filepath.Join(c.Data, "copies") }
 
+// UploadsDir is where the ledger keeps large results while their chunks arrive.
+func (c LedgerConfig) UploadsDir() string { return filepath.Join(c.Data, "arriving-results") }
+
 func (c LedgerConfig) notePath() string { return filepath.Join(c.Data, "node.json") }
 
 func (c LedgerConfig) readNote() (n note, ok bool) {

@@ -43,6 +43,9 @@ func (t Terms) Reservation() int64 {
 	if t.Function.Format == 0 {
 		total += groups * firstFormatResult
 	}
+	if t.Function.Large {
+		total += groups * int64(exchange.StubTrailer+len(Location{}))
+	}
 	return total + int64(t.MaxCombines())*(perTask+bytesForCombine)
 }
 

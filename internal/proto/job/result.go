@@ -11,16 +11,36 @@ type Result struct {
 	Task    ident.Task
 	Sealed  []byte
 	Failure exchange.Failure
+	// Location is set for a large result, of which Sealed is only the exchange.Stub.
+	Location Location
 	// Disputed results were accepted, and then not confirmed by independent owners after a merge.
 	Disputed bool
 	// Inputs are the groups under a combine.
 	Inputs []uint32
 }
 
+// A result's flags in a page.
+const (
+	isDisputed uint8 = 1 << iota
+	hasLocation
+)
+
+// IsLarge reports whether the result has records at its Location.
+func (r *Result) IsLarge() bool { return r.Location != Location{} }
+
 // Append appends the result as a page has it.
 func (r *Result) Append(page []byte) []byte {
 	if page = codec.AppendUint(codec.AppendUint(page, r.Task), r.Failure); r.Failure == exchange.NoFailure {
-		page = codec.AppendBytes(codec.AppendBool(page, r.Disputed), r.Sealed)
+		var flags uint8
+		if r.Disputed {
+			flags = isDisputed
+		}
+		if r.IsLarge() {
+			page = append(append(page, flags|hasLocation), r.Location[:]...)
+		} else {
+			page = append(page, flags)
+		}
+		page = codec.AppendBytes(page, r.Sealed)
 	}
 	if r.Task.IsCombine() {
 		page = codec.AppendList(page, r.Inputs)
@@ -34,7 +54,10 @@ func ReadResults(page []byte, visit func(Result) error) error {
 	for r.More() {
 		result := Result{Task: codec.Uint[ident.Task](&r), Failure: codec.Uint[exchange.Failure](&r)}
 		if result.Failure == exchange.NoFailure {
-			result.Disputed = r.Bool()
+			flags := codec.Uint[uint8](&r)
+			if result.Disputed = flags&isDisputed != 0; flags&hasLocation != 0 {
+				r.Fill(result.Location[:])
+			}
 			result.Sealed = r.Bytes(exchange.MaxSealedResult)
 		}
 		if result.Task.IsCombine() {

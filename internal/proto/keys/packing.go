@@ -2,7 +2,6 @@ package keys
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"runtime"
 	"sync"
 
@@ -24,9 +23,7 @@ const (
 	// maxPlaintext is the largest group with its framing. It bounds what a forged record can expand to.
 	maxPlaintext = spec.MaxGroupBytes + 12<<10
 
-	// stepBits gives 8 lengths to each doubling, and leastPadded is the shortest. journal/compression.md weighs them.
-	stepBits    = 3
-	leastPadded = 128
+	leastPadded = spec.LeastRounded
 	// zstdWindow is as far back as a match may lie, which bounds each encoder's memory.
 	zstdWindow  = 1 << 20
 	maxEncoders = 12
@@ -46,9 +43,7 @@ var (
 
 // padded rounds a length up to a step. The last step is the largest group's own length.
 func padded(length int) int {
-	length = max(length, leastPadded)
-	step := 1 << (bits.Len(uint(length)) - 1 - stepBits)
-	return min((length+step-1)&-step, max(length, packedHeader+maxPlaintext))
+	return min(spec.Rounded(length), max(length, packedHeader+maxPlaintext))
 }
 
 func appendPacked(dst, plaintext []byte) []byte {

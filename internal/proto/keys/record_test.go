@@ -46,7 +46,7 @@ func TestTextShrinksAndLengthsComeInSteps(t *testing.T) {
 	for length := 4096; length < 8192; length++ {
 		lengths[len(job.SealGroup(nil, 0, 1, noise(length-packedHeader+1)))] = true
 	}
-	if len(lengths) != 1<<stepBits {
+	if len(lengths) != 8 {
 		t.Errorf("one doubling has %d lengths", len(lengths))
 	}
 }

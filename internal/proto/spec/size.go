@@ -18,7 +18,7 @@ const OneByOne Format = 2
 const (
 	// MaxLabelBytes is the longest label, and the ResultBytes of a module that has only labels and declares nothing.
 	MaxLabelBytes   = 255
-	MaxResultBytes  = 8 << 10
+	MaxResultBytes  = 1 << 20
 	MaxSummaryBytes = 4 << 10
 	// UndeclaredRoom is what format 0 allows a group's labels and summary together.
 	UndeclaredRoom = 4096
@@ -36,15 +36,24 @@ const (
 // not fit, so a small figure costs no result.
 const partialRoom = 128
 
-// ResultSize is the exact length of a group's result before it is sealed, or 0 in format 0.
+// ResultSize is the exact length of a group's result before it is sealed, or 0 in format 0. In a Large job it is that of
+// the records alone, or the most that they take if they vary.
 func (s Spec) ResultSize(docs int) int {
 	fixed, each := s.resultTerms()
-	return min(fixed+docs*each, MaxResult)
+	return int(min(int64(fixed)+int64(docs)*int64(each), int64(s.MaxResult())))
+}
+
+// MaxResult is the most that ResultSize can be.
+func (s Spec) MaxResult() int {
+	if s.Large {
+		return MaxRecords
+	}
+	return MaxResult
 }
 
 // RoomForRecords is how many records of ResultBytes, which must be set, fit in a result beside its summary.
 func (s Spec) RoomForRecords() int {
-	return min((MaxResult-resultHeader-int(s.SummaryBytes))/(recordHeader+int(s.ResultBytes)), MaxGroupDocs)
+	return min((s.MaxResult()-resultHeader-int(s.SummaryBytes))/(recordHeader+int(s.ResultBytes)), MaxGroupDocs)
 }
 
 func (s Spec) resultTerms() (fixed, each int) {
@@ -55,6 +64,8 @@ func (s Spec) resultTerms() (fixed, each int) {
 		return 0, 1
 	case s.ResultBytes == 0:
 		return resultHeader + UndeclaredRoom, 1 // A repeated label's code may take a byte more than in format 0.
+	case s.Large:
+		return resultHeader + int(s.SummaryBytes), recordHeader + 1 + int(s.ResultBytes) // A length may take three bytes.
 	}
 	return resultHeader + int(s.SummaryBytes), recordHeader + int(s.ResultBytes)
 }
@@ -72,13 +83,20 @@ func (s Spec) PartialSize(inputs int) int {
 	return partialHeader + min(inputs*partialRoom, UndeclaredRoom)
 }
 
-// ResultRoom bounds the sum of ResultSize over a job's groups, however its documents are grouped. With combine it
+// ResultRoom bounds what the ledgers keep in memory of a job's results, however its documents are grouped. With combine it
 // adds the sum of PartialSize, however the groups are divided among combines. It leaves out what sealing adds.
 func (s Spec) ResultRoom(groups, documents uint64, combine bool) int64 {
-	fixed, each := s.resultTerms()
-	room := min(groups*uint64(fixed)+min(documents, groups*MaxGroupDocs)*uint64(each), groups*MaxResult)
+	room := s.recordsRoom(groups, documents)
+	if s.Large {
+		room = groups * uint64(s.SummarySize())
+	}
 	if combine {
 		room += groups * uint64(s.PartialSize(1))
 	}
 	return int64(room)
+}
+
+func (s Spec) recordsRoom(groups, documents uint64) uint64 {
+	fixed, each := s.resultTerms()
+	return min(groups*uint64(fixed)+min(documents, groups*MaxGroupDocs)*uint64(each), groups*uint64(s.MaxResult()))
 }

@@ -11,7 +11,7 @@ import (
 
 // Limits on what a function is given and what it returns.
 const (
-	// MaxResult is the most bytes in a group's result or a combine's output.
+	// MaxResult is the most bytes in a combine's output, or in a group's result unless its job is Large.
 	MaxResult = 16 << 10
 	// MaxGroupBytes is the most bytes in the documents of one group.
 	MaxGroupBytes = 64 << 20
@@ -50,6 +50,9 @@ type Spec struct {
 	// for a group's summary. While ResultBytes is zero, any group has UndeclaredRoom for both.
 	ResultBytes  uint32 `json:"result_bytes,omitzero"`
 	SummaryBytes uint32 `json:"summary_bytes,omitzero"`
+	// Large results have their records in the blob store. With Varies, the records' length is rounded, and not fixed.
+	Large  bool `json:"large,omitzero"`
+	Varies bool `json:"varies,omitzero"`
 	// Data is the file that the module reads, if it has one.
 	Data Data `json:"data,omitzero"`
 }
@@ -83,6 +86,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
 	case s.SummaryBytes > MaxSummaryBytes:
 		return fmt.Errorf("a group's summary is at most %d bytes, not %d", MaxSummaryBytes, s.SummaryBytes)
+	case s.Varies && !s.Large || s.Large && (s.Format == 0 || s.IsBuiltIn() || s.ResultBytes == 0):
+		return errors.New("only a module that declares the size of its records can have large results, and only those can vary")
 	}
 	return s.validateData()
 }

@@ -67,6 +67,9 @@ func (w *Writer) CloseRecord() {
 // Records returns the closed records, which never change.
 func (w *Writer) Records() [][]byte { return slices.Clip(w.records) }
 
+// OpenRecord returns the start of the next record, until the next change.
+func (w *Writer) OpenRecord() []byte { return w.open }
+
 // Visit saves or loads the transcript.
 func (w *Writer) Visit(im *image.Image) {
 	image.Slice(im, &w.records, image.Frozen)

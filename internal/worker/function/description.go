@@ -27,6 +27,7 @@ type description struct {
 	Summarize    bool     `json:"summarize"`
 	Fields       []string `json:"fields"`
 	Vectors      []string `json:"vectors"`
+	Varies       bool     `json:"varies"`
 	ResultBytes  uint32   `json:"result_bytes"`
 	SummaryBytes uint32   `json:"summary_bytes"`
 }

@@ -65,7 +65,7 @@ func (p moduleProgram) assemble(ctx context.Context, pieces []piece) (_ []byte, 
 	} else if err != nil {
 		return nil, err
 	}
-	return pad(result.encode(), size), nil
+	return p.finish(result, result.encode()), nil
 }
 
 // fit marks as failed each record that a result of this size has no room for. It returns the summaries of the others.

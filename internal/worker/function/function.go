@@ -17,13 +17,13 @@ import (
 )
 
 // Function is the part of a job that volunteers run. It is deterministic and
-// safe for concurrent use, keeps none of its arguments, and returns at most
-// spec.MaxResult bytes. No error ever quotes a document.
+// safe for concurrent use, and keeps none of its arguments.
+// No error ever quotes a document.
 type Function interface {
-	// Run returns the result of one group, of spec.ResultSize bytes. A module that fails on a document by its own
+	// Run returns the result of one group, of spec.PaddedSize and spec.SummarySize bytes. A module that fails on a document by its own
 	// fault still has a result: see Faulty. A job of format 0 has results of any length, and errors instead.
 	Run(ctx context.Context, docs [][]byte) (result []byte, err error)
-	// Combine returns the partial of one or more results of Run, of spec.PartialSize bytes.
+	// Combine returns the partial of one or more results of Run, of spec.PartialSize bytes. Of a large result it needs only the summary.
 	Combine(ctx context.Context, results [][]byte) (partial []byte, err error)
 }
 

@@ -78,7 +78,7 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	size := p.spec.ResultSize(len(docs))
 	if err == nil {
 		if encoded := result.encode(); len(encoded) <= size {
-			return pad(encoded, size), nil
+			return p.finish(result, encoded), nil
 		}
 		err = errOverfull
 	}
@@ -91,12 +91,32 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	return p.runOneByOne(ctx, docs, timeFor(p.spec, docs)) // That finds the documents which made the group fail.
 }
 
+// finish pads a result's encoding, and gives a large one the summary that is all that a combine sees of it.
+func (p moduleProgram) finish(result moduleResult, encoded []byte) []byte {
+	encoded = pad(encoded, p.spec.PaddedSize(len(result.entries), len(encoded)))
+	if !p.spec.Large {
+		return encoded
+	}
+	return append(encoded, p.partialOf(result)...)
+}
+
+// runFor picks the operation that may print enough for these documents.
+func (p moduleProgram) runFor(docs [][]byte) sandbox.Operation {
+	switch {
+	case !p.spec.Large:
+		return sandbox.Run
+	case p.spec.ResultSize(len(docs)) <= spec.MaxResultBytes+spec.MaxResult:
+		return sandbox.RunLong
+	}
+	return sandbox.RunLongest
+}
+
 func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(err)) }
 
 // runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
 func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
 	var result moduleResult
-	output, err := p.call(ctx, p.job, timeFor(p.spec, docs), sandbox.Run, docs)
+	output, err := p.call(ctx, p.job, timeFor(p.spec, docs), p.runFor(docs), docs)
 	if err != nil {
 		return result, err
 	}

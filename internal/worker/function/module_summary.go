@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -19,20 +20,51 @@ const foldFanIn = 256
 
 func (p moduleProgram) Combine(ctx context.Context, results [][]byte) ([]byte, error) {
 	size := p.spec.PartialSize(len(results))
-	summary, err := p.Summarize(ctx, results)
-	if p.spec.Format != 0 && isOwnFault(err) {
+	sum := p.Summarize
+	if p.spec.Large {
+		sum = p.foldEnds
+	}
+	summary, err := sum(ctx, results)
+	if p.spec.Format != 0 && isOwnFault(err) || errors.Is(err, ErrNoPartial) {
 		return noPartial(size), nil
 	} else if err != nil {
 		return nil, err
 	}
-	partial := []byte(summary.Text)
-	for _, label := range slices.Sorted(maps.Keys(summary.Counts)) {
-		partial = binary.AppendUvarint(appendField(partial, label), summary.Counts[label])
-	}
 	if p.spec.Format == 0 {
-		return fitFormat0(partial)
+		return fitFormat0(summary.encode())
 	}
-	return encodePartial(partial, size), nil
+	return encodePartial(summary.encode(), size), nil
+}
+
+func (s Summary) encode() []byte {
+	encoded := []byte(s.Text)
+	for _, label := range slices.Sorted(maps.Keys(s.Counts)) {
+		encoded = binary.AppendUvarint(appendField(encoded, label), s.Counts[label])
+	}
+	return encoded
+}
+
+// partialOf returns what a large result ends with.
+func (p moduleProgram) partialOf(result moduleResult) []byte {
+	if !result.hasLines() {
+		return noPartial(p.spec.SummarySize())
+	}
+	summary := Summary{Text: string(result.summary), Counts: map[string]uint64{}}
+	for _, e := range result.entries {
+		if e.failure == exchange.NoFailure && !p.HasOwnCombine() {
+			summary.Counts[labelOf(e.line)]++
+		}
+	}
+	return encodePartial(summary.encode(), p.spec.SummarySize())
+}
+
+// foldEnds sums up large results, which may have come without their records.
+func (p moduleProgram) foldEnds(ctx context.Context, results [][]byte) (Summary, error) {
+	partials := make([][]byte, len(results))
+	for i, result := range results {
+		partials[i] = result[max(0, len(result)-p.spec.SummarySize()):]
+	}
+	return p.Fold(ctx, partials)
 }
 
 func (p moduleProgram) Summarize(ctx context.Context, results [][]byte) (Summary, error) {

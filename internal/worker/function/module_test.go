@@ -174,7 +174,7 @@ const validDescription = `{"abi":1}`
 func TestDescriptionsAreChecked(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{
-		"", `{"abi":2}`, `{"abi":1,"fields":["id"]}`, `{"abi":1,"fields":["a","a"]}`, `{"abi":1,"fields":["=1+1"]}`, `{"abi":1,"result_bytes":9000}`,
+		"", `{"abi":2}`, `{"abi":1,"fields":["id"]}`, `{"abi":1,"fields":["a","a"]}`, `{"abi":1,"fields":["=1+1"]}`, `{"abi":1,"result_bytes":1048577}`,
 	} {
 		wasm := tinyModule(text)
 		if _, err := sharedLoader.Load(t.Context(), ModuleSpec(wasm), serving(wasm)); !errors.Is(err, ErrBadModule) {

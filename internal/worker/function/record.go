@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -81,6 +82,14 @@ func parseRecord(line string, fields []string) (Record, error) {
 		return Record{}, errBadLabel
 	}
 	return record, nil
+}
+
+// labelOf reads no more than the start of a line with fields that parseRecord has passed.
+func labelOf(line string) (label string) {
+	values := json.NewDecoder(strings.NewReader(line))
+	_, _ = values.Token() // the bracket
+	_ = values.Decode(&label)
+	return label
 }
 
 func isLabel(b []byte) bool {

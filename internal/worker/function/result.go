@@ -13,7 +13,7 @@ import (
 // An entry is newLine and a field with the line, or a failure's code, or firstRepeat plus the number of an earlier
 // line. So a family of a thousand attachments spells each label once.
 //
-// Its partial is a mark, a field and zeros.
+// Its partial is a mark, a field and zeros. A large result ends with the partial of its group alone.
 const (
 	markWhole     = 0
 	markFaulty    = 1
@@ -79,11 +79,12 @@ func (r moduleResult) encode() []byte {
 }
 
 func decodeResult(s spec.Spec, encoded []byte) (r moduleResult, err error) {
-	if len(encoded) == 0 {
+	if len(encoded) <= s.SummarySize() {
 		return r, errBadResult
 	}
+	encoded = encoded[:len(encoded)-s.SummarySize()]
 	docs, rest, ok := cutNumber(encoded[1:])
-	if docs == 0 || docs > spec.MaxGroupDocs || len(encoded) != s.ResultSize(int(docs)) {
+	if docs == 0 || docs > spec.MaxGroupDocs {
 		return r, errBadResult
 	}
 	var lines []string
@@ -107,7 +108,7 @@ func decodeResult(s spec.Spec, encoded []byte) (r moduleResult, err error) {
 	if ok {
 		r.summary, rest, ok = cutField(rest)
 	}
-	if !ok || !isText(r.summary) || !isPadding(rest) || encoded[0] != r.mark() {
+	if !ok || !isText(r.summary) || !isPadding(rest) || encoded[0] != r.mark() || len(encoded) != s.PaddedSize(len(r.entries), len(encoded)-len(rest)) {
 		return moduleResult{}, errBadResult
 	}
 	return r, nil

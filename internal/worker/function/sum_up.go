@@ -13,6 +13,9 @@ import (
 // recordsAtOnce is how many records a module is given at a time: as many as it may have to print for one group.
 const recordsAtOnce = 2048
 
+// bytesAtOnce keeps long records within a module's memory.
+const bytesAtOnce = 16 << 20
+
 func (builtIn) SumsUpRecords() bool { return false }
 
 func (builtIn) SumUp(context.Context, []Record) (Summary, error) { return Summary{}, nil }
@@ -29,7 +32,7 @@ func (p moduleProgram) SumUp(ctx context.Context, records []Record) (Summary, er
 			lines = append(lines, record.line())
 		}
 	}
-	for batch := range slices.Chunk(lines, recordsAtOnce) {
+	for batch := range slices.Chunk(lines, min(recordsAtOnce, bytesAtOnce/max(1, int(longestLine(p))))) {
 		summary, err := p.call(ctx, p.job, timeLimit(p.spec), sandbox.Summarize, batch)
 		if err != nil {
 			return Summary{}, err

@@ -197,7 +197,7 @@ func ranOut(ctx context.Context, err error) bool {
 
 func (p *process) readAnswer() (kind byte, body []byte, err error) {
 	for {
-		switch kind, body, err = readFrame(p.out, maxOutput); {
+		switch kind, body, err = readFrame(p.out, RunLongest.mostOutput()); {
 		case err == nil && kind == kindStderr && p.stderr != nil:
 			_, _ = p.stderr.Write(body) // The result must not depend on who listens.
 		case err == nil && kind == kindSpent:

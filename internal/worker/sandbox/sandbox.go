@@ -39,10 +39,25 @@ const (
 	Run
 	Combine
 	Summarize
+	// RunLong and RunLongest are Run for a module that may print one large record, or a group's.
+	RunLong
+	RunLongest
 )
 
+// mostOutput leaves room for the third that base64 adds to a large record.
+func (o Operation) mostOutput() int {
+	switch o {
+	case RunLong:
+		return 2 * maxOutput
+	case RunLongest:
+		return 96 * maxOutput
+	default:
+		return maxOutput
+	}
+}
+
 // operationNames are a command's argument, and a reactor's exports.
-var operationNames = [...]string{Describe: "describe", Run: "run", Combine: "combine", Summarize: "summarize"}
+var operationNames = [...]string{Describe: "describe", Run: "run", Combine: "combine", Summarize: "summarize", RunLong: "run", RunLongest: "run"}
 
 // The interfaces that a module may have.
 const (

@@ -13,10 +13,11 @@ import (
 // A world is all that a module sees outside its memory. It is the same at the start of every call, on every
 // machine. Owners' results must match, so the times and random bytes that it gives may never change.
 type world struct {
-	input  io.Reader
-	output []byte
-	stderr io.Writer
-	random *rand.Rand
+	input      io.Reader
+	output     []byte
+	mostOutput int
+	stderr     io.Writer
+	random     *rand.Rand
 	// now is the clocks' reading, and start what they read when each call begins.
 	now, start clocks
 }
@@ -63,7 +64,7 @@ func (w *world) read(p []byte) (int, error) {
 
 // print collects standard output. wazero turns the panic into the call's error, which stops a module that floods it.
 func (w *world) print(p []byte) (int, error) {
-	if len(w.output)+len(p) > maxOutput {
+	if len(w.output)+len(p) > w.mostOutput {
 		panic(ErrOutputTooLarge)
 	}
 	w.output = append(w.output, p...)

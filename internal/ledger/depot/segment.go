@@ -1,0 +1,114 @@
+package depot
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"os"
+	"time"
+
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
+	"capline/internal/proto/job"
+)
+
+const (
+	// A segment takes records for one of its shard's rounds, but at least leastLinger, or until it has fullSegment bytes.
+	fullSegment = 8 << 20
+	leastLinger = 20 * time.Millisecond
+
+	storePatience = 30 * time.Second
+	storeRetry    = 250 * time.Millisecond
+)
+
+// A segment is a blob on its way to the store. It has many results that came whole, or one upload.
+type segment struct {
+	name job.Segment
+	// records and size change only while the segment is its intake's filling.
+	records [][]byte
+	size    int
+	upload  *upload
+	// durable is closed once the store and two ledgers have it.
+	durable chan struct{}
+}
+
+func newSegment() *segment {
+	s := &segment{durable: make(chan struct{})}
+	rand.Read(s.name[:])
+	return s
+}
+
+func (s *segment) isDurable() bool {
+	select {
+	case <-s.durable:
+		return true
+	default:
+		return false
+	}
+}
+
+// storeBytes returns nil if the ledger has no memory for the records now. The caller holds the lock.
+func (in *Intake) storeBytes(records []byte) (_ *segment, offset uint32) {
+	if !in.memory.TryAcquire(int64(len(records))) {
+		return nil, 0
+	}
+	s := in.filling
+	if s == nil || s.size >= fullSegment {
+		s = newSegment()
+		in.filling = s
+		go in.flush(s)
+	}
+	s.records, s.size, offset = append(s.records, bytes.Clone(records)), s.size+len(records), uint32(s.size)
+	return s, offset
+}
+
+func (in *Intake) flush(s *segment) {
+	sleep.For(in.ctx, max(leastLinger, in.shard.Round()))
+	in.mu.Lock()
+	if in.filling == s {
+		in.filling = nil
+	}
+	in.mu.Unlock()
+	in.put(s, func() (io.ReadCloser, error) {
+		readers := make([]io.Reader, len(s.records))
+		for i, records := range s.records {
+			readers[i] = bytes.NewReader(records)
+		}
+		return io.NopCloser(io.MultiReader(readers...)), nil
+	})
+	s.records = nil
+	in.memory.Release(int64(s.size))
+}
+
+func (in *Intake) storeUpload(u *upload) *segment {
+	s := newSegment()
+	s.upload, s.size = u, u.length
+	go func() {
+		defer u.discard()
+		in.put(s, func() (io.ReadCloser, error) { return os.Open(u.path) })
+	}()
+	return s
+}
+
+// put tries one key for as long as the intake lasts, so that a store which takes blobs and then fails is not filled with copies.
+func (in *Intake) put(s *segment, open func() (io.ReadCloser, error)) {
+	for tries := 0; in.ctx.Err() == nil; tries++ {
+		err := headway.Await(in.ctx, storePatience, func(ctx context.Context) error {
+			content, err := open()
+			if err != nil {
+				return err
+			}
+			defer func() { _ = content.Close() }()
+			return in.store.Put(ctx, s.name.Key(in.job), content, int64(s.size))
+		})
+		if err == nil {
+			close(s.durable)
+			return
+		}
+		if tries == 0 && in.ctx.Err() == nil {
+			in.log.Warn("cannot store large results, which wait meanwhile", "job", in.job, "error", err)
+		}
+		sleep.For(in.ctx, storeRetry<<min(tries, 4))
+	}
+}

@@ -1,0 +1,176 @@
+package depot
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"capline/internal/base/safefile"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+const (
+	// spoolBytes bounds the uploads on a ledger's disk, and ownerSpoolBytes one enrollment's.
+	spoolBytes, ownerSpoolBytes int64 = 16 << 30, 256 << 20
+	// abandonedAfter is how long an upload may go without growing.
+	abandonedAfter = 2 * time.Minute
+)
+
+// A spool is the folder of a ledger's uploads. Nothing in it is synced, or needed after a restart.
+type spool struct {
+	dir string
+
+	mu       sync.Mutex
+	reserved int64
+	byOwner  map[ident.Enrollment]int64
+}
+
+// reserve sets room aside for a whole upload, so that those which have begun can end. It leaves as much of the disk free
+// as uploads take, since a ledger whose log finds no room stops.
+func (s *spool) reserve(e ident.Enrollment, length int64) bool {
+	if safefile.MkdirAll(s.dir) != nil {
+		return false
+	}
+	most := spoolBytes
+	if free, err := safefile.FreeBytes(s.dir); err == nil {
+		most = min(most, free/2)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reserved+length > most || s.byOwner[e]+length > ownerSpoolBytes {
+		return false
+	}
+	s.reserved, s.byOwner[e] = s.reserved+length, s.byOwner[e]+length
+	return true
+}
+
+func (s *spool) release(e ident.Enrollment, length int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reserved, s.byOwner[e] = s.reserved-length, s.byOwner[e]-length; s.byOwner[e] == 0 {
+		delete(s.byOwner, e)
+	}
+}
+
+// An upload is the records of one result that come in several chunks. Whoever takes it out of Intake.uploads must discard it.
+type upload struct {
+	task       ident.Task
+	stub       []byte
+	length     int
+	spool      *spool
+	enrollment ident.Enrollment
+	path       string
+	// Both of these drop it. They are set before the intake's lock is released.
+	abandon *time.Timer
+	unwatch func() bool
+
+	mu        sync.Mutex
+	sum       hash.Hash
+	written   int
+	discarded bool
+}
+
+func (u *upload) isOf(report *exchange.Report) bool {
+	return u.task == report.Task && bytes.Equal(u.stub, report.Sealed)
+}
+
+func (u *upload) discard() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.discarded = true
+	u.abandon.Stop()
+	u.unwatch()
+	_ = os.Remove(u.path) // One that stays goes at the next start.
+	u.spool.release(u.enrollment, int64(u.length))
+}
+
+// append takes what is new of a chunk, unless that would leave a gap. So chunks may be repeated, and come in any order.
+func (u *upload) append(chunk *exchange.Chunk) (written int, sum ident.Hash, _ error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if !u.discarded && int(chunk.Offset) <= u.written && u.written < chunk.End() && chunk.End() <= u.length {
+		fresh := chunk.Bytes[u.written-int(chunk.Offset):]
+		file, err := os.OpenFile(u.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return 0, sum, err
+		}
+		_, err = file.WriteAt(fresh, int64(u.written))
+		if err := errors.Join(err, file.Close()); err != nil {
+			return 0, sum, err
+		}
+		u.sum.Write(fresh)
+		u.written += len(fresh)
+		u.abandon.Reset(abandonedAfter)
+	}
+	return u.written, ident.Hash(u.sum.Sum(nil)), nil
+}
+
+// extend adds an arrival's chunk to its machine's upload.
+func (in *Intake) extend(machine ident.Machine, e ident.Enrollment, a *arrival) {
+	a.state = refused
+	u := in.uploadOf(machine, e, a)
+	if u == nil {
+		return
+	}
+	switch written, sum, err := u.append(a.Chunk); {
+	case err != nil:
+		in.log.Warn("cannot keep part of a large result on this ledger's disk, so its machine must send it again", "job", in.job, "error", err)
+		in.drop(machine, u)
+	case written < u.length:
+		a.state, a.offset = unfinished, written
+	case in.takeOut(machine, u):
+		a.upload = u
+		a.judge(sum)
+	}
+}
+
+// uploadOf returns the machine's upload of a report, which replaces any other of its, or nil if there is no room.
+func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival) *upload {
+	in.mu.Lock()
+	u := in.uploads[machine]
+	in.mu.Unlock()
+	if u != nil && u.isOf(a.Report) {
+		return u
+	} else if u != nil {
+		in.drop(machine, u)
+	}
+	if !in.spool.reserve(e, int64(a.length())) {
+		return nil
+	}
+	u = &upload{
+		task: a.Task, stub: bytes.Clone(a.Sealed), length: a.length(),
+		spool: &in.spool, enrollment: e, path: filepath.Join(in.spool.dir, rand.Text()), sum: sha256.New(),
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.uploads[machine] != nil { // Another of its letters has come meanwhile.
+		in.spool.release(e, int64(u.length))
+		return nil
+	}
+	drop := func() { in.drop(machine, u) }
+	in.uploads[machine], u.abandon, u.unwatch = u, time.AfterFunc(abandonedAfter, drop), context.AfterFunc(in.ctx, drop)
+	return u
+}
+
+func (in *Intake) takeOut(machine ident.Machine, u *upload) (taken bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if taken = in.uploads[machine] == u; taken {
+		delete(in.uploads, machine)
+	}
+	return taken
+}
+
+func (in *Intake) drop(machine ident.Machine, u *upload) {
+	if in.takeOut(machine, u) {
+		u.discard()
+	}
+}

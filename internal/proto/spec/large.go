@@ -1,0 +1,47 @@
+package spec
+
+import "math/bits"
+
+// A Large job's result has two parts. Its records are encoded as any result is, and go to the blob store. Its summary has
+// the form of a combine's output, stays with the ledgers, and is all that a combine is given.
+
+// MaxRecords is the most bytes in a Large job's records for one group: 64 MiB, and room for their framing and summary.
+const MaxRecords = 64<<20 + MaxResult
+
+// Rounded rounds a length up to one of eight steps in each doubling, so that it shows little. journal/compression.md weighs them.
+func Rounded(length int) int {
+	const stepBits = 3
+	length = max(length, LeastRounded)
+	step := 1 << (bits.Len(uint(length)) - 1 - stepBits)
+	return (length + step - 1) & -step
+}
+
+// LeastRounded is the shortest length that Rounded gives.
+const LeastRounded = 128
+
+// PaddedSize is the length to which the encoded records of so many documents are padded. They must fit in ResultSize.
+func (s Spec) PaddedSize(docs, length int) int {
+	if s.Varies {
+		return min(Rounded(length), s.ResultSize(docs))
+	}
+	return s.ResultSize(docs)
+}
+
+// SummarySize is the exact length of what follows a result's records, which is nothing unless the job is Large.
+func (s Spec) SummarySize() int {
+	switch {
+	case !s.Large:
+		return 0
+	case s.SummaryBytes > 0:
+		return partialHeader + int(s.SummaryBytes)
+	}
+	return partialHeader + partialRoom
+}
+
+// StoredRoom bounds the sum of a job's records in the blob store. It leaves out what sealing adds.
+func (s Spec) StoredRoom(groups, documents uint64) int64 {
+	if !s.Large {
+		return 0
+	}
+	return int64(s.recordsRoom(groups, documents))
+}
