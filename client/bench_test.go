@@ -29,12 +29,12 @@ func streamed(groups int) Input {
 // acceptAll makes full pages with a result for every group.
 func (m *mockCluster) acceptAll(j *Job) {
 	m.pages = map[Task]api.ResultsPage{}
-	jobKeys, end := j.keys(), GroupTask(j.Terms().Groups)
+	jobKeys, end := j.folder().Keys(), GroupTask(j.Terms().Groups)
 	for task := GroupTask(0); task < end; {
 		from, page := task, []byte(nil)
 		for ; task < end && len(page) < api.PageBytes; task += 2 {
 			page = codec.AppendBool(codec.AppendUint(codec.AppendUint(page, task), exchange.NoFailure), false)
-			page = codec.AppendBytes(page, jobKeys.Result(task).Seal(j.id, task, make([]byte, 5)))
+			page = codec.AppendBytes(page, jobKeys.Result(task).Seal(j.ID(), task, make([]byte, 5)))
 		}
 		m.pages[from] = api.ResultsPage{Page: page, Next: task, More: task < end}
 	}
@@ -56,7 +56,7 @@ func BenchmarkJob(b *testing.B) {
 			}
 			step("seal", func() error { return j.Seal(ctx, in, nil) })
 			step("upload", func() error { _, err := c.Submit(ctx, j, Input{}, nil); return err })
-			if err := m.store.DeletePrefix(ctx, pack.Prefix(j.id)); err != nil {
+			if err := m.store.DeletePrefix(ctx, pack.Prefix(j.ID())); err != nil {
 				b.Fatal(err)
 			}
 			step("seal and upload", func() (err error) {

@@ -21,12 +21,11 @@ import (
 	"context"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
-	"capline/internal/customer/sent"
+	"capline/internal/customer/results"
+	"capline/internal/customer/submit"
 	"capline/internal/proto/api"
-	"capline/internal/worker/function"
 )
 
 // Options adjust a Client. The zero value suits most uses.
@@ -46,17 +45,10 @@ type Options struct {
 
 // A Client makes calls under one customer's or operator's token. It is safe for concurrent use.
 type Client struct {
-	caller  *api.Caller
-	loader  *function.Loader
-	sentDir string
-	tried   func(documents int)
-	keys    *sent.Keyring
-	// beingOpened has the sent.List of each job that is being opened, by its ID.
-	beingOpened sync.Map
+	caller *api.Caller
+	engine *submit.Engine
+	reader *results.Reader
 }
-
-// modules is shared, so that a module is compiled once for its job's terms and its results.
-var modules = &function.Loader{MayInterpret: true}
 
 // New returns a Client for the cluster that issued the token. It does not connect yet.
 func New(token string, options Options) (*Client, error) {
@@ -72,7 +64,7 @@ func New(token string, options Options) (*Client, error) {
 		caller.FollowPlacers(api.Added{}, func(api.Added) {})
 	}
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
-	return &Client{caller: caller, loader: modules, sentDir: options.SentDir, tried: options.Tried, keys: sent.NewKeyring(parsed.Key)}, nil
+	return &Client{caller: caller, engine: submit.New(caller, options.SentDir, options.Tried), reader: results.NewReader(caller, options.Tried)}, nil
 }
 
 // Close closes idle connections.
@@ -80,6 +72,12 @@ func (c *Client) Close() { c.caller.Close() }
 
 // Caller returns what makes the client's calls, for Capline's own tools.
 func (c *Client) Caller() *api.Caller { return c.caller }
+
+// Engine returns what opens the client's jobs, for Capline's own tools.
+func (c *Client) Engine() *submit.Engine { return c.engine }
+
+// Reader returns what reads their results, for Capline's own tools.
+func (c *Client) Reader() *results.Reader { return c.reader }
 
 // WhoAmI describes the holder of the token.
 func (c *Client) WhoAmI(ctx context.Context) (Who, error) {

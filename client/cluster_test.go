@@ -19,6 +19,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/codec"
+	"capline/internal/customer/jobdir"
 	"capline/internal/placer/supply"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
@@ -50,6 +51,8 @@ type mockCluster struct {
 	intercept atomic.Pointer[func(placer int, w http.ResponseWriter, r *http.Request) bool]
 	// beforeCall, if set, runs once, before the next call is answered.
 	beforeCall atomic.Pointer[func()]
+	// afterPage, if set, runs once, when the next page of results has been read and has yet to be sent.
+	afterPage atomic.Pointer[func()]
 	// rolledBack makes the ledger refuse every call.
 	rolledBack atomic.Bool
 	prepares   atomic.Int32
@@ -127,7 +130,13 @@ func (m *mockCluster) placer(number int) http.Handler {
 		}
 		sealed, _ := io.ReadAll(r.Body)
 		if call, key, err := api.OpenCall(envelopeKey, sealed); err == nil {
-			_, _ = w.Write(key.Seal(m.answer(r.Context(), call)))
+			reply := key.Seal(m.answer(r.Context(), call))
+			if call.Method == api.Results.Name {
+				if after := m.afterPage.Swap(nil); after != nil {
+					(*after)()
+				}
+			}
+			_, _ = w.Write(reply)
 		}
 	})
 	return mux
@@ -235,8 +244,8 @@ func (m *mockCluster) settle(j *Job, result job.Result) {
 	defer m.mu.Unlock()
 	result.Task, result.Inputs = dealt(j, result.Task), slices.Clone(result.Inputs)
 	for i, place := range result.Inputs {
-		if place < j.record.Terms.Groups {
-			result.Inputs[i] = j.clusterGroups()[place]
+		if place < j.Terms().Groups {
+			result.Inputs[i] = j.folder().ClusterGroups()[place]
 		}
 	}
 	m.results[result.Task] = result
@@ -246,11 +255,11 @@ func dealt(j *Job, task Task) Task {
 	if task.IsCombine() {
 		return task
 	}
-	return GroupTask(j.clusterGroups()[task.Index()])
+	return GroupTask(j.folder().ClusterGroups()[task.Index()])
 }
 
 func (m *mockCluster) accept(j *Job, task Task, plain []byte, inputs ...uint32) job.Result {
-	result := job.Result{Task: task, Sealed: j.keys().Result(dealt(j, task)).Seal(j.id, dealt(j, task), plain), Inputs: inputs}
+	result := job.Result{Task: task, Sealed: j.folder().Keys().Result(dealt(j, task)).Seal(j.ID(), dealt(j, task), plain), Inputs: inputs}
 	m.settle(j, result)
 	return result
 }
@@ -266,11 +275,11 @@ func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Documen
 	for group := range status.Stored {
 		want := groups[j.InputGroup(group)]
 		r := codec.NewReader(must(s.Complete(m.t.Context(), nil, supply.NewBatch(supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group}))))
-		plaintext, witness, err := j.keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
-		if err != nil || !j.keys().Genuine(group, witness) || witness.Documents() != len(want) {
+		plaintext, witness, err := j.folder().Keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
+		if err != nil || !j.folder().Keys().Genuine(group, witness) || witness.Documents() != len(want) {
 			m.t.Fatalf("group %d is not genuine: %v", group, err)
 		}
-		if string(plaintext) != string(must(function.AppendGroup(nil, contentsOf(want)))) {
+		if string(plaintext) != string(must(function.AppendGroup(nil, jobdir.ContentsOf(want)))) {
 			m.t.Fatalf("group %d holds other documents", group)
 		}
 	}

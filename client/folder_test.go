@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -12,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/customer/jobdir"
 	"capline/internal/lab/functiontest"
-	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
 
@@ -29,11 +28,11 @@ func documentsOf(groups [][]Document) func(uint32, []string) ([]Document, error)
 }
 
 func TestSubmitHoldsAnUploadedJobToItsInput(t *testing.T) {
-	s := submit(t, corpus(10, 100), halfCap)
+	s := submitGroups(t, corpus(10, 100), halfCap)
 	changed := corpus(10, 100)
 	changed[3][0].Bytes[9] ^= 1
-	for _, lost := range []string{"nothing", outlineFile} {
-		_ = os.Remove(s.j.path(lost))
+	for _, lost := range []string{"nothing", jobdir.OutlineFile} {
+		_ = os.Remove(s.j.folder().Path(lost))
 		for _, other := range [][][]Document{changed, corpus(11, 100)} {
 			if _, err := s.c.Submit(t.Context(), s.j, InputOf(other), nil); !errors.Is(err, ErrInputChanged) {
 				t.Errorf("with %s lost, other documents gave %v", lost, err)
@@ -47,9 +46,9 @@ func TestSubmitMakesAnEarlyCopyOfTheFolderWhole(t *testing.T) {
 	for name, inputOf := range inputKinds {
 		m, groups := newCluster(t, 1), fourPacks()
 		c, j, backup := m.client(Options{}), must(NewJob(t.TempDir(), inputOf(groups), halfCap)), filepath.Join(t.TempDir(), "job")
-		must(0, os.CopyFS(backup, os.DirFS(j.dir)))
+		must(0, os.CopyFS(backup, os.DirFS(j.Dir())))
 		status := must(c.Submit(t.Context(), j, inputOf(groups), nil))
-		flipBit(t, j.path(partsDir, partName(1)))
+		flipBit(t, j.folder().Path(jobdir.PartsDir, jobdir.PartName(1)))
 		for _, j := range []*Job{must(OpenJob(backup)), j} {
 			if j.Check(t.Context()) == nil {
 				t.Fatalf("%s: the folder passes for whole", name)
@@ -64,19 +63,19 @@ func TestSubmitMakesAnEarlyCopyOfTheFolderWhole(t *testing.T) {
 
 func TestNoFlippedBitInTheRecordGoesUnseen(t *testing.T) {
 	j := must(NewJob(t.TempDir(), InputOf(corpus(10, 100)), JobOptions{Cap: Percent(50), Name: "mail"}))
-	sound := must(os.ReadFile(j.path(recordFile)))
+	sound := must(os.ReadFile(j.folder().Path(jobdir.RecordFile)))
 	for bit := range 8 * len(sound) {
 		data := slices.Clone(sound)
 		data[bit/8] ^= 1 << (bit % 8)
-		must(0, os.WriteFile(j.path(recordFile), data, 0o600))
-		if opened, err := OpenJob(j.dir); err == nil && !reflect.DeepEqual(opened.record, j.record) {
+		must(0, os.WriteFile(j.folder().Path(jobdir.RecordFile), data, 0o600))
+		if opened, err := OpenJob(j.Dir()); err == nil && !reflect.DeepEqual(opened.folder().Record(), j.folder().Record()) {
 			t.Fatalf("this opens: %s", data)
 		}
 	}
 }
 
 func TestFinishRefusesAChangedDocument(t *testing.T) {
-	s, changed := submit(t, corpus(10, 100), halfCap), corpus(10, 100)
+	s, changed := submitGroups(t, corpus(10, 100), halfCap), corpus(10, 100)
 	changed[3][0].Bytes[9] ^= 1
 	if _, err := s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(changed)}); CodeOf(err) != Invalid || must(s.j.HasLocalResults()) {
 		t.Errorf("got %v", err)
@@ -84,31 +83,31 @@ func TestFinishRefusesAChangedDocument(t *testing.T) {
 }
 
 func TestLocalResultsNeverReplaceEachOther(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap, Document{ID: "kept", Bytes: []byte("never sent")})
+	s := submitGroups(t, corpus(4, 60), halfCap, Document{ID: "kept", Bytes: []byte("never sent")})
 	options := FinishOptions{Documents: documentsOf(append(slices.Clone(s.groups), []Document{{Bytes: []byte("never sent")}}))}
 	must(0, s.j.Keep([][]string{{"kept"}}))
 	must(s.c.FinishKept(t.Context(), s.j, options))
 	must(s.c.Finish(t.Context(), s.j, options))
 	want := s.labels(s.j)
-	must(0, os.Remove(s.j.path(localDir, must(s.j.localFiles())[0])))
+	must(0, os.Remove(s.j.folder().Path(jobdir.LocalDir, must(s.j.folder().LocalFiles())[0])))
 	if must(s.c.Finish(t.Context(), s.j, options)); !reflect.DeepEqual(s.labels(s.j), want) {
 		t.Errorf("got %v, want %v", s.labels(s.j), want)
 	}
 
-	must(0, s.j.saveValue(keptIDs{Groups: [][]string{{"another"}}}, keptFile))
+	must(0, s.j.folder().SaveValue(jobdir.KeptIDs{Groups: [][]string{{"another"}}}, jobdir.KeptFile))
 	if all := s.labels(s.j); all[len(all)-1].State != Pending {
 		t.Errorf("a document that took another's place has %+v", all[len(all)-1])
 	}
-	must(0, os.RemoveAll(s.j.path(localDir)))
-	must(0, os.Remove(s.j.path(keptFile)))
-	if _, err := s.c.Summary(t.Context(), must(OpenJob(s.j.dir))); CodeOf(err) != Incomplete {
+	must(0, os.RemoveAll(s.j.folder().Path(jobdir.LocalDir)))
+	must(0, os.Remove(s.j.folder().Path(jobdir.KeptFile)))
+	if _, err := s.c.Summary(t.Context(), must(OpenJob(s.j.Dir()))); CodeOf(err) != Incomplete {
 		t.Errorf("with the kept groups lost: %v", err)
 	}
 }
 
 func TestFinishRunsTheModuleThatItIsGivenAndItsRowsStay(t *testing.T) {
 	module := functiontest.Build(t, functiontest.Probe)
-	s := submit(t, corpus(4, 60), halfCap)
+	s := submitGroups(t, corpus(4, 60), halfCap)
 	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: module}))
 	shown := s.labels(s.j)
 	for _, label := range shown {
@@ -124,65 +123,23 @@ func TestFinishRunsTheModuleThatItIsGivenAndItsRowsStay(t *testing.T) {
 	}
 }
 
-func TestARevisionKeepsWhatItDoesNotChange(t *testing.T) {
-	first, second := functiontest.Reactor(t, functiontest.Reader), functiontest.Tiny{Text: `{"abi": 1, "result_bytes": 9}`}.Assemble()
-	dataOf := func(text string) Data {
-		path := filepath.Join(t.TempDir(), "data")
-		must(0, os.WriteFile(path, []byte(text), 0o600))
-		return must(OpenData(path))
-	}
-	chosen, own, other := Function{MemoryMiB: 512, Seconds: 600, ResultBytes: 700}, dataOf("weights"), dataOf("others")
-	j := must(NewJob(t.TempDir(), InputOf(corpus(4, 60)), JobOptions{Cap: Percent(50), Module: first, Data: own, Function: chosen}))
-	for name, c := range map[string]struct {
-		options RerunOptions
-		module  []byte
-		memory  uint32
-	}{
-		"nothing":          {RerunOptions{}, first, 512},
-		"a module":         {RerunOptions{Module: second}, second, 512},
-		"data":             {RerunOptions{Data: other}, first, 512},
-		"a limit":          {RerunOptions{Function: &Function{MemoryMiB: 128}}, first, 128},
-		"a module's limit": {RerunOptions{Module: second, Function: &Function{MemoryMiB: 128}}, second, 128},
-	} {
-		f := must(j.rerunRecord(t.Context(), &c.options)).Terms.Function
-		if f.Module != function.ModuleSpec(c.module).Module || f.MemoryMiB != c.memory || f.Seconds != 600 || f.ResultBytes != 700 || f.Data != c.options.Data.Data {
-			t.Errorf("with %s changed, the function is %+v", name, f)
-		}
-	}
-	if f := must(j.rerunRecord(t.Context(), &RerunOptions{Function: &Function{Cost: 2}})).Terms.Function; !f.IsBuiltIn() || f.Cost != 2 {
-		t.Errorf("with a cost, the function is %+v", f)
-	}
-}
-
-func TestAResultWithFailedDocumentsIsBetterThanNoneInAJobWithoutIDs(t *testing.T) {
-	failed := function.Record{Failure: exchange.Crashed}
-	result := []row{rowOf(failed, Accepted, &maker{}), rowOf(failed, Accepted, &maker{}), rowOf(function.Record{Label: "a"}, Accepted, &maker{})}
-	none := without(groupIDs{}, exchange.NoFailure).rows
-	for _, pair := range [][2][]row{{result, none}, {none, result}} {
-		o := outcome{rows: pair[0]}
-		if o.join(pair[1], func(row) bool { return true }); len(o.rows) != 3 {
-			t.Errorf("got %+v", o.rows)
-		}
-	}
-}
-
 func TestTheLoserOfARaceIsNotTakenUp(t *testing.T) {
 	m, root, in := newCluster(t, 1), t.TempDir(), indexed(fourPacks())
 	for range 8 {
-		must(0, must(NewJob(root, in, halfCap)).noteOffer(m.incarnation, Hash{1}))
+		must(0, must(NewJob(root, in, halfCap)).folder().NoteOffer(m.incarnation, Hash{1}))
 	}
 	if j := must(FindUnsubmitted(root, in, JobOptions{Cap: Percent(50), FreshBudget: true})); j != nil {
 		t.Error("a fresh budget was given a folder that has none")
 	}
 	winner := must(NewJob(root, in, halfCap))
 	m.breakOff(winner, in)
-	if j := must(FindUnsubmitted(root, in, halfCap)); j.id != winner.id {
+	if j := must(FindUnsubmitted(root, in, halfCap)); j.ID() != winner.ID() {
 		t.Error("a job that never opened was preferred to the one that did")
 	}
 }
 
 func TestRowsThatCameWhileFinishRanStay(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap)
+	s := submitGroups(t, corpus(4, 60), halfCap)
 	var shown []Label
 	allRan := func(groups int) {
 		if groups == len(s.groups) {
@@ -199,7 +156,7 @@ func TestRowsThatCameWhileFinishRanStay(t *testing.T) {
 }
 
 func TestARowThatIsReadWhileFinishSavesStays(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap)
+	s := submitGroups(t, corpus(4, 60), halfCap)
 	asked, saved := make(chan struct{}), make(chan struct{})
 	var shown []Label
 	var reading sync.WaitGroup
@@ -242,45 +199,45 @@ func (s submitted) checkStayed(j *Job, shown []Label) {
 }
 
 func TestNoRowIsShownBetweenTheLastLookOfFinishAndItsSave(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap)
-	looks, shown := 0, 0
-	rows := standing{ahead: func() (map[uint32][]JobID, error) { return nil, nil }, moves: true}
-	rows.each = func(ctx context.Context, visit func(outcome) error) error {
-		err := s.c.eachOutcome(ctx, s.j, s.j.groups(), visit)
-		if looks++; looks > 1 {
-			s.accept(s.j, GroupTask(1), s.right[1])
-			brief, stop := context.WithTimeout(t.Context(), 500*time.Millisecond) // On a slow machine that only hides the bug.
-			defer stop()
-			for _, err := range s.c.Labels(brief, s.j) {
-				if err == nil {
-					shown++
-				}
+	s := submitGroups(t, corpus(4, 60), halfCap)
+	looked, shown := make(chan struct{}), 0
+	readMeanwhile := func() {
+		defer close(looked)
+		s.accept(s.j, GroupTask(1), s.right[1])
+		brief, stop := context.WithTimeout(t.Context(), 500*time.Millisecond) // On a slow machine that only hides the bug.
+		defer stop()
+		for _, err := range s.c.Labels(brief, s.j) {
+			if err == nil {
+				shown++
 			}
 		}
-		return err
 	}
-	must(s.c.finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: functiontest.Build(t, functiontest.Probe)}, rows))
-	if looks < 2 || shown > 0 {
-		t.Errorf("in %d looks, %d rows were shown", looks, shown)
+	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Module: functiontest.Build(t, functiontest.Probe), Progress: func(groups int) {
+		if groups == len(s.groups) {
+			s.afterPage.Store(&readMeanwhile)
+		}
+	}}))
+	if s.afterPage.Load() != nil {
+		t.Fatal("the rows were saved with no last look")
+	}
+	if <-looked; shown > 0 {
+		t.Errorf("%d rows were shown", shown)
 	}
 	// A copy has the lock's file as a killed finish leaves it, or lacks it. Reading makes none.
 	want, backup := s.labels(s.j), filepath.Join(t.TempDir(), "job")
-	must(0, os.CopyFS(backup, os.DirFS(s.j.dir)))
+	must(0, os.CopyFS(backup, os.DirFS(s.j.Dir())))
 	s.checkStayed(must(OpenJob(backup)), want)
-	must(0, os.Remove(filepath.Join(backup, savingLockFile)))
+	must(0, os.Remove(filepath.Join(backup, jobdir.SavingLockFile)))
 	s.checkStayed(must(OpenJob(backup)), want)
-	if _, err := os.Stat(filepath.Join(backup, savingLockFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(backup, jobdir.SavingLockFile)); err == nil {
 		t.Error("a reader wrote in the folder")
 	}
 }
 
 func TestFinishWithTheJobsOwnFunctionGivesWayToOtherRuns(t *testing.T) {
-	s := submit(t, corpus(4, 60), halfCap)
-	// A copy stands for a rerun that completes the job, and has ended.
-	dir := filepath.Join(t.TempDir(), "job")
-	must(0, os.CopyFS(dir, os.DirFS(s.j.dir)))
-	rerun := must(OpenJob(dir))
-	rerun.completes, s.cancelled = s.j, true
+	s := submitGroups(t, corpus(4, 60), halfCap)
+	rerun := s.completingRerun()
+	s.cancelled = true
 	var shown []Label
 	must(s.c.Finish(t.Context(), rerun, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) {
 		if groups == len(s.groups) {
@@ -291,16 +248,15 @@ func TestFinishWithTheJobsOwnFunctionGivesWayToOtherRuns(t *testing.T) {
 	s.checkStayed(rerun, shown)
 
 	// A later run gets a result while the job is being finished.
-	s = submit(t, corpus(4, 60), halfCap)
-	later := map[uint32][]JobID{}
-	rows := standing{
-		each: func(ctx context.Context, visit func(outcome) error) error {
-			return s.c.eachOutcome(ctx, s.j, s.j.groups(), visit)
-		},
-		ahead: func() (map[uint32][]JobID, error) { return maps.Clone(later), nil },
-	}
-	must(s.c.finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) { later[uint32(groups-1)] = []JobID{{1}} }}, rows))
-	if behind := must(s.j.localResults())[0][0].Behind; len(behind) != 1 {
+	s = submitGroups(t, corpus(4, 60), halfCap)
+	s.completingRerun()
+	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) { s.accept(s.j, GroupTask(uint32(groups-1)), s.right[groups-1]) }}))
+	if behind := must(s.j.folder().LocalResults())[0][0].Behind; len(behind) != 1 {
 		t.Errorf("the saved row is behind %v", behind)
 	}
+}
+
+// completingRerun makes only a folder. The mock gives every job the same results.
+func (s submitted) completingRerun() *Job {
+	return must(asJob(s.j.folder().NewRerun(jobdir.Record{Terms: s.j.Terms(), Input: s.j.ID(), Completes: s.j.ID()}, nil, Data{})))
 }

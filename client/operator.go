@@ -65,7 +65,7 @@ func (c *Client) Reissue(ctx context.Context, role Role, name string) (token str
 
 // Accounts lists the accounts of one role.
 func (c *Client) Accounts(ctx context.Context, role Role) ([]Account, error) {
-	return allPages(func(after uint32) ([]Account, uint32, error) {
+	return api.AllPages(func(after uint32) ([]Account, uint32, error) {
 		page, err := api.Accounts.Call(ctx, c.caller, api.AccountsRequest{Role: role, After: after})
 		return page.Accounts, page.Next, err
 	})
@@ -73,7 +73,7 @@ func (c *Client) Accounts(ctx context.Context, role Role) ([]Account, error) {
 
 // Machines lists one enrollment's machines, or all if owner is empty.
 func (c *Client) Machines(ctx context.Context, owner string) ([]Machine, error) {
-	return allPages(func(after MachineID) ([]Machine, MachineID, error) {
+	return api.AllPages(func(after MachineID) ([]Machine, MachineID, error) {
 		page, err := api.Machines.Call(ctx, c.caller, api.MachinesRequest{Owner: owner, After: after})
 		return page.Machines, page.Next, err
 	})

@@ -3,190 +3,127 @@ package client
 import (
 	"context"
 	"iter"
-	"runtime"
-	"slices"
-	"sync"
 
-	"capline/internal/proto/api"
-	"capline/internal/proto/exchange"
-	"capline/internal/proto/job"
-	"capline/internal/proto/keys"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
 )
 
-// reorderedPage is about how many bytes of results are opened at a time.
-const reorderedPage = 256 << 10
+// What a job gives.
+type (
+	// A Label is what the job made of one document, and a LabelState says how far that can be relied on.
+	Label      = results.Label
+	LabelState = results.LabelState
+	// A Summary is a job's final answer, or the answer so far.
+	Summary = results.Summary
+	// A Tally counts the documents that lack a sound label.
+	Tally = results.Tally
+	// A SealedResult is a settled task as the ledger keeps it, and a Result is one with its opened bytes.
+	SealedResult = results.SealedResult
+	Result       = results.Result
+	// FinishOptions say how to finish a job on this machine. Only Documents is required.
+	FinishOptions = results.FinishOptions
+)
 
-// A SealedResult is a settled task as the ledger keeps it: accepted with its Sealed bytes, or failed.
-type SealedResult = job.Result
+// The states of a label.
+const (
+	// Accepted labels were computed alike by independent owners.
+	Accepted = results.Accepted
+	// Local labels were computed on the customer's own machine: see [Client.Finish].
+	Local = results.Local
+	// Pending documents have no result yet, or had none when the job was cancelled.
+	Pending = results.Pending
+	// Failed documents will get no label from the cluster, for the reason in Failure.
+	Failed = results.Failed
+	// Unchecked labels were accepted, but a merge has shown the owners who agreed on them to be one.
+	Unchecked = results.Unchecked
+	// Disputed labels were accepted, but after a merge independent owners agreed on others.
+	Disputed = results.Disputed
+)
 
-// A Result is a settled task with its opened bytes, which a failed one lacks.
-// Its Task and Inputs name groups by their places in the input.
-type Result struct {
-	SealedResult
-	Plain []byte
-	// Dealt is the task as the cluster knows it.
-	Dealt Task
+// Fields names the values that a job's function gives a document besides its label.
+func (c *Client) Fields(ctx context.Context, j *Job) ([]string, error) {
+	return c.reader.Fields(ctx, j.folder())
+}
+
+// Labels yields a Label for every document of the job, in the order of its input, and stops after an error.
+// It may be used while the job runs, but leaves out the documents that an unfinished upload has not come to.
+func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
+	return c.reader.Labels(ctx, j.folder())
+}
+
+// Summary sums up a job, which may still be running. It always agrees with the labels, since it is made from them.
+func (c *Client) Summary(ctx context.Context, j *Job) (Summary, error) {
+	return c.reader.Summary(ctx, j.folder())
+}
+
+// Read passes each of [Client.Labels] to visit, which may be nil, and returns the summary of just those labels.
+//
+// No summary that a volunteer wrote is taken on trust, since two owners who collude can agree on any total:
+// combines are only compared with their groups' labels.
+func (c *Client) Read(ctx context.Context, j *Job, visit func(Label) error) (Summary, error) {
+	return c.reader.Read(ctx, j.folder(), visit)
+}
+
+// ClaimedSummary adds up the summaries that volunteers wrote beside this run's labels, for a module that has a combine
+// and no summarize. Nothing ties it to the labels, and the owners of any one group can make it say anything.
+func (c *Client) ClaimedSummary(ctx context.Context, j *Job) (string, error) {
+	return c.reader.ClaimedSummary(ctx, j.folder())
+}
+
+// Tally counts over all of a job's rows, wherever they were made. A group whose IDs are not known counts as one document.
+func (c *Client) Tally(ctx context.Context, j *Job) (Tally, error) {
+	return c.reader.Tally(ctx, j.folder())
+}
+
+// Mended reports whether groups that were run on this machine have left every document with a sound label.
+func (c *Client) Mended(ctx context.Context, j *Job) (bool, error) {
+	return c.reader.Mended(ctx, j.folder())
 }
 
 // SealedResults yields the tasks of from's kind that are settled by now, in order, and stops after an error.
 // Start at GroupTask(0) or CombineTask(0). It needs no secret, so its groups have the cluster's
 // numbers: see [Job.InputGroup].
 func (c *Client) SealedResults(ctx context.Context, id JobID, from Task) iter.Seq2[SealedResult, error] {
-	return flatten(ctx, c.pages(ctx, id, from))
+	return c.reader.SealedResults(ctx, id, from)
 }
 
 // Results is SealedResults with each result opened, and with the groups numbered and ordered as in the input.
 func (c *Client) Results(ctx context.Context, j *Job, from Task) iter.Seq2[Result, error] {
-	return flatten(ctx, ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
-		pages := c.pages(ctx, j.id, from)
-		if !from.IsCombine() {
-			pages = c.groupPages(ctx, j, from.Index())
-		}
-		for page, err := range pages {
-			if !yield(j.openAll(page), err) {
-				return
-			}
-		}
-	}))
+	return c.reader.Results(ctx, j.folder(), from)
 }
 
-// groupPages fetches all of the groups' results, and then yields those from a place in the input on, in its order.
-func (c *Client) groupPages(ctx context.Context, j *Job, from uint32) iter.Seq2[[]SealedResult, error] {
-	return func(yield func([]SealedResult, error) bool) {
-		ordered, err := j.inInputOrder(func(put func(uint32, []byte) error) error {
-			var entry []byte
-			for result, err := range c.SealedResults(ctx, j.id, GroupTask(0)) {
-				if err == nil && (result.Task.IsCombine() || result.Task.Index() >= j.record.Terms.Groups) {
-					err = api.Errorf(Damaged, "the cluster lists a result for task %s, which is none of the job's groups", result.Task)
-				}
-				if err == nil {
-					entry = result.Append(entry[:0])
-					err = put(result.Task.Index(), entry)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer ordered.discard()
-		var entry []byte
-		for place := from; place < j.record.Terms.Groups; {
-			var encoded []byte
-			for ; place < j.record.Terms.Groups && len(encoded) < reorderedPage && err == nil; place++ {
-				entry, err = ordered.get(entry, place)
-				encoded = append(encoded, entry...)
-			}
-			var page []SealedResult
-			if err == nil {
-				page, err = appendPage(nil, encoded)
-			}
-			if !yield(page, err) || err != nil {
-				return
-			}
-		}
+// Finish runs, on this machine, every group that has a document whose label is missing or in doubt. Nobody else
+// reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
+// and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
+func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int, error) {
+	return c.reader.Finish(ctx, j.folder(), options)
+}
+
+// FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
+func (c *Client) FinishKept(ctx context.Context, j *Job, options FinishOptions) (int, error) {
+	return c.reader.FinishKept(ctx, j.folder(), options)
+}
+
+// JoinTexts adds up the Text of each job's Summary, which needs them to have one module. A single job's is unchanged.
+func (c *Client) JoinTexts(ctx context.Context, jobs []*Job, texts []string) (string, error) {
+	folders := make([]*jobdir.Job, len(jobs))
+	for i, j := range jobs {
+		folders[i] = j.folder()
 	}
+	return c.reader.JoinTexts(ctx, folders, texts)
 }
-
-func appendPage(page []SealedResult, encoded []byte) ([]SealedResult, error) {
-	err := job.ReadResults(encoded, func(result SealedResult) error {
-		page = append(page, result)
-		return nil
-	})
-	return page, err
-}
-
-type partialKey struct{}
 
 // WithPartial returns a context under which an ended job's results are read at once. Otherwise they wait until the
 // blob store has the job's archive, or fail with the code [Unavailable], since a restore would lose them until then.
-func WithPartial(ctx context.Context) context.Context {
-	return context.WithValue(ctx, partialKey{}, true)
-}
-
-// pages yields the results a page at a time, in a slice that it reuses.
-func (c *Client) pages(ctx context.Context, id JobID, from Task) iter.Seq2[[]SealedResult, error] {
-	fetched := ahead(ctx, func(ctx context.Context, yield func([]byte, error) bool) {
-		for next, more := from, true; more; {
-			reply, err := api.Results.Call(ctx, c.caller, api.ResultsRequest{Job: id, From: next, Partial: ctx.Value(partialKey{}) != nil})
-			if !yield(reply.Page, err) || err != nil {
-				return
-			}
-			next, more = reply.Next, reply.More
-		}
-	})
-	return func(yield func([]SealedResult, error) bool) {
-		var page []SealedResult
-		for encoded, err := range fetched {
-			if page = page[:0]; err == nil {
-				page, err = appendPage(page, encoded)
-			}
-			if !yield(page, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-func flatten[T any](ctx context.Context, pages iter.Seq2[[]T, error]) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		for page, err := range pages {
-			for i := 0; i < len(page) && err == nil; i++ {
-				if err = ctx.Err(); err == nil && !yield(page[i], nil) {
-					return
-				}
-			}
-			if err != nil {
-				var none T
-				yield(none, err)
-				return
-			}
-		}
-	}
-}
+func WithPartial(ctx context.Context) context.Context { return results.WithPartial(ctx) }
 
 // Open returns the plaintext of one task's sealed result. The task is named as the cluster knows it.
-func (j *Job) Open(task Task, sealed []byte) ([]byte, error) { return j.open(j.keys(), task, sealed) }
-
-func (j *Job) open(jobKeys *keys.Job, task Task, sealed []byte) ([]byte, error) {
-	plain, err := jobKeys.Result(task).Open(j.id, task, sealed)
-	if err != nil {
-		return nil, api.Errorf(Damaged, "the result of task %s does not open with the job's secret", task)
-	}
-	return plain, nil
+func (j *Job) Open(task Task, sealed []byte) ([]byte, error) {
+	return results.Open(j.folder(), task, sealed)
 }
 
-// openAll opens a page on all cores. Owners who collude can agree on bytes that do not open. That spoils
-// their one task, which is then given as failed, and not the rest of the job.
-func (j *Job) openAll(page []SealedResult) []Result {
-	opened := make([]Result, len(page))
-	for i, sealed := range page {
-		opened[i] = Result{SealedResult: sealed, Dealt: sealed.Task}
-		if !sealed.Task.IsCombine() {
-			opened[i].Task = GroupTask(j.InputGroup(sealed.Task.Index()))
-		}
-		for k, number := range sealed.Inputs {
-			sealed.Inputs[k] = j.InputGroup(number)
-		}
-	}
-	var workers sync.WaitGroup
-	for share := range slices.Chunk(opened, 256+len(opened)/runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			jobKeys := j.keys()
-			for i := range share {
-				if result := &share[i]; result.Failure == exchange.NoFailure {
-					var err error
-					if result.Plain, err = j.open(jobKeys, result.Dealt, result.Sealed); err != nil {
-						result.Failure = exchange.BadOutput
-					}
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return opened
-}
+// TallyKept counts over the groups that the job kept. It needs no cluster.
+func (j *Job) TallyKept() (Tally, error) { return results.TallyKept(j.folder()) }
+
+// HasOtherRows reports whether any of a job's rows come from this machine or an earlier run, so that its status does not tell how they stand.
+func (j *Job) HasOtherRows() (bool, error) { return results.HasOtherRows(j.folder()) }

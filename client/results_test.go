@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"capline/internal/customer/jobdir"
 	"capline/internal/lab/functiontest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
@@ -26,18 +27,18 @@ type submitted struct {
 	right   [][]byte
 }
 
-func submit(t *testing.T, groups [][]Document, options JobOptions, kept ...Document) submitted {
+func submitGroups(t *testing.T, groups [][]Document, options JobOptions, kept ...Document) submitted {
 	s := submitted{mockCluster: newCluster(t, 1), groups: groups, j: must(NewJob(t.TempDir(), InputOf(groups), options))}
 	s.c = s.client(Options{})
 	for _, doc := range kept {
 		must(0, s.j.Keep([][]string{{doc.ID}}))
 		must(s.c.FinishKept(t.Context(), s.j, FinishOptions{Documents: func(uint32, []string) ([]Document, error) { return kept, nil }}))
-		must(0, os.RemoveAll(s.j.path(localDir))) // It is Pending again.
+		must(0, os.RemoveAll(s.j.folder().Path(jobdir.LocalDir))) // It is Pending again.
 	}
 	must(s.c.Submit(t.Context(), s.j, InputOf(groups), nil))
-	s.program = must(s.c.loader.Load(t.Context(), s.j.Terms().Function, s.j.module))
+	s.program = must(s.j.folder().Program(t.Context()))
 	for _, docs := range groups {
-		s.right = append(s.right, must(s.program.Run(t.Context(), contentsOf(docs))))
+		s.right = append(s.right, must(s.program.Run(t.Context(), jobdir.ContentsOf(docs))))
 	}
 	return s
 }
@@ -65,7 +66,7 @@ func (s submitted) combine(number uint32, inputs ...uint32) {
 }
 
 func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
-	s := submit(t, fourPacks(), halfCap)
+	s := submitGroups(t, fourPacks(), halfCap)
 	var want []Label
 	for number, docs := range s.groups {
 		group := uint32(number)
@@ -105,7 +106,7 @@ func TestEveryDocumentGetsItsOwnLabelOrTheReasonForNone(t *testing.T) {
 }
 
 func TestADownloadThatIsCancelledEndsWithAnErrorAndOneThatIsLeftEndsQuietly(t *testing.T) {
-	s := submit(t, fourPacks(), halfCap)
+	s := submitGroups(t, fourPacks(), halfCap)
 	for group, plain := range s.right {
 		s.accept(s.j, GroupTask(uint32(group)), plain)
 	}
@@ -151,7 +152,7 @@ func TestATranscriptArrivesInOrderAsFarAsItIsSignedOrNotAtAll(t *testing.T) {
 func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
 	for name, module := range map[string][]byte{"built-in": nil, "module": functiontest.Example(t)} {
 		t.Run(name, func(t *testing.T) {
-			s := submit(t, corpus(20, 60), JobOptions{Cap: Percent(50), Module: module})
+			s := submitGroups(t, corpus(20, 60), JobOptions{Cap: Percent(50), Module: module})
 			var counted []uint32
 			for group := range uint32(18) {
 				s.accept(s.j, GroupTask(group), s.right[group])
@@ -181,7 +182,7 @@ func TestTheSummaryCountsEachGroupOnce(t *testing.T) {
 func TestAForgedCombineNeverReachesTheSummary(t *testing.T) {
 	for name, module := range map[string][]byte{"built-in": nil, "module": functiontest.Example(t)} {
 		t.Run(name, func(t *testing.T) {
-			s := submit(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: module})
+			s := submitGroups(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: module})
 			for group, plain := range s.right {
 				s.accept(s.j, GroupTask(uint32(group)), plain)
 			}
@@ -201,7 +202,7 @@ func TestAForgedCombineNeverReachesTheSummary(t *testing.T) {
 }
 
 func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing.T) {
-	s := submit(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: functiontest.Example(t)}, Document{ID: "kept", Bytes: []byte("never sent")})
+	s := submitGroups(t, corpus(4, 60), JobOptions{Cap: Percent(50), Module: functiontest.Example(t)}, Document{ID: "kept", Bytes: []byte("never sent")})
 	all := append(slices.Clone(s.groups), []Document{{ID: "kept", Bytes: []byte("never sent")}})
 	s.accept(s.j, GroupTask(0), s.right[0])
 	s.settle(s.j, job.Result{Task: GroupTask(1), Failure: exchange.TimeLimit})
@@ -211,7 +212,7 @@ func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing
 	}
 	s.accept(s.j, GroupTask(2), s.right[2])
 
-	want := s.summaryOf(append(s.right, must(s.program.Run(t.Context(), contentsOf(all[4])))))
+	want := s.summaryOf(append(s.right, must(s.program.Run(t.Context(), jobdir.ContentsOf(all[4])))))
 	states := map[uint32]LabelState{}
 	got := must(s.c.Read(t.Context(), must(OpenJob(s.j.Dir())), func(label Label) error {
 		states[label.Group] = label.State
@@ -224,8 +225,8 @@ func TestFinishingHereCountsEachDocumentOnceEvenIfTheClusterCatchesUp(t *testing
 }
 
 func TestGroupsAreTracedBackToTheirDocuments(t *testing.T) {
-	s := submit(t, fourPacks(), halfCap)
-	first, late := s.j.clusterGroups()[0], s.j.clusterGroups()[208]
+	s := submitGroups(t, fourPacks(), halfCap)
+	first, late := s.j.folder().ClusterGroups()[0], s.j.folder().ClusterGroups()[208]
 	want := map[uint32][]string{first: {"SECRET-NAME-0-0"}, late: {"SECRET-NAME-208-0", "SECRET-NAME-208-1"}}
 	if got := must(s.j.DocumentIDs([]uint32{late, first, late})); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v", got)

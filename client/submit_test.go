@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -61,8 +62,8 @@ var inputKinds = map[string]func([][]Document) Input{"in order": InputOf, "index
 func (m *mockCluster) breakOff(j *Job, in Input) {
 	m.t.Helper()
 	firstPack := func() uint32 {
-		var o outline
-		_ = j.loadValue(&o, outlineFile)
+		var o jobdir.Outline
+		_ = j.folder().LoadValue(&o, jobdir.OutlineFile)
 		return o.Packs[0].Groups
 	}
 	m.onUpload(func(_ int, w http.ResponseWriter, r *http.Request) bool {
@@ -86,7 +87,7 @@ func (m *mockCluster) breakOff(j *Job, in Input) {
 func (m *mockCluster) recorded(j *Job) uint32 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.stored[j.id]
+	return m.stored[j.ID()]
 }
 
 func TestSubmitUploadsEveryGroupAndNothingInTheClear(t *testing.T) {
@@ -123,13 +124,13 @@ func TestAJobOpensFromItsHeaderBeforeAnyGroupIsSealed(t *testing.T) {
 	j, first := must(NewJob(t.TempDir(), in, halfCap)), true
 	status := must(m.client(Options{}).Submit(t.Context(), j, in, func(p Progress) {
 		if first {
-			if in.Index.(*index).reads.Store(0); must(j.loadPart(0)) != nil || p.Groups > 0 || len(m.opened) == 0 {
+			if in.Index.(*index).reads.Store(0); must(j.folder().LoadPart(0)) != nil || p.Groups > 0 || len(m.opened) == 0 {
 				t.Errorf("at %+v, a pack was sealed or %d jobs were open", p, len(m.opened))
 			}
 		}
 		first = false
 	}))
-	header := must(pack.LoadManifest(t.Context(), m.store, j.id, status.Manifest))
+	header := must(pack.LoadManifest(t.Context(), m.store, j.ID(), status.Manifest))
 	if header.Terms.Documents != 420 || header.Digest == in.Fingerprint || header.Digest == (Hash{}) || in.Index.(*index).reads.Load() != 210 {
 		t.Errorf("the header is %+v, and %d groups were read", header, in.Index.(*index).reads.Load())
 	}
@@ -138,10 +139,10 @@ func TestAJobOpensFromItsHeaderBeforeAnyGroupIsSealed(t *testing.T) {
 func TestGroupsAreUploadedInAnOrderThatOnlyTheSecretTells(t *testing.T) {
 	in := InputOf(corpus(200, 10))
 	one, other := must(NewJob(t.TempDir(), in, halfCap)), must(NewJob(t.TempDir(), in, halfCap))
-	if order := one.clusterGroups(); slices.IsSorted(order) || slices.Equal(order, other.clusterGroups()) || !slices.Equal(order, must(OpenJob(one.dir)).clusterGroups()) {
+	if order := one.folder().ClusterGroups(); slices.IsSorted(order) || slices.Equal(order, other.folder().ClusterGroups()) || !slices.Equal(order, must(OpenJob(one.Dir())).folder().ClusterGroups()) {
 		t.Errorf("the order is %v", order)
 	}
-	if one.record.Version = unshuffledVersion; !slices.IsSorted(one.clusterGroups()) {
+	if one.folder().Record().Version = jobdir.UnshuffledVersion; !slices.IsSorted(one.folder().ClusterGroups()) {
 		t.Error("a folder of the first version is shuffled")
 	}
 }
@@ -162,7 +163,7 @@ func TestAJobThatEndedDuringItsUploadGivesItsLabelsAndThenAllItsIDs(t *testing.T
 	m, groups := newCluster(t, 1), fourPacks()
 	c, j := m.client(Options{}), must(NewJob(t.TempDir(), indexed(groups), halfCap))
 	m.breakOff(j, indexed(groups))
-	_ = os.Remove(j.path(partsDir, partName(3))) // if the upload came so far
+	_ = os.Remove(j.folder().Path(jobdir.PartsDir, jobdir.PartName(3))) // if the upload came so far
 	place := j.InputGroup(0)
 	m.accept(j, GroupTask(place), make([]byte, len(groups[place])))
 	count := func() (states map[LabelState]int) {
@@ -183,7 +184,7 @@ func TestAJobThatEndedDuringItsUploadGivesItsLabelsAndThenAllItsIDs(t *testing.T
 	if states := count(); states[Accepted]+states[Local]+states[Pending] != 420 || m.packPuts.Load() != 2 {
 		t.Errorf("after a repeat: %v, and %d packs", states, m.packPuts.Load())
 	}
-	if err := os.Remove(j.path(partsDir, partName(0))); err != nil {
+	if err := os.Remove(j.folder().Path(jobdir.PartsDir, jobdir.PartName(0))); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := c.Summary(t.Context(), j); CodeOf(err) != Incomplete {
@@ -194,7 +195,7 @@ func TestAJobThatEndedDuringItsUploadGivesItsLabelsAndThenAllItsIDs(t *testing.T
 func TestTheFolderIsPrivateAndHoldsNoDocumentText(t *testing.T) {
 	in := InputOf(corpus(10, 100))
 	j := must(NewJob(t.TempDir(), in, halfCap))
-	if reopened := must(OpenJob(j.Dir())); !reflect.DeepEqual(reopened.record, j.record) {
+	if reopened := must(OpenJob(j.Dir())); !reflect.DeepEqual(reopened.folder().Record(), j.folder().Record()) {
 		t.Error("the secret was not saved before anything else happened")
 	}
 	if err := j.Seal(t.Context(), in, nil); err != nil {
@@ -246,7 +247,7 @@ func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 	}
 	j := must(FindUnsubmitted(root, in, halfCap))
 	// A pack that arrived and was never recorded is not sent again.
-	m.stored[j.id] = must(j.loadPart(0)).Groups
+	m.stored[j.ID()] = must(j.folder().LoadPart(0)).Groups
 	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
 	if puts := m.packPuts.Load(); puts != 4 || len(j.Manifests()) != 1 {
 		t.Errorf("%d uploads for four packs, under %d manifests", puts, len(j.Manifests()))
@@ -298,12 +299,12 @@ func TestASealedJobNeedsNoInputUnlessItsSpoolIsDamaged(t *testing.T) {
 	}
 	j := sealed()
 	m.checkDelivers(must(c.Submit(t.Context(), j, Input{}, nil)), j, groups)
-	if _, err := os.Stat(j.path(spoolDir)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(j.folder().Path(jobdir.SpoolDir)); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the spool is left behind: %v", err)
 	}
 
 	j = sealed()
-	flipBit(t, j.path(spoolDir, partName(1)))
+	flipBit(t, j.folder().Path(jobdir.SpoolDir, jobdir.PartName(1)))
 	if _, err := c.Submit(t.Context(), j, Input{}, nil); CodeOf(err) != Incomplete {
 		t.Errorf("with a damaged spool: got %v", err)
 	}
@@ -435,22 +436,22 @@ func TestADamagedFolderIsNamed(t *testing.T) {
 	if err := j.Seal(t.Context(), in, nil); err != nil {
 		t.Fatal(err)
 	}
-	flipBit(t, j.path(partsDir, partName(0)))
+	flipBit(t, j.folder().Path(jobdir.PartsDir, jobdir.PartName(0)))
 	if _, err := j.DocumentIDs([]uint32{1}); CodeOf(err) != Damaged {
 		t.Errorf("with damaged IDs: got %v", err)
 	}
 	for _, c := range []struct {
-		spoil func(*jobRecord)
+		spoil func(*jobdir.Record)
 		want  Code
 	}{
-		{func(r *jobRecord) { r.Secret = api.NewSecret() }, Damaged},
-		{func(r *jobRecord) { r.Version = recordVersion + 1 }, Invalid},
+		{func(r *jobdir.Record) { r.Secret = api.NewSecret() }, Damaged},
+		{func(r *jobdir.Record) { r.Version = jobdir.RecordVersion + 1 }, Invalid},
 	} {
-		c.spoil(&j.record)
-		if err := j.save(j.course); err != nil {
+		c.spoil(j.folder().Record())
+		if err := j.folder().Save(j.folder().Course()); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := OpenJob(j.dir); CodeOf(err) != c.want {
+		if _, err := OpenJob(j.Dir()); CodeOf(err) != c.want {
 			t.Errorf("got %v, not %s", err, c.want)
 		}
 	}
@@ -460,13 +461,13 @@ func TestADamagedFolderIsNamed(t *testing.T) {
 }
 
 func FuzzAPartThatDecodesEncodesAlike(f *testing.F) {
-	f.Add((&part{first: 3, Ref: pack.Ref{Groups: 1, Size: 99}, ids: appendIDs(nil, []Document{{ID: "a"}})}).encode(JobID{}))
+	f.Add((&jobdir.Part{First: 3, Ref: pack.Ref{Groups: 1, Size: 99}, IDs: jobdir.AppendIDs(nil, []Document{{ID: "a"}})}).Encode(JobID{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var p, again part
-		if p.decode(JobID{}, data) != nil {
+		var p, again jobdir.Part
+		if p.Decode(JobID{}, data) != nil {
 			return
 		}
-		if err := again.decode(JobID{}, p.encode(JobID{})); err != nil || again.Ref != p.Ref || !bytes.Equal(again.ids, p.ids) {
+		if err := again.Decode(JobID{}, p.Encode(JobID{})); err != nil || again.Ref != p.Ref || !bytes.Equal(again.IDs, p.IDs) {
 			t.Errorf("%+v came back as %+v, %v", p, again, err)
 		}
 	})

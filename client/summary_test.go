@@ -12,7 +12,7 @@ import (
 // forged accepts three groups of the example, one of them edited, and an honest combine of them all.
 func forged(t *testing.T, module []byte, from, to string) (submitted, Summary) {
 	group := []Document{{ID: "a", Bytes: []byte("plain words")}}
-	s := submit(t, [][]Document{group, group, group, group}, JobOptions{Cap: Percent(50), Module: module})
+	s := submitGroups(t, [][]Document{group, group, group, group}, JobOptions{Cap: Percent(50), Module: module})
 	if !bytes.Contains(s.right[1], []byte(from)) {
 		t.Fatalf("%q has no %q to forge", s.right[1], from)
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/sleep"
+	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -17,12 +18,12 @@ import (
 const followEvery = 250 * time.Millisecond
 
 // Plan says whether the owners seen in the last day are enough for a job of so many groups. It changes nothing.
-func (c *Client) Plan(ctx context.Context, groups int, options JobOptions) (Plan, error) {
+func (c *Client) Plan(ctx context.Context, groups int, options jobdir.Options) (Plan, error) {
 	return c.PlanSized(ctx, groups, 0, options)
 }
 
 // PlanSized is Plan for documents of so many bytes in all, since a machine needs memory for a group beside the function's.
-func (c *Client) PlanSized(ctx context.Context, groups int, bytes int64, options JobOptions) (Plan, error) {
+func (c *Client) PlanSized(ctx context.Context, groups int, bytes int64, options jobdir.Options) (Plan, error) {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return Plan{}, err
@@ -32,30 +33,12 @@ func (c *Client) PlanSized(ctx context.Context, groups int, bytes int64, options
 
 // Jobs lists the customer's jobs, oldest first. For an operator it lists everyone's.
 func (c *Client) Jobs(ctx context.Context) ([]JobStatus, error) {
-	return allPages(func(skip int) ([]JobStatus, int, error) {
-		page, err := api.Jobs.Call(ctx, c.caller, api.JobsRequest{Skip: skip})
-		return page.Jobs, page.Next, err
-	})
-}
-
-// allPages joins the pages of a list whose cursor is zero at the start and after the end.
-func allPages[T any, Cursor comparable](fetch func(Cursor) ([]T, Cursor, error)) ([]T, error) {
-	all := []T{}
-	var cursor, zero Cursor
-	for {
-		page, next, err := fetch(cursor)
-		if err != nil {
-			return nil, err
-		}
-		if all, cursor = append(all, page...), next; cursor == zero {
-			return all, nil
-		}
-	}
+	return c.caller.Jobs(ctx)
 }
 
 // Status returns where a job stands.
 func (c *Client) Status(ctx context.Context, id JobID) (JobStatus, error) {
-	return api.Status.Call(ctx, c.caller, api.JobRef{Job: id})
+	return c.caller.Status(ctx, id)
 }
 
 // Exposures returns the top owners by how much of a job they could read, or all of them if top is zero.
@@ -154,4 +137,40 @@ func (c *Client) records(ctx context.Context, id JobID, pass ident.Hash, from, t
 		records, from = append(records, page.Records...), from+len(page.Records)
 	}
 	return records, nil
+}
+
+// A Given is what one owner was given of a job's documents.
+type Given = api.Given
+
+// GivenTo returns the groups that an owner, by its name or number, was given in any run of a job's documents.
+// Digits that are one owner's name and another's number are Invalid, and "number:17" is always a number.
+// [Job.DocumentIDs] names their documents.
+func (c *Client) GivenTo(ctx context.Context, id JobID, owner string) (Given, error) {
+	return withPass(ctx, c, func(pass ident.Hash) (Given, error) {
+		return api.GivenTo.Call(ctx, c.caller, api.GivenRequest{Job: id, Owner: owner, Pass: pass})
+	})
+}
+
+// Reruns returns the jobs that need one, since they run its documents again or complete its results, latest first.
+func (c *Client) Reruns(ctx context.Context, id JobID) (needing []JobID, _ error) {
+	jobs, err := c.Jobs(ctx)
+	for _, j := range jobs {
+		if j.Rerun != nil && (j.Rerun.Input == id || j.Rerun.Completes == id || slices.Contains(needing, j.Rerun.Completes)) {
+			needing = slices.Insert(needing, 0, j.ID)
+		}
+	}
+	return needing, err
+}
+
+// withPass makes a call, and makes it again with the pass if the cluster asks for that.
+func withPass[R any](ctx context.Context, c *Client, call func(pass ident.Hash) (R, error)) (R, error) {
+	reply, err := call(ident.Hash{})
+	if api.CodeOf(err) != api.NeedsPass {
+		return reply, err
+	}
+	pass, err := c.engine.Pass(ctx)
+	if err != nil {
+		return reply, err
+	}
+	return call(pass)
 }

@@ -16,6 +16,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
@@ -73,11 +74,11 @@ type arrangement struct {
 func (r *arrangement) isSent(row uint32) bool { return r.fates[row] == sent.Send }
 
 // input is what the client submits.
-func (r *arrangement) input(ctx context.Context) client.Input {
-	return client.Input{
+func (r *arrangement) input(ctx context.Context) jobdir.Input {
+	return jobdir.Input{
 		Groups: r.sent.Groups, Index: r.sent, All: r.sent.All(ctx),
 		Fingerprint: sha256.Sum256(slices.Concat(r.sent.Fingerprint[:], r.kept.Fingerprint[:])),
-		Scanned:     &client.Scanned{Sent: r.sent, Kept: r.kept, Fates: r.fates},
+		Scanned:     &jobdir.Scanned{Sent: r.sent, Kept: r.kept, Fates: r.fates},
 	}
 }
 
@@ -125,7 +126,7 @@ func tryHere(in *intake.Input) string {
 
 // arrange groups an input so that the cap, which counts groups, also means something in documents.
 // It takes over fates, which has one for each row.
-func (a *app) arrange(ctx context.Context, in *intake.Input, fates []sent.Fate, flags jobFlags, options client.JobOptions) (*arrangement, error) {
+func (a *app) arrange(ctx context.Context, in *intake.Input, fates []sent.Fate, flags jobFlags, options jobdir.Options) (*arrangement, error) {
 	r := &arrangement{whole: in, fates: fates}
 	asked := slices.Clone(fates)
 	r.smallestCap = func(terms client.Terms, plan client.Plan) jobtext.Cap {
@@ -200,7 +201,7 @@ func (a *app) quiet() *app {
 }
 
 // treatLargeFamilies deals with those that are over the cap's share, or have more documents than a result has room for.
-func (a *app) treatLargeFamilies(ctx context.Context, in *intake.Input, r *arrangement, grouping *intake.Grouping, flags jobFlags, limit client.Share, room int) error {
+func (a *app) treatLargeFamilies(ctx context.Context, in *intake.Input, r *arrangement, grouping *intake.Grouping, flags jobFlags, limit jobdir.Share, room int) error {
 	chosen := flags.large
 	for {
 		documents := r.count(sent.Send)
@@ -259,7 +260,7 @@ func listFamilies(in *intake.Input, large []intake.Family, documents int) (strin
 	return strings.Join(lines, "\n"), nil
 }
 
-func refusalOf(large []intake.Family, list string, limit client.Share, lacksRoom bool) error {
+func refusalOf(large []intake.Family, list string, limit jobdir.Share, lacksRoom bool) error {
 	problem := fmt.Sprintf("whoever draws one of these families reads more than the cap of %s of the documents", limit)
 	accept := "\n  --large-families accept  sends each whole, and accepts that exposure"
 	if slices.ContainsFunc(large, func(f intake.Family) bool { return !f.FitsAGroup }) {

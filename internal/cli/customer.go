@@ -9,6 +9,7 @@ import (
 	"capline/client"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/jobdir"
 )
 
 // connect returns a client in the first of the roles that has a token.
@@ -76,12 +77,12 @@ func (a *app) jobsRoot() (string, error) {
 }
 
 // openJob reads the secret and the document IDs that this profile keeps for a job.
-func (a *app) openJob(id client.JobID) (*client.Job, error) {
+func (a *app) openJob(id client.JobID) (*jobdir.Job, error) {
 	root, err := a.jobsRoot()
 	if err != nil {
 		return nil, err
 	}
-	local, err := client.OpenJob(filepath.Join(root, id.String()))
+	local, err := jobdir.OpenJob(filepath.Join(root, id.String()))
 	if err == nil && local.ID() != id {
 		return nil, exitErrorf(exitFailed, "%s holds the secret of %s: give the folder its own name back", local.Dir(), local)
 	}

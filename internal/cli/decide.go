@@ -13,6 +13,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
 )
@@ -187,7 +188,7 @@ func (a *app) deleteOne(ctx context.Context, c *client.Client, id client.JobID) 
 	}
 	root, unremoved := a.jobsRoot()
 	if unremoved == nil {
-		unremoved = client.Forget(root, id)
+		unremoved = jobdir.Forget(root, id)
 	}
 	if unremoved != nil {
 		return fmt.Errorf("the cluster has taken the deletion on, but the job's folder remains: %w", unremoved)
@@ -202,7 +203,7 @@ func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unl
 	if err != nil {
 		return client.JobID{}, err
 	}
-	folders, err := client.Folders(root)
+	folders, err := jobdir.Folders(root)
 	if err != nil {
 		return client.JobID{}, err
 	}

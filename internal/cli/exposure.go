@@ -10,32 +10,33 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/audit"
+	"capline/internal/customer/jobdir"
 	"capline/internal/proto/ident"
 )
 
 // An exposure is the most that any one owner may read, or could read, of a job's input.
 type exposure struct {
-	Most  client.Size `json:"most"`
-	Whole client.Size `json:"of"`
+	Most  jobdir.Size `json:"most"`
+	Whole jobdir.Size `json:"of"`
 }
 
 // worstExposure is that of an owner who draws the largest groups.
-func worstExposure(sizes client.Sizes, groups uint32) *exposure {
+func worstExposure(sizes jobdir.Sizes, groups uint32) *exposure {
 	return &exposure{sizes.Most(groups), sizes.Whole()}
 }
 
 // shares has what each owner could read, by its lowest enrollment.
-type shares map[ident.Enrollment]client.Size
+type shares map[ident.Enrollment]jobdir.Size
 
-func plus(a, b client.Size) client.Size {
-	return client.Size{Groups: a.Groups + b.Groups, Documents: a.Documents + b.Documents, Bytes: a.Bytes + b.Bytes}
+func plus(a, b jobdir.Size) jobdir.Size {
+	return jobdir.Size{Groups: a.Groups + b.Groups, Documents: a.Documents + b.Documents, Bytes: a.Bytes + b.Bytes}
 }
 
 // largest has the most groups, the most documents and the most bytes that any owner could read.
-func (s shares) largest(whole client.Size) *exposure {
+func (s shares) largest(whole jobdir.Size) *exposure {
 	e := &exposure{Whole: whole}
 	for _, size := range s {
-		e.Most = client.Size{Groups: max(e.Most.Groups, size.Groups), Documents: max(e.Most.Documents, size.Documents), Bytes: max(e.Most.Bytes, size.Bytes)}
+		e.Most = jobdir.Size{Groups: max(e.Most.Groups, size.Groups), Documents: max(e.Most.Documents, size.Documents), Bytes: max(e.Most.Bytes, size.Bytes)}
 	}
 	return e
 }
@@ -54,7 +55,7 @@ func wholeRecount(report *audit.Report) *audit.Recount {
 }
 
 // sharesOf counts all runs of an audited job's documents. With no sizes it counts only groups.
-func sharesOf(ctx context.Context, c *client.Client, report *audit.Report, local *client.Job, sizes client.Sizes) (shares, error) {
+func sharesOf(ctx context.Context, c *client.Client, report *audit.Report, local *jobdir.Job, sizes jobdir.Sizes) (shares, error) {
 	all, recount := shares{}, wholeRecount(report)
 	if restsOnClustersWord(report) {
 		// It tells how many groups and not which, so each owner is taken to have the largest.
@@ -66,7 +67,7 @@ func sharesOf(ctx context.Context, c *client.Client, report *audit.Report, local
 		return all, err
 	}
 	for _, e := range recount.Exposures {
-		if all[e.Owner] = (client.Size{Groups: int64(e.Groups)}); sizes.Documents != nil {
+		if all[e.Owner] = (jobdir.Size{Groups: int64(e.Groups)}); sizes.Documents != nil {
 			_, groups := recount.GivenTo(e.Owner)
 			all[e.Owner] = local.SizeOf(sizes, groups)
 		}
@@ -75,7 +76,7 @@ func sharesOf(ctx context.Context, c *client.Client, report *audit.Report, local
 }
 
 // auditedExposure audits a job, and returns the most that any owner could read of it. sizes may be empty.
-func auditedExposure(ctx context.Context, c *client.Client, local *client.Job, sizes client.Sizes) (*exposure, error) {
+func auditedExposure(ctx context.Context, c *client.Client, local *jobdir.Job, sizes jobdir.Sizes) (*exposure, error) {
 	report, _, err := audit.Job(ctx, c, audit.Known{Job: local.ID(), Manifests: local.Manifests()})
 	if err == nil && report.Recount == nil {
 		err = errors.New(report.Opinion().Conclusion)

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/customer/results"
 	"capline/internal/worker/function"
 )
 
@@ -59,9 +59,9 @@ func TestNoWayOfDividingAGuardedCellLeavesAFormulaThatNamesAnything(t *testing.T
 	}
 }
 
-func writtenAs(t *testing.T, chosen format, labels ...client.Label) (rows, said string, report labelReport) {
+func writtenAs(t *testing.T, chosen format, labels ...results.Label) (rows, said string, report labelReport) {
 	var out, errs bytes.Buffer
-	source := labelSource{fields: []string{"note"}, each: func(_ *labelReport, write func(client.Label) error) (err error) {
+	source := labelSource{fields: []string{"note"}, each: func(_ *labelReport, write func(results.Label) error) (err error) {
 		for _, label := range labels {
 			err = errors.Join(err, write(label))
 		}
@@ -72,8 +72,8 @@ func writtenAs(t *testing.T, chosen format, labels ...client.Label) (rows, said 
 	return out.String(), errs.String(), report
 }
 
-func noted(label, note string) client.Label {
-	return client.Label{ID: "-7", State: client.Accepted, Label: label, Fields: []function.Field{{Name: "note", Value: jsonText(note)}}}
+func noted(label, note string) results.Label {
+	return results.Label{ID: "-7", State: results.Accepted, Label: label, Fields: []function.Field{{Name: "note", Value: jsonText(note)}}}
 }
 
 func TestGuardedCellsAreCounted(t *testing.T) {
@@ -84,7 +84,7 @@ func TestGuardedCellsAreCounted(t *testing.T) {
 }
 
 func TestEveryRowOfJSONLinesHasEveryKey(t *testing.T) {
-	rows, _, _ := writtenAs(t, jsonFormat, noted("=A1", "x"), client.Label{ID: "B", State: client.Pending})
+	rows, _, _ := writtenAs(t, jsonFormat, noted("=A1", "x"), results.Label{ID: "B", State: results.Pending})
 	if want := `{"id":"-7","label":"=A1","problem":"","note":"x"}` + "\n" + `{"id":"B","label":"","problem":"no result","note":null}` + "\n"; rows != want {
 		t.Error(rows)
 	}

@@ -11,6 +11,7 @@ import (
 	"capline/client"
 	"capline/internal/base/safefile"
 	"capline/internal/base/words"
+	"capline/internal/customer/jobdir"
 )
 
 // Each submit with --fresh-budget asks for a further budget, unless it repeats one that has never succeeded.
@@ -27,7 +28,7 @@ func writeReceipt(folder, state string) error {
 }
 
 // awaitsReceipt takes a damaged receipt for none, which spends no budget. Earlier releases wrote none.
-func awaitsReceipt(local *client.Job) bool {
+func awaitsReceipt(local *jobdir.Job) bool {
 	state, err := os.ReadFile(filepath.Join(local.Dir(), receiptFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return local.FreshBudget()
@@ -36,7 +37,7 @@ func awaitsReceipt(local *client.Job) bool {
 }
 
 // claim comes before a submit changes anything by which it found the job unfinished.
-func (s *submission) claim(local *client.Job) error {
+func (s *submission) claim(local *jobdir.Job) error {
 	if !s.flags.freshBudget {
 		return nil
 	}

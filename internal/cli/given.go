@@ -11,6 +11,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/customer/jobdir"
 )
 
 // A givenReport is what one owner was given of one upload.
@@ -19,7 +20,7 @@ type givenReport struct {
 	client.Given
 	Documents []string `json:"documents"`
 	terms     client.Terms
-	local     *client.Job
+	local     *jobdir.Job
 }
 
 func (a *app) givenCommand() *cobra.Command {
@@ -92,7 +93,7 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids idFla
 
 // repeatsIn counts the documents that an owner was given in more than one upload, for each further time.
 func (a *app) repeatsIn(reports []givenReport) (int, error) {
-	jobs, given := make([]*client.Job, len(reports)), make([][]uint32, len(reports))
+	jobs, given := make([]*jobdir.Job, len(reports)), make([][]uint32, len(reports))
 	for i, r := range reports {
 		jobs[i], given[i] = r.local, r.Groups
 	}

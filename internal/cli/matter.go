@@ -11,6 +11,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/audit"
+	"capline/internal/customer/jobdir"
 )
 
 // connectToUploads finds the jobs that some arguments name. Of several runs of one upload it takes the latest.
@@ -65,7 +66,7 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 		return err
 	}
 	matter, total := matterAudit{Verdict: audit.Verified}, shares{}
-	var whole client.Size
+	var whole jobdir.Size
 	var failures, overruns error
 	inDocuments := true
 	for _, j := range jobs {
@@ -85,7 +86,7 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 			total[owner] = plus(total[owner], size)
 		}
 		if inDocuments = inDocuments && result.Exposure != nil; inDocuments {
-			whole = plus(whole, client.Size{Documents: result.Exposure.Whole.Documents, Bytes: result.Exposure.Whole.Bytes})
+			whole = plus(whole, jobdir.Size{Documents: result.Exposure.Whole.Documents, Bytes: result.Exposure.Whole.Bytes})
 		}
 		whole.Groups, matter.CapGroups = whole.Groups+int64(j.Terms.Groups), matter.CapGroups+int64(j.Terms.Cap)
 		result.shares, matter.Audits = nil, append(matter.Audits, result)
@@ -96,15 +97,15 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 		}
 	}
 	if matter.Exposure = total.largest(whole); matter.MayShare {
-		matter.Exposure = &exposure{client.Size{Groups: matter.Exposure.Most.Groups}, client.Size{Groups: whole.Groups}}
+		matter.Exposure = &exposure{jobdir.Size{Groups: matter.Exposure.Most.Groups}, jobdir.Size{Groups: whole.Groups}}
 	}
 	matter.conclude(overruns != nil)
 	return cmp.Or(a.emit(matter, matter.print), failures, overruns)
 }
 
 // countOnce takes out of the sums, for the whole and for each owner, the documents that they count more than once.
-func (a *app) countOnce(m *matterAudit, total shares, whole *client.Size) error {
-	jobs := make([]*client.Job, len(m.Audits))
+func (a *app) countOnce(m *matterAudit, total shares, whole *jobdir.Size) error {
+	jobs := make([]*jobdir.Job, len(m.Audits))
 	for i, result := range m.Audits {
 		var err error
 		if jobs[i], err = a.openJob(result.Job); err != nil {
@@ -128,7 +129,7 @@ func (a *app) countOnce(m *matterAudit, total shares, whole *client.Size) error 
 			}
 		}
 		size = minus(size, o.repeatsIn(given))
-		total[owner] = client.Size{Groups: size.Groups, Documents: min(size.Documents, whole.Documents), Bytes: min(size.Bytes, whole.Bytes)}
+		total[owner] = jobdir.Size{Groups: size.Groups, Documents: min(size.Documents, whole.Documents), Bytes: min(size.Bytes, whole.Bytes)}
 	}
 	return nil
 }

@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"capline/client"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
 )
 
 // An origin is what an input calls its documents, which an overlay gives back to the review platform.
@@ -81,7 +81,7 @@ func (o origin) add(b familyBatch) {
 func (o origin) familyOf(id string) string { return o.families[intake.DigestOfID([]byte(id))] }
 
 // saveOrigin must come before the input is settled.
-func saveOrigin(local *client.Job, in *intake.Input) error {
+func saveOrigin(local *jobdir.Job, in *intake.Input) error {
 	return replaceFile(filepath.Join(local.Dir(), originFile), func(w io.Writer) error {
 		sum := crc32.NewIEEE()
 		values := gob.NewEncoder(io.MultiWriter(w, sum))
@@ -97,7 +97,7 @@ func saveOrigin(local *client.Job, in *intake.Input) error {
 }
 
 // loadOrigin returns no families, not even an empty map, for a job that kept none.
-func loadOrigin(local *client.Job, withFamilies bool) (o origin, err error) {
+func loadOrigin(local *jobdir.Job, withFamilies bool) (o origin, err error) {
 	path := filepath.Join(local.Input().Dir(), originFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -8,10 +8,11 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
+	"capline/internal/customer/results"
 )
 
 // judge turns a job's findings and the tally of its rows into every command's exit code. partial excuses missing rows, and no others.
-func judge(status client.JobStatus, lacking client.Tally, partial bool) error {
+func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 	if len(status.Overruns) > 0 {
 		return overCap(status.ID)
 	}
@@ -39,11 +40,11 @@ func (a *app) outcomeHere(ctx context.Context, c *client.Client, status client.J
 	var others bool
 	local, err := a.openJob(status.ID)
 	if err == nil {
-		others, err = local.HasOtherRows()
+		others, err = results.HasOtherRows(local)
 	}
-	var lacking client.Tally
+	var lacking results.Tally
 	if err == nil && others {
-		lacking, err = c.Tally(ctx, local)
+		lacking, err = c.Reader().Tally(ctx, local)
 	}
 	switch code := client.CodeOf(err); {
 	case err == nil && !others, code == client.NotFound, code == client.Forbidden: // Only the customer who has the folder can read rows.

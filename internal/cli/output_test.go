@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"capline/client"
+	"capline/internal/customer/results"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -61,9 +62,9 @@ func TestHostileNamesCannotSteerTheStatusOrAnError(t *testing.T) {
 func TestCSVKeepsEveryRowOfALargeJob(t *testing.T) {
 	const rows, awkward = 20_000, `a "b", c`
 	var out bytes.Buffer
-	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(labelFlags{}, labelSource{each: func(_ *labelReport, write func(client.Label) error) (err error) {
+	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(labelFlags{}, labelSource{each: func(_ *labelReport, write func(results.Label) error) (err error) {
 		for range rows {
-			err = errors.Join(err, write(client.Label{ID: awkward, Label: "spam"}))
+			err = errors.Join(err, write(results.Label{ID: awkward, Label: "spam"}))
 		}
 		return err
 	}})

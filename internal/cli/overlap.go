@@ -4,20 +4,20 @@ import (
 	"cmp"
 	"slices"
 
-	"capline/client"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
 	"capline/internal/customer/roll"
 )
 
 // An overlap is what some uploads have in common, as after --fresh-budget. A document that several have counts once.
 // Copies of a text in one upload are so many documents.
 type overlap struct {
-	jobs  []*client.Job
+	jobs  []*jobdir.Job
 	rolls []roll.Roll
 	// shared has the most copies of each text that any one upload has, if several have it.
 	shared map[uint64]int32
 	// repeats is what the sum of the uploads' sizes counts too often.
-	repeats client.Size
+	repeats jobdir.Size
 	// unknown tells that the uploads may share documents, and that their folders do not tell which.
 	unknown bool
 }
@@ -25,7 +25,7 @@ type overlap struct {
 // identityOf knows a blank document by its ID.
 func identityOf(s intake.Stamp) uint64 { return cmp.Or(s.Text, uint64(s.Checksum)) }
 
-func overlapOf(jobs []*client.Job) (*overlap, error) {
+func overlapOf(jobs []*jobdir.Job) (*overlap, error) {
 	o := &overlap{jobs: jobs, rolls: make([]roll.Roll, len(jobs)), shared: map[uint64]int32{}}
 	if len(jobs) < 2 {
 		return o, nil
@@ -61,7 +61,7 @@ func overlapOf(jobs []*client.Job) (*overlap, error) {
 		}
 		if most := slices.Max(copies); int(most) < n {
 			extra := int64(n) - int64(most)
-			o.shared[all[0].identity], o.repeats = most, plus(o.repeats, client.Size{Documents: extra, Bytes: extra * int64(all[0].size)})
+			o.shared[all[0].identity], o.repeats = most, plus(o.repeats, jobdir.Size{Documents: extra, Bytes: extra * int64(all[0].size)})
 		}
 		all = all[n:]
 	}
@@ -69,8 +69,8 @@ func overlapOf(jobs []*client.Job) (*overlap, error) {
 }
 
 // mayShare is for uploads of which some have no roll.
-func mayShare(jobs []*client.Job) (bool, error) {
-	if slices.ContainsFunc(jobs, func(j *client.Job) bool { return j.Input().FreshBudget() }) {
+func mayShare(jobs []*jobdir.Job) (bool, error) {
+	if slices.ContainsFunc(jobs, func(j *jobdir.Job) bool { return j.Input().FreshBudget() }) {
 		return true, nil
 	}
 	seen := map[uint64]int32{}
@@ -87,7 +87,7 @@ func mayShare(jobs []*client.Job) (bool, error) {
 }
 
 // repeatsIn is what the sum counts too often for an owner who was given these groups of each upload, by the cluster's numbers.
-func (o *overlap) repeatsIn(given [][]uint32) (repeats client.Size) {
+func (o *overlap) repeatsIn(given [][]uint32) (repeats jobdir.Size) {
 	if len(o.shared) == 0 {
 		return repeats
 	}
@@ -99,7 +99,7 @@ func (o *overlap) repeatsIn(given [][]uint32) (repeats client.Size) {
 			for _, s := range stamps {
 				if most, isShared := o.shared[identityOf(s)]; isShared {
 					if copies[identityOf(s)]++; copies[identityOf(s)] > most {
-						repeats = plus(repeats, client.Size{Documents: 1, Bytes: int64(s.Size)})
+						repeats = plus(repeats, jobdir.Size{Documents: 1, Bytes: int64(s.Size)})
 					}
 				}
 			}
@@ -108,6 +108,6 @@ func (o *overlap) repeatsIn(given [][]uint32) (repeats client.Size) {
 	return repeats
 }
 
-func minus(a, b client.Size) client.Size {
-	return client.Size{Groups: a.Groups - b.Groups, Documents: a.Documents - b.Documents, Bytes: a.Bytes - b.Bytes}
+func minus(a, b jobdir.Size) jobdir.Size {
+	return jobdir.Size{Groups: a.Groups - b.Groups, Documents: a.Documents - b.Documents, Bytes: a.Bytes - b.Bytes}
 }

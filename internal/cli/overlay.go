@@ -10,6 +10,8 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
 )
 
 // The columns that --with adds.
@@ -39,7 +41,7 @@ func (f labelFlags) layoutOf(source labelSource, chosen format) (rowLayout, erro
 	l.idName = cmp.Or(f.idHeading, l.idName)
 	names := append([]string{l.idName, "label", "problem"}, l.fields...)
 	for _, name := range f.with {
-		l.extras = append(l.extras, extra{name, map[string]func(client.Label) string{withFamily: source.familyOf, withRun: runOf, withFunction: source.functionOf}[name]})
+		l.extras = append(l.extras, extra{name, map[string]func(results.Label) string{withFamily: source.familyOf, withRun: runOf, withFunction: source.functionOf}[name]})
 		names = append(names, name)
 	}
 	for i, name := range names {
@@ -52,7 +54,7 @@ func (f labelFlags) layoutOf(source labelSource, chosen format) (rowLayout, erro
 
 func (f labelFlags) wants(column string) bool { return slices.Contains(f.with, column) }
 
-func runOf(label client.Label) string {
+func runOf(label results.Label) string {
 	if label.Label == "" || label.Run == (client.JobID{}) {
 		return ""
 	}
@@ -60,26 +62,26 @@ func runOf(label client.Label) string {
 }
 
 // functionOf is empty for a label that an earlier release made on this machine, since it did not note the module.
-func functionOf(label client.Label, own client.Function) string {
+func functionOf(label results.Label, own client.Function) string {
 	switch {
 	case label.Data != client.Hash{}:
 		return label.Module.String() + "+" + label.Data.String()
 	case label.Module != client.Hash{}:
 		return label.Module.String()
-	case label.Label == "" || label.State == client.Local && !own.IsBuiltIn():
+	case label.Label == "" || label.State == results.Local && !own.IsBuiltIn():
 		return ""
 	}
 	return "built-in"
 }
 
 // clusterLabels reads the labels of one job or of a matter's batches, and the summary of just those.
-func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs ...*client.Job) (source labelSource, err error) {
-	if flags.wants(withFamily) && !slices.ContainsFunc(jobs, func(j *client.Job) bool { return !j.LacksFamilyColumn() }) {
+func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs ...*jobdir.Job) (source labelSource, err error) {
+	if flags.wants(withFamily) && !slices.ContainsFunc(jobs, func(j *jobdir.Job) bool { return !j.LacksFamilyColumn() }) {
 		return source, usageErrorf("job %s was read with no family column: leave %s out of --with", words.ShortID(jobs[0].ID()), withFamily)
 	}
 	origins, idColumns := make([]origin, len(jobs)), []string{}
 	for i, local := range jobs {
-		fields, err := c.Fields(ctx, local)
+		fields, err := c.Reader().Fields(ctx, local)
 		if err != nil {
 			return source, err
 		}
@@ -97,19 +99,19 @@ func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs
 	source.idColumn = strings.Join(idColumns, idColumnSeparator)
 	source.ids = idsOfJobs(jobs)
 	current := 0
-	source.familyOf = func(label client.Label) string { return origins[current].familyOf(label.ID) }
-	source.functionOf = func(label client.Label) string { return functionOf(label, jobs[current].Terms().Function) }
-	source.each = func(report *labelReport, write func(client.Label) error) error {
+	source.familyOf = func(label results.Label) string { return origins[current].familyOf(label.ID) }
+	source.functionOf = func(label results.Label) string { return functionOf(label, jobs[current].Terms().Function) }
+	source.each = func(report *labelReport, write func(results.Label) error) error {
 		if len(jobs) > 1 && !flags.wants(withRun) {
 			write = onceEach(write, jobs, &current)
 		}
 		var texts []string
 		for i, local := range jobs {
 			current = i
-			summary, err := c.Read(ctx, local, write)
+			summary, err := c.Reader().Read(ctx, local, write)
 			if err == nil && flags.claimed {
 				var claimed string
-				claimed, err = c.ClaimedSummary(ctx, local)
+				claimed, err = c.Reader().ClaimedSummary(ctx, local)
 				report.Claimed += claimed
 			}
 			if err != nil {
@@ -124,7 +126,7 @@ func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs
 		}
 		if report.SummaryProblem == "" {
 			var err error
-			if report.Summary.Text, err = c.JoinTexts(ctx, jobs, texts); err != nil {
+			if report.Summary.Text, err = c.Reader().JoinTexts(ctx, jobs, texts); err != nil {
 				report.SummaryProblem = err.Error()
 			}
 		}
@@ -134,9 +136,9 @@ func clusterLabels(ctx context.Context, c *client.Client, flags labelFlags, jobs
 }
 
 // onceEach stops at an ID that two jobs have, since a platform would refuse the file or keep either label.
-func onceEach(write func(client.Label) error, jobs []*client.Job, current *int) func(client.Label) error {
+func onceEach(write func(results.Label) error, jobs []*jobdir.Job, current *int) func(results.Label) error {
 	seen := map[uint64]int32{}
-	return func(label client.Label) error {
+	return func(label results.Label) error {
 		digest := intake.DigestOfID([]byte(label.ID))
 		if earlier, found := seen[digest]; found && int(earlier) != *current {
 			return usageErrorf("document %q is in both job %s and job %s: name one run of each upload, or pass --with run for a row from each",
@@ -147,7 +149,7 @@ func onceEach(write func(client.Label) error, jobs []*client.Job, current *int) 
 	}
 }
 
-func idsOfJobs(jobs []*client.Job) iter.Seq[string] {
+func idsOfJobs(jobs []*jobdir.Job) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, local := range jobs {
 			for id, err := range local.IDs() {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"capline/client"
+	"capline/internal/customer/results"
 )
 
 func TestARowThatWouldNotReadBackIsRefusedByItsID(t *testing.T) {
@@ -25,10 +25,10 @@ func TestARowThatWouldNotReadBackIsRefusedByItsID(t *testing.T) {
 		{csvFormat, "a", "K\xf6ln", true},
 		{jsonFormat, "a", "K\xf6ln", true},
 	} {
-		l := rowLayout{idName: "id", extras: []extra{{withFamily, func(client.Label) string { return test.family }}}}
+		l := rowLayout{idName: "id", extras: []extra{{withFamily, func(results.Label) string { return test.family }}}}
 		write, err := l.start(bufio.NewWriter(io.Discard), test.f, &sheet{})
 		if err == nil {
-			err = write(client.Label{ID: test.id, Label: "x"})
+			err = write(results.Label{ID: test.id, Label: "x"})
 		}
 		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "the row of document") {
 			t.Errorf("%+v gave %v", test, err)

@@ -9,6 +9,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/job"
 )
@@ -77,7 +78,7 @@ func (a *app) planCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) plan(ctx context.Context, options client.JobOptions, groups int, arranged *arrangement, runs int, owners *int) error {
+func (a *app) plan(ctx context.Context, options jobdir.Options, groups int, arranged *arrangement, runs int, owners *int) error {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return err
@@ -113,14 +114,14 @@ func (r *arrangement) bytes() int64 {
 	if r == nil {
 		return 0
 	}
-	return client.SizesOf(r.sent).Most(uint32(r.sent.Groups)).Bytes
+	return jobdir.SizesOf(r.sent).Most(uint32(r.sent.Groups)).Bytes
 }
 
 // newPlanReport takes nil for a plan that has no input.
 func newPlanReport(terms client.Terms, plan client.Plan, arranged *arrangement) planReport {
 	r := planReport{Terms: terms, Plan: plan, advised: jobtext.SmallestCapOfGroups(terms, plan)}
 	if arranged != nil {
-		r.Exposure, r.Repeats = worstExposure(client.SizesOf(arranged.sent), terms.Cap), arranged.repeats
+		r.Exposure, r.Repeats = worstExposure(jobdir.SizesOf(arranged.sent), terms.Cap), arranged.repeats
 		r.advised = arranged.smallestCap(terms, plan)
 	}
 	r.SmallestCap = share(r.advised.Share)

@@ -10,10 +10,13 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
+	"capline/internal/customer/submit"
 )
 
 type rerunFlags struct {
-	options                    client.RerunOptions
+	options                    submit.RerunOptions
 	run                        functionFlags
 	builtIn, noCombine, dryRun bool
 	wait                       waitFlag
@@ -46,7 +49,7 @@ label are run, and the rerun's results include JOB's for the rest.
 				return a.planRerun(cmd.Context(), c, id, flags)
 			}
 			report, err := a.rerun(cmd.Context(), c, id, flags)
-			if errors.Is(err, client.ErrNothingFailed) {
+			if errors.Is(err, results.ErrNothingFailed) {
 				return a.printNothingRun(report, flags.wait)
 			} else if err != nil {
 				return err
@@ -85,9 +88,9 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 	if err != nil {
 		return report, err
 	}
-	rerun, err := c.Rerun(ctx, local, options)
+	rerun, err := c.Engine().Rerun(ctx, local, options)
 	switch {
-	case errors.Is(err, client.ErrNothingFailed):
+	case errors.Is(err, results.ErrNothingFailed):
 		a.notef("Nothing was run: in job %s, %v.", words.ShortID(id), err)
 		report.Folder, report.Existing = local.Dir(), true
 		return report, err
@@ -111,7 +114,7 @@ func (a *app) printNothingRun(report submitReport, wait waitFlag) error {
 	if err != nil {
 		return err
 	}
-	lacking, err := local.TallyKept()
+	lacking, err := results.TallyKept(local)
 	if !wait.on {
 		report.Overruns = nil
 	}
@@ -119,7 +122,7 @@ func (a *app) printNothingRun(report submitReport, wait waitFlag) error {
 }
 
 // optionsFor keeps of the job's own function whatever the flags do not change.
-func (f rerunFlags) optionsFor(job *client.Job) (options client.RerunOptions, err error) {
+func (f rerunFlags) optionsFor(job *jobdir.Job) (options submit.RerunOptions, err error) {
 	if options = f.options; f.given("no-combine") {
 		options.NoCombine = &f.noCombine
 	}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"capline/client"
+	"capline/internal/customer/results"
 )
 
 // A format is a way to write rows.
@@ -42,17 +42,17 @@ type rowLayout struct {
 // An extra is a column that is added on request.
 type extra struct {
 	name string
-	of   func(client.Label) string
+	of   func(results.Label) string
 }
 
 // A rowWriter takes a row with the texts of its extras.
-type rowWriter func(label client.Label, extras []string) error
+type rowWriter func(label results.Label, extras []string) error
 
 // start writes any header, and returns what writes a row.
-func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(client.Label) error, error) {
+func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(results.Label) error, error) {
 	write, err := l.writer(out, f, s)
 	extras := make([]string, len(l.extras))
-	return func(label client.Label) error {
+	return func(label results.Label) error {
 		for i, e := range l.extras {
 			extras[i] = e.of(label)
 		}
@@ -69,7 +69,7 @@ func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(client.Lab
 }
 
 // checkRow refuses a row that would read back as something else.
-func checkRow(f format, label client.Label, extras []string) error {
+func checkRow(f format, label results.Label, extras []string) error {
 	if f == datFormat && strings.Contains(label.ID, "\r") {
 		return errNotInDAT
 	}
@@ -101,7 +101,7 @@ func (l rowLayout) writer(out *bufio.Writer, f format, s *sheet) (rowWriter, err
 		return nil, usageErrorf("the ID's heading %w, or name another with --id-heading", err)
 	}
 	if f == jsonFormat {
-		return func(label client.Label, extras []string) error { return writeJSON(out, jsonRow{l, label, extras}) }, nil
+		return func(label results.Label, extras []string) error { return writeJSON(out, jsonRow{l, label, extras}) }, nil
 	}
 	table := csv.NewWriter(out) // It adopts the buffer, and has none of its own.
 	idCell, cell, writeRow := s.idCell, s.cell, table.Write
@@ -121,7 +121,7 @@ func (l rowLayout) writer(out *bufio.Writer, f format, s *sheet) (rowWriter, err
 	for _, e := range l.extras {
 		cells = append(cells, e.name)
 	}
-	return func(label client.Label, extras []string) error {
+	return func(label results.Label, extras []string) error {
 		clear(cells)
 		cells[0], cells[1], cells[2] = idCell(label.ID), cell(label.Label), problemOf(label)
 		for i, field := range label.Fields {
@@ -142,7 +142,7 @@ var datCell = strings.NewReplacer("\r\n", "®", "\n", "®", "\r", "®").Replace
 // A jsonRow is one line of JSON Lines.
 type jsonRow struct {
 	rowLayout
-	label client.Label
+	label results.Label
 	// texts are those of the extras.
 	texts []string
 }

@@ -6,6 +6,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/customer/results"
 	"capline/internal/proto/job"
 )
 
@@ -39,8 +40,8 @@ func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, 
 	if err != nil {
 		return err
 	}
-	plan, err := c.PlanRerun(ctx, local, options)
-	if errors.Is(err, client.ErrNothingFailed) {
+	plan, err := c.Engine().PlanRerun(ctx, local, options)
+	if errors.Is(err, results.ErrNothingFailed) {
 		return a.emit(plan, func(p *page) { p.linef("Nothing would be run: %v.", err) })
 	} else if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 
 	"capline/client"
 	"capline/internal/cli/profile"
+	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 )
@@ -53,7 +54,7 @@ func (a *app) handIn(ctx context.Context, c *client.Client, id client.JobID) err
 	}
 	root, err := a.jobsRoot()
 	if err == nil {
-		err = client.ListKept(ctx, root, book)
+		err = jobdir.ListKept(ctx, root, book)
 	}
 	kept, _ := book.Kept() // As above.
 	if err != nil || !list.IsEarlier() && !slices.ContainsFunc(kept, func(l sent.List) bool { return l.Job == id }) {

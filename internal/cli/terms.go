@@ -12,6 +12,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/words"
+	"capline/internal/customer/jobdir"
 )
 
 // A share is a flag that reads "0.5%", or "0.005".
@@ -58,7 +59,7 @@ func (p *positive) Set(text string) error {
 
 // termsFlags say how a job is to be run. The commands plan and submit share them.
 type termsFlags struct {
-	options client.JobOptions
+	options jobdir.Options
 	cap     share
 	run     functionFlags
 }
@@ -75,9 +76,9 @@ func (f *termsFlags) addTo(cmd *cobra.Command) {
 }
 
 // jobOptions checks the flags, and that the function loads, before any document is read. It fits input to that function.
-func (f termsFlags) jobOptions(ctx context.Context, input *inputFlags) (client.JobOptions, error) {
+func (f termsFlags) jobOptions(ctx context.Context, input *inputFlags) (jobdir.Options, error) {
 	options := f.options
-	options.Cap = client.Percent(100 * float64(f.cap))
+	options.Cap = jobdir.Percent(100 * float64(f.cap))
 	if options.Weight == 0 {
 		return options, usageErrorf("--weight must be above 0")
 	}

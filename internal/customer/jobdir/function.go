@@ -1,0 +1,151 @@
+package jobdir
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
+)
+
+// modules is shared, so that a module is compiled once for its job's terms and its results.
+var modules = &function.Loader{MayInterpret: true}
+
+// A Function is what a run computes: its terms, and the files that those pin. The built-in classifier has no files.
+// Every command, and every call of the client, loads a function that it was given through this type.
+type Function struct {
+	Spec   spec.Spec
+	Module []byte
+	Data   function.DataFile
+}
+
+// Pin loads a function that no job has yet, and completes its terms with the files' hashes and the sizes that the module declares.
+// The module's own messages go to stderr, which may be nil.
+func (f Function) Pin(ctx context.Context, stderr io.Writer) (_ Function, program function.Program, err error) {
+	if len(f.Module) > 0 {
+		f.Spec.Module = function.ModuleSpec(f.Module).Module
+	} else if !f.Spec.IsBuiltIn() {
+		return f, nil, errNoModule
+	}
+	loader := modules
+	if stderr != nil {
+		loader = &function.Loader{Stderr: stderr, MayInterpret: true}
+	}
+	f.Spec, program, err = loader.LoadNew(ctx, f.Spec, f.Module, f.Data)
+	if err != nil && !errors.Is(err, function.ErrSandbox) && ctx.Err() == nil {
+		err = api.Errorf(api.Invalid, "%v", err)
+	}
+	return f, program, err
+}
+
+var errNoModule = api.Errorf(api.Invalid, "the function names a module, but the options do not hold it")
+
+// Load loads a function whose terms are complete.
+func (f Function) Load(ctx context.Context) (function.Program, error) {
+	program, err := modules.LoadWithData(ctx, f.Spec, func(context.Context) ([]byte, error) { return f.Module, nil }, f.Data.Path)
+	if err != nil {
+		return nil, api.Errorf(api.Invalid, "%v", err)
+	}
+	return program, nil
+}
+
+// Revise returns the job's function, but for what is given. Whatever is left zero stays as in the job.
+func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data function.DataFile) (r Function, err error) {
+	own := j.record.Terms.Function
+	asked := *cmp.Or(given, &own)
+	forModule := len(module) > 0 || !data.IsZero() || !asked.IsBuiltIn() || asked.MemoryMiB|asked.Seconds|asked.ResultBytes|asked.SummaryBytes != 0
+	switch {
+	case !forModule:
+		if own.IsBuiltIn() {
+			asked.Cost, asked.Format = cmp.Or(asked.Cost, own.Cost), own.Format
+		}
+		return Function{Spec: asked}, nil
+	case len(module) == 0 && own.IsBuiltIn():
+		return r, api.Errorf(api.Invalid, "limits, sizes and data are for a module, and this would run the built-in classifier")
+	case len(module) == 0 && !asked.IsBuiltIn() && asked.Module != own.Module:
+		return r, errNoModule
+	case given == nil:
+		asked = spec.Spec{}
+	}
+	if r = (Function{own, module, data}); len(module) == 0 {
+		if r.Module, err = j.Module(ctx); err == nil && data.IsZero() {
+			r.Data, err = j.Data()
+		}
+		if err != nil {
+			return r, err
+		}
+	}
+	f := &r.Spec
+	f.MemoryMiB, f.Seconds = cmp.Or(asked.MemoryMiB, own.MemoryMiB), cmp.Or(asked.Seconds, own.Seconds)
+	if f.Module = function.ModuleSpec(r.Module).Module; len(module) > 0 || r.Data.Data != own.Data {
+		if *f, err = declared(ctx, *f, r.Module, r.Data); err != nil {
+			return r, err
+		}
+		if !own.IsBuiltIn() {
+			before := j.declared(ctx)
+			f.ResultBytes = carrySize(own.ResultBytes, before.ResultBytes, f.ResultBytes, len(module) > 0)
+			f.SummaryBytes = carrySize(own.SummaryBytes, before.SummaryBytes, f.SummaryBytes, len(module) > 0)
+		}
+	}
+	f.ResultBytes, f.SummaryBytes = cmp.Or(asked.ResultBytes, f.ResultBytes), cmp.Or(asked.SummaryBytes, f.SummaryBytes)
+	return r, nil
+}
+
+// declared starts a module under some limits, and returns those with the sizes that it declares for this data.
+func declared(ctx context.Context, limits spec.Spec, module []byte, data function.DataFile) (spec.Spec, error) {
+	pinned, _, err := Function{spec.Spec{MemoryMiB: limits.MemoryMiB, Seconds: limits.Seconds}, module, data}.Pin(ctx, nil)
+	return pinned.Spec, err
+}
+
+// declared has no sizes if the job's own module does not load, so that the job's count as its customer's choice.
+func (j *Job) declared(ctx context.Context) spec.Spec {
+	module, err := j.Module(ctx)
+	data, dataErr := j.Data()
+	if err == nil && dataErr == nil {
+		if f, err := declared(ctx, j.record.Terms.Function, module, data); err == nil {
+			return f
+		}
+	}
+	return spec.Spec{}
+}
+
+// carrySize keeps a size that the customer chose in place of the one declared before, but gives a module that is named
+// anew, or that declares more with other data, at least what it declares now.
+func carrySize(own, before, now uint32, isNamed bool) uint32 {
+	switch {
+	case own == before || own == 0:
+		return now
+	case isNamed || now > before:
+		return max(own, now)
+	}
+	return own
+}
+
+// Program loads the job's own function.
+func (j *Job) Program(ctx context.Context) (function.Program, error) {
+	data, err := j.Data()
+	if err != nil {
+		return nil, err
+	}
+	return modules.LoadWithData(ctx, j.record.Terms.Function, j.Module, data.Path)
+}
+
+// FittingProgram loads a function whose results go beside the job's.
+func (j *Job) FittingProgram(ctx context.Context, r Function) (function.Program, error) {
+	own, err := j.Program(ctx)
+	if err != nil {
+		return nil, err
+	}
+	other, err := r.Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.Equal(other.Fields(), own.Fields()) {
+		return nil, api.Errorf(api.Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q", own.Fields())
+	}
+	return other, nil
+}

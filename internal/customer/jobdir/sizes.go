@@ -1,0 +1,89 @@
+package jobdir
+
+import (
+	"slices"
+
+	"capline/internal/customer/intake"
+)
+
+// A Size is an amount of a job's input.
+type Size struct {
+	Groups    int64 `json:"groups"`
+	Documents int64 `json:"documents"`
+	// Bytes is zero if it is not known.
+	Bytes int64 `json:"bytes,omitempty"`
+}
+
+// Sizes has the documents and bytes of each group, in the input's order. The cap counts groups,
+// so these tell what it comes to.
+type Sizes struct {
+	Documents []uint32 `json:"documents"`
+	Bytes     []uint32 `json:"bytes,omitempty"`
+}
+
+// SizesOf measures a scanned input.
+func SizesOf(in *intake.Input) (sizes Sizes) {
+	for group := range in.Groups {
+		sizes.Add(in.GroupSize(group))
+	}
+	return sizes
+}
+
+// Add appends a group.
+func (s *Sizes) Add(documents int, bytes int64) {
+	s.Documents, s.Bytes = append(s.Documents, uint32(documents)), append(s.Bytes, uint32(bytes))
+}
+
+// Most returns the most documents, and the most bytes, that so many groups can hold.
+func (s Sizes) Most(groups uint32) Size {
+	return s.Bounds()(min(groups, uint32(len(s.Documents))))
+}
+
+// Bounds returns Most, for a caller that asks many times.
+func (s Sizes) Bounds() func(groups uint32) Size {
+	largest := func(sizes []uint32) func(uint32) int64 {
+		sizes = slices.Clone(sizes)
+		slices.Sort(sizes)
+		return func(groups uint32) (sum int64) {
+			for _, size := range sizes[max(0, len(sizes)-int(groups)):] {
+				sum += int64(size)
+			}
+			return sum
+		}
+	}
+	documents, bytes := largest(s.Documents), largest(s.Bytes)
+	return func(groups uint32) Size { return Size{int64(groups), documents(groups), bytes(groups)} }
+}
+
+// Whole returns the size of all groups together.
+func (s Sizes) Whole() Size { return s.Most(uint32(len(s.Documents))) }
+
+// SaveSizes keeps the sizes of the job's groups in its folder.
+func (j *Job) SaveSizes(sizes Sizes) error { return j.SaveValue(sizes, sizesFile) }
+
+// Sizes returns what SaveSizes kept, or else the documents of each group without their bytes.
+func (j *Job) Sizes() (sizes Sizes, err error) {
+	if err := j.Input().LoadValue(&sizes, sizesFile); err != nil || len(sizes.Documents) == int(j.record.Terms.Groups) {
+		return sizes, err
+	}
+	sizes = Sizes{}
+	for g, err := range j.Groups() {
+		if err != nil {
+			return Sizes{}, err
+		}
+		sizes.Documents = append(sizes.Documents, uint32(len(g.IDs)))
+	}
+	return sizes, nil
+}
+
+// SizeOf adds up some groups of the job, which are given by the cluster's numbers. sizes must be the job's.
+func (j *Job) SizeOf(sizes Sizes, groups []uint32) Size {
+	size := Size{Groups: int64(len(groups))}
+	for _, group := range groups {
+		group = j.InputGroup(group)
+		if size.Documents += int64(sizes.Documents[group]); sizes.Bytes != nil {
+			size.Bytes += int64(sizes.Bytes[group])
+		}
+	}
+	return size
+}

@@ -1,0 +1,124 @@
+package jobdir
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"capline/internal/base/codec"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
+)
+
+// A Check fetches a group's documents, and refuses them unless they are as they were submitted. It is safe for concurrent use.
+type Check func(Group) ([]intake.Document, error)
+
+// NewCheck goes by the job's roll, or else by its parts. Neither covers the groups that a program keeps.
+func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Document, error)) (Check, error) {
+	fetch := func(g Group) ([]intake.Document, error) {
+		given, err := documents(g.Place, g.IDs)
+		if err == nil && len(given) != len(g.IDs) {
+			err = api.Errorf(api.Invalid, "group %d has %d documents, and %d were given", g.Place, len(g.IDs), len(given))
+		}
+		if err != nil {
+			return nil, err
+		}
+		docs := make([]intake.Document, len(given))
+		for i, doc := range given {
+			if doc.ID != "" && doc.ID != g.IDs[i] {
+				return nil, api.Errorf(api.Invalid, "document %q was given in the place of %q", doc.ID, g.IDs[i])
+			}
+			docs[i] = intake.Document{ID: g.IDs[i], Bytes: doc.Bytes}
+		}
+		return docs, nil
+	}
+	groups, err := j.Roll()
+	if err != nil || groups == nil {
+		return j.checkByParts(fetch), err
+	}
+	return func(g Group) ([]intake.Document, error) {
+		docs, err := fetch(g)
+		if err != nil || int(g.Place) >= len(groups) {
+			return docs, err
+		}
+		for i, stamp := range groups.AppendStamps(nil, int(g.Place)) {
+			if i >= len(docs) {
+				return nil, damagedFile(j.Path(rollFile))
+			} else if !stamp.Fits(docs[i]) {
+				return nil, errChanged(docs[i].ID, "")
+			}
+		}
+		return docs, nil
+	}, nil
+}
+
+func errChanged(id, orOther string) error {
+	return api.Errorf(api.Invalid, "document %q%s is not as it was when the job was submitted: give that input, with the same flags for reading it", id, orOther)
+}
+
+// checkByParts reads all of a pack's groups once, since its part has one digest for them.
+func (j *Job) checkByParts(fetch Check) Check {
+	type pack struct {
+		first  uint32
+		isSame func() (bool, error)
+	}
+	numbers := sync.OnceValue(j.ClusterGroups)
+	all := sync.OnceValues(func() (packs []pack, _ error) {
+		for p, err := range j.parts() {
+			if err != nil {
+				return nil, err
+			}
+			number := p.number
+			packs = append(packs, pack{p.First, sync.OnceValues(func() (bool, error) { return j.isAsSealed(number, fetch) })})
+		}
+		return packs, nil
+	})
+	return func(g Group) ([]intake.Document, error) {
+		if g.Kept {
+			return fetch(g)
+		}
+		packs, err := all()
+		if err != nil {
+			return nil, err
+		}
+		after := sort.Search(len(packs), func(i int) bool { return packs[i].first > numbers()[g.Place] })
+		if after == 0 {
+			return nil, j.ErrUnsealed()
+		} else if same, err := packs[after-1].isSame(); err != nil {
+			return nil, err
+		} else if !same {
+			return nil, errChanged(g.IDs[0], ", or another that was uploaded with it,")
+		}
+		return fetch(g)
+	}
+}
+
+func (j *Job) isAsSealed(number int, fetch Check) (bool, error) {
+	sealed, err := j.LoadPart(number)
+	if err != nil {
+		return false, err
+	} else if sealed == nil {
+		return false, j.ErrUnsealed()
+	}
+	var now Part
+	var d draft
+	plaintexts, ids := xxh3.New(), codec.NewReader(sealed.IDs)
+	for group := sealed.First; group < sealed.First+sealed.Groups; group++ {
+		g := Group{Place: j.InputGroup(group), IDs: nextIDs(nil, &ids)}
+		docs, err := fetch(g)
+		if err == nil {
+			err = j.draw(&d, int(g.Place), docs)
+		}
+		if err != nil {
+			return false, err
+		}
+		now.add(d.digest, nil)
+		_, _ = plaintexts.Write(d.plaintext) // Hashes never fail.
+	}
+	if j.record.Version == UnshuffledVersion {
+		_, _ = plaintexts.Write(sealed.IDs)
+		now.digest = plaintexts.Sum128().Bytes()
+	}
+	return now.digest == sealed.digest, nil
+}

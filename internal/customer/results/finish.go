@@ -1,0 +1,273 @@
+package results
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
+)
+
+// saveLocalEvery bounds the work that an interrupted Finish loses.
+const saveLocalEvery = 10 * time.Second
+
+// FinishOptions say how to finish a job on this machine. Only Documents is required.
+type FinishOptions struct {
+	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently. It is also asked
+	// for groups that were uploaded with one that is run, since they share the checksum that shows them to be unchanged.
+	Documents func(group uint32, ids []string) ([]intake.Document, error)
+	// Function, Module and Data change the job's function, as in RerunOptions. It must keep the same fields.
+	Function *spec.Spec
+	Module   []byte
+	Data     function.DataFile
+	// NoFamilies is as in RerunOptions.
+	NoFamilies bool
+	// Progress, if set, is told how many groups have been run. It is never called concurrently.
+	Progress func(groups int)
+}
+
+// Finish runs, on this machine, every group that has a document whose label is missing or in doubt. Nobody else
+// reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
+// and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
+func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
+	status, err := rd.caller.Status(ctx, j.ID())
+	if err != nil {
+		return 0, err
+	}
+	return rd.finish(ctx, j, options, standing{
+		each: func(ctx context.Context, visit func(outcome) error) error {
+			return rd.eachOutcome(ctx, j, j.Groups(), visit)
+		},
+		ahead: func() (map[uint32][]ident.Job, error) { return rd.settledInLaterRuns(ctx, j) },
+		moves: !status.State.Ended(),
+	})
+}
+
+// FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
+func (rd *Reader) FinishKept(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
+	return rd.finish(ctx, j, options, standing{
+		each:  func(_ context.Context, visit func(outcome) error) error { return eachKept(j, visit) },
+		ahead: func() (map[uint32][]ident.Job, error) { return nil, nil },
+	})
+}
+
+// A standing tells, whenever it is asked, which rows there are.
+type standing struct {
+	each  func(ctx context.Context, visit func(outcome) error) error
+	ahead func() (map[uint32][]ident.Job, error)
+	// moves tells that volunteers may yet add to each.
+	moves bool
+}
+
+// settledInLaterRuns names, for each place in the input, the runs that complete a job and have a result for it.
+func (rd *Reader) settledInLaterRuns(ctx context.Context, j *jobdir.Job) (map[uint32][]ident.Job, error) {
+	ahead := map[uint32][]ident.Job{}
+	for later, err := range jobdir.Under(filepath.Dir(j.Dir())) {
+		if err != nil {
+			return nil, err
+		}
+		completed := later.Completes()
+		for completed != nil && completed.ID() != j.ID() {
+			completed = completed.Completes()
+		}
+		if completed == nil {
+			continue
+		}
+		for result, err := range rd.SealedResults(ctx, later.ID(), ident.GroupTask(0)) {
+			if err == nil {
+				place := j.InputGroup(result.Task.Index())
+				ahead[place] = append(ahead[place], later.ID())
+			} else if api.CodeOf(err) != api.NotFound {
+				return nil, err
+			}
+		}
+	}
+	return ahead, nil
+}
+
+func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptions, rows standing) (int, error) {
+	unlock, err := j.Lock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
+	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data)
+	if err != nil {
+		return 0, err
+	}
+	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
+		return 0, err
+	}
+	f := &finisher{job: j, options: options, function: revised.Spec, rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
+	if f.program, err = j.FittingProgram(ctx, revised); err != nil {
+		return 0, err
+	}
+	if f.check, err = j.Input().NewCheck(options.Documents); err != nil {
+		return 0, err
+	}
+	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
+		f.check = rd.withTrial(ctx, j.Input(), f.program, f.check)
+	}
+	if f.earlierSaves, err = j.EarlierSaves(); err != nil {
+		return 0, err
+	}
+	runs, running := errgroup.WithContext(ctx)
+	runs.SetLimit(min(runtime.GOMAXPROCS(0), 16)) // each may use all the memory that a module is allowed.
+	err = rows.each(ctx, func(o outcome) error {
+		if o.unlabelled() > 0 {
+			o.IDs = slices.Clone(o.IDs)
+			runs.Go(func() error { return f.run(running, o) })
+		}
+		return running.Err()
+	})
+	if runErr := runs.Wait(); runErr != nil {
+		err = runErr
+	}
+	return f.ran, errors.Join(err, f.save(ctx))
+}
+
+// withTrial gives out no documents until a module has passed its trial. That takes in the first group, since a folder may have no sample.
+func (rd *Reader) withTrial(ctx context.Context, input *jobdir.Job, program function.Program, checked jobdir.Check) jobdir.Check {
+	var once sync.Once
+	var refusal error
+	return func(g jobdir.Group) ([]intake.Document, error) {
+		docs, err := checked(g)
+		if err != nil {
+			return nil, err
+		}
+		once.Do(func() {
+			var first function.Sample
+			first.Add(jobdir.ContentsOf(docs))
+			_, refusal = input.Try(ctx, program, first, rd.tried)
+		})
+		return docs, refusal
+	}
+}
+
+type finisher struct {
+	job      *jobdir.Job
+	options  FinishOptions
+	function spec.Spec
+	program  function.Program
+	check    jobdir.Check
+	rows     standing
+	// earlierSaves is the count at the start.
+	earlierSaves int
+
+	mu      sync.Mutex
+	ran     int
+	unsaved []jobdir.LocalResult
+	saveAt  time.Time
+}
+
+func (f *finisher) isAnotherFunction() bool {
+	own := f.job.Record().Terms.Function
+	return f.function.Module != own.Module || f.function.Data != own.Data
+}
+
+func (f *finisher) run(ctx context.Context, before outcome) error {
+	docs, err := f.check(before.Group)
+	if err != nil {
+		return err
+	}
+	result, err := f.compute(ctx, docs)
+	if err != nil {
+		return err
+	}
+	result.Group, result.IDs = before.Place, checksumOfIDs(before.IDs)
+	result.Module, result.Data = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256)
+	if err := f.job.NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
+		return err
+	}
+	better := false
+	for i, r := range localRows(result, f.job.ID()) {
+		if r.worth() > before.rows[i].worth() {
+			better = true
+		} else if before.rows[i].isSound() {
+			result.Records[i] = function.Record{}
+		}
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ran++; f.options.Progress != nil {
+		f.options.Progress(f.ran)
+	}
+	if better {
+		f.unsaved = append(f.unsaved, result)
+	}
+	if time.Now().Before(f.saveAt) {
+		return nil
+	}
+	return f.save(ctx)
+}
+
+func (f *finisher) compute(ctx context.Context, docs []intake.Document) (result jobdir.LocalResult, err error) {
+	plain, err := f.program.Run(ctx, jobdir.ContentsOf(docs))
+	if failure := function.FailureOf(err); err != nil && failure != exchange.Disowned && !errors.Is(err, function.ErrNoRoom) {
+		return jobdir.LocalResult{Records: slices.Repeat([]function.Record{{Failure: failure}}, len(docs))}, nil
+	} else if err != nil {
+		return result, err
+	}
+	if result.Records, err = f.program.Records(plain); err != nil {
+		return result, err
+	}
+	return result, function.MakeRoom(result.Records, func(i int) ([]function.Record, error) {
+		alone, err := f.compute(ctx, docs[i:i+1])
+		return alone.Records, err
+	})
+}
+
+// giveWay leaves standing the rows that came while these were computed, since they may have been shown.
+func (f *finisher) giveWay(ctx context.Context, results []jobdir.LocalResult) error {
+	ahead, err := f.rows.ahead()
+	records := make(map[uint32][]function.Record, len(results))
+	for i, result := range results {
+		results[i].Behind, records[result.Group] = ahead[result.Group], result.Records
+	}
+	if err != nil {
+		return err
+	}
+	// The job's own function gives the rows that its volunteers do.
+	mayDiffer := f.rows.moves && f.isAnotherFunction()
+	if saves, err := f.job.EarlierSaves(); err != nil || !mayDiffer && saves == f.earlierSaves {
+		return err
+	}
+	return f.rows.each(ctx, func(o outcome) error {
+		if own := records[o.Place]; len(own) == len(o.rows) {
+			for i, r := range o.rows {
+				if r.isSound() {
+					own[i] = function.Record{}
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (f *finisher) save(ctx context.Context) error {
+	results, began := f.unsaved, time.Now()
+	// Looking at a large job's rows again takes at most a tenth of the time.
+	defer func() { f.saveAt = time.Now().Add(max(saveLocalEvery, 10*time.Since(began))) }()
+	if f.unsaved = nil; len(results) == 0 {
+		return nil
+	}
+	return f.job.WhileSaving(ctx, func(ctx context.Context) error {
+		if err := f.giveWay(ctx, results); err != nil {
+			return err
+		}
+		return f.job.SaveLocal(results)
+	})
+}

@@ -1,0 +1,61 @@
+package results
+
+import (
+	"context"
+
+	"capline/internal/worker/function"
+)
+
+// foldAtOnce bounds the bytes that a fold holds.
+const foldAtOnce = 8 << 20
+
+// A fold sums up results, partials or records, a batch at a time. Its first error ends it, and leaves it no total.
+type fold[T any] struct {
+	sum   func(context.Context, []T) (function.Summary, error)
+	size  func(T) int
+	held  []T
+	bytes int
+	parts []function.Summary
+	err   error
+}
+
+func foldOfBytes(sum func(context.Context, [][]byte) (function.Summary, error)) *fold[[]byte] {
+	const sliceBytes = 24
+	return &fold[[]byte]{sum: sum, size: func(plain []byte) int { return sliceBytes + len(plain) }}
+}
+
+func foldOfRecords(program function.Program) *fold[function.Record] {
+	const valueBytes = 64
+	return &fold[function.Record]{sum: program.SumUp, size: func(r function.Record) int {
+		size := valueBytes + len(r.Label)
+		for _, field := range r.Fields {
+			size += valueBytes + len(field.Value)
+		}
+		return size
+	}}
+}
+
+func (f *fold[T]) add(ctx context.Context, items ...T) {
+	for _, item := range items {
+		f.held, f.bytes = append(f.held, item), f.bytes+f.size(item)
+	}
+	if f.bytes >= foldAtOnce {
+		f.flush(ctx)
+	}
+}
+
+func (f *fold[T]) flush(ctx context.Context) {
+	if len(f.held) > 0 && f.err == nil {
+		var part function.Summary
+		part, f.err = f.sum(ctx, f.held)
+		f.parts = append(f.parts, part)
+	}
+	f.held, f.bytes = f.held[:0], 0
+}
+
+func (f *fold[T]) total(ctx context.Context, program function.Program) (total function.Summary) {
+	if f.flush(ctx); f.err == nil {
+		total, f.err = program.Join(ctx, f.parts)
+	}
+	return total
+}

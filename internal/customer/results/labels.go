@@ -1,0 +1,227 @@
+package results
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/roll"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/worker/function"
+)
+
+// A LabelState says how far a label can be relied on.
+type LabelState string
+
+// The states of a label.
+const (
+	// Accepted labels were computed alike by independent owners.
+	Accepted LabelState = "accepted"
+	// Local labels were computed on the customer's own machine: see [Reader.Finish].
+	Local LabelState = "local"
+	// Pending documents have no result yet, or had none when the job was cancelled.
+	Pending LabelState = "pending"
+	// Failed documents will get no label from the cluster, for the reason in Failure.
+	Failed LabelState = "failed"
+	// Unchecked labels were accepted, but a merge has shown the owners who agreed on them to be one.
+	Unchecked LabelState = "unchecked"
+	// Disputed labels were accepted, but after a merge independent owners agreed on others.
+	Disputed LabelState = "disputed"
+)
+
+// A Label is what the job made of one document.
+type Label struct {
+	ID    string
+	Label string
+	// Fields has a value for each of [Client.Fields], if the document has a label.
+	Fields []function.Field
+	// Group is a place in the input. Groups that were Kept from the cluster follow all others.
+	Group   uint32
+	Kept    bool
+	State   LabelState
+	Failure exchange.Failure
+	// Run is the job that made the label, which is an earlier one if a rerun left the document out. Module is the hash
+	// of the module that it ran, and is zero for the built-in classifier. Data is that of the module's data, if it has any.
+	Run          ident.Job
+	Module, Data ident.Hash
+}
+
+// Fields names the values that a job's function gives a document besides its label.
+func (rd *Reader) Fields(ctx context.Context, j *jobdir.Job) ([]string, error) {
+	program, err := j.Program(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return program.Fields(), nil
+}
+
+var errEnough = errors.New("the caller wants no more labels")
+
+// Labels yields a Label for every document of the job, in the order of its input, and stops after an error.
+// It may be used while the job runs, but leaves out the documents that an unfinished upload has not come to.
+func (rd *Reader) Labels(ctx context.Context, j *jobdir.Job) iter.Seq2[Label, error] {
+	return func(yield func(Label, error) bool) {
+		show, err := inRowOrder(j, func(label Label) error {
+			if !yield(label, nil) {
+				return errEnough
+			}
+			return nil
+		})
+		if err == nil {
+			err = rd.eachOutcome(ctx, j, j.GroupsSoFar(), show)
+		}
+		if err != nil && !errors.Is(err, errEnough) {
+			yield(Label{}, err)
+		}
+	}
+}
+
+// inRowOrder returns a function that takes each of the job's outcomes in turn, and shows their labels to visit as
+// the documents stand in the input. Those that were kept follow the others.
+func inRowOrder(j *jobdir.Job, visit func(Label) error) (func(outcome) error, error) {
+	groups, err := j.Roll()
+	if err != nil {
+		return nil, err
+	}
+	sent := int(j.Record().Terms.Groups)
+	var order *roll.Order[*outcome]
+	return func(o outcome) error {
+		number := int(o.Place)
+		if number >= len(groups) {
+			for i := range o.IDs {
+				if err := visit(o.label(i)); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		switch number {
+		case 0:
+			order = roll.NewOrder[*outcome](groups, 0, sent)
+		case sent:
+			order = roll.NewOrder[*outcome](groups, sent, len(groups))
+		}
+		o.IDs, o.combined = slices.Clone(o.IDs), nil
+		return order.Add(number, &o, func(o *outcome, i int) error {
+			if i >= len(o.IDs) || o.rows[i].state == elsewhere { // It has no ID until the upload has come to it.
+				return nil
+			}
+			return visit(o.label(i))
+		})
+	}, nil
+}
+
+func (o outcome) label(document int) Label {
+	r := o.rows[document]
+	label := Label{ID: o.IDs[document], Label: r.Label, Fields: r.Fields, Group: o.Place, Kept: o.Kept, State: r.state, Failure: r.Failure}
+	if r.by != nil {
+		label.Run, label.Module, label.Data = r.by.run, r.by.module, r.by.data
+	}
+	return label
+}
+
+// A Tally counts the documents that lack a sound label.
+type Tally struct {
+	// Missing ones are Pending. Doubted ones are Unchecked or Disputed.
+	Missing, Failed, Doubted int
+	// Kept counts those of them that were never sent, which no rerun can label.
+	Kept int
+}
+
+// Add counts one document.
+func (t *Tally) Add(state LabelState, kept bool) {
+	switch state {
+	case Accepted, Local, elsewhere:
+		return
+	case Pending:
+		t.Missing++
+	case Failed:
+		t.Failed++
+	default:
+		t.Doubted++
+	}
+	if kept {
+		t.Kept++
+	}
+}
+
+// Tally counts over all of a job's rows, wherever they were made. A group whose IDs are not known counts as one document.
+func (rd *Reader) Tally(ctx context.Context, j *jobdir.Job) (t Tally, err error) {
+	err = rd.eachOutcome(ctx, j, j.BareOrNamedGroups(), func(o outcome) error {
+		for _, r := range o.rows {
+			t.Add(r.state, o.Kept)
+		}
+		return nil
+	})
+	return t, err
+}
+
+// TallyKept counts over the groups that the job kept. It needs no cluster.
+func TallyKept(j *jobdir.Job) (t Tally, err error) {
+	err = eachKept(j, func(o outcome) error {
+		for _, r := range o.rows {
+			t.Add(r.state, true)
+		}
+		return nil
+	})
+	return t, err
+}
+
+// HasOtherRows reports whether any of a job's rows come from this machine or an earlier run, so that its status does not tell how they stand.
+func HasOtherRows(j *jobdir.Job) (bool, error) {
+	local, err := j.HasLocalResults()
+	if err != nil || local || j.Completes() != nil {
+		return true, err
+	}
+	kept, err := j.KeptGroups(nil)
+	return len(kept) > 0, err
+}
+
+// CheckFolder is [jobdir.Job.CheckFiles], and also wants a row for each document that the job kept.
+func CheckFolder(ctx context.Context, j *jobdir.Job) error {
+	if err := j.CheckFiles(ctx); err != nil {
+		return err
+	}
+	kept, err := TallyKept(j)
+	if err == nil && kept.Missing > 0 {
+		err = j.ErrLacks("the labels of the documents that were kept from the cluster")
+	}
+	return err
+}
+
+// Mended reports whether groups that were run on this machine have left every document with a sound label.
+func (rd *Reader) Mended(ctx context.Context, j *jobdir.Job) (bool, error) {
+	for run := j; run != nil; run = run.Completes() {
+		if local, err := run.HasLocalResults(); err != nil {
+			return false, err
+		} else if local {
+			lacking, err := rd.Tally(ctx, j)
+			return err == nil && lacking == Tally{}, err
+		}
+	}
+	return false, nil
+}
+
+// ErrNothingFailed answers a rerun of what failed in a job whose documents all have sound labels.
+var ErrNothingFailed = errors.New("every document that was sent has a sound label")
+
+// SoundGroups returns, by the cluster's numbers, the groups in which every document has a sound label.
+func (rd *Reader) SoundGroups(ctx context.Context, j *jobdir.Job) (pack.GroupSet, error) {
+	numbers, sound, lacking := j.ClusterGroups(), pack.NewGroupSet(j.Record().Terms.Groups), false
+	err := rd.eachOutcome(ctx, j, j.BareOrNamedGroups(), func(o outcome) error {
+		if isSent := int(o.Place) < len(numbers); isSent && o.unlabelled() == 0 {
+			sound.Add(numbers[o.Place])
+		} else if isSent {
+			lacking = true
+		}
+		return nil
+	})
+	if err == nil && !lacking {
+		err = ErrNothingFailed
+	}
+	return sound, err
+}

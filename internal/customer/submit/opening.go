@@ -1,0 +1,194 @@
+package submit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"capline/internal/base/words"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/sent"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+// sentDir is the default for Options.SentDir, beside the jobs' folders.
+const sentDir = "sent"
+
+// An AlreadySent is the error of a Submit whose documents, or some of them, the customer has sent before. Its code is Refused.
+type AlreadySent struct {
+	// Documents counts them by the job that sent them.
+	Documents map[ident.Job]int
+}
+
+func (e *AlreadySent) Error() string {
+	var counts []string
+	for id, documents := range e.Documents {
+		counts = append(counts, fmt.Sprintf("job %s has %s of them", words.ShortID(id), words.Number(documents)))
+	}
+	slices.Sort(counts)
+	return "these documents were not sent, since " + strings.Join(counts, ", and ") +
+		". Each upload has a cap of its own, so sending documents twice would let an owner read twice the share of them"
+}
+
+func (e *AlreadySent) Unwrap() error { return api.Errorf(api.Refused, "%s", e.Error()) }
+
+// SharedLogin returns the client's token with the customer's key in it, for colleagues and programs that submit from
+// elsewhere. Keep it from the operator. root is the folder of this machine's jobs, whose record it brings into the cluster.
+func (e *Engine) SharedLogin(ctx context.Context, root string) (string, error) {
+	book, err := e.OpenBook(ctx, root)
+	if err == nil {
+		err = book.EnsureKey(ctx)
+	}
+	if err == nil {
+		err = book.BringIn(ctx)
+	}
+	if err == nil {
+		err = book.ShareKept(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	token := e.caller.Token()
+	token.Addrs = e.caller.ListedPlacers()
+	if token.Key, err = book.Key(); err != nil {
+		return "", err
+	}
+	return token.Encode(), nil
+}
+
+// OpenBook returns the record of what the customer has sent. root is the folder of the jobs.
+func (e *Engine) OpenBook(ctx context.Context, root string) (*sent.Book, error) {
+	book, err := sent.Open(ctx, cmp.Or(e.sentDir, filepath.Join(root, sentDir)), e.caller, e.keys)
+	if err != nil {
+		return nil, err
+	}
+	// A folder that cannot be read is some other job's trouble.
+	for _, id := range book.Earlier() {
+		if j, err := jobdir.OpenJob(filepath.Join(root, id.String())); err == nil && !j.Offered() {
+			book.Ignore(id)
+		}
+	}
+	for _, id := range book.Unlisted() {
+		if j, err := jobdir.OpenJob(filepath.Join(root, id.String())); err == nil {
+			if err := j.EnterIn(ctx, book); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return book, jobdir.ListKept(ctx, root, book)
+}
+
+// An opening is one job's bid for the budget of its documents.
+type opening struct {
+	*Engine
+	job       *jobdir.Job
+	book      *sent.Book
+	documents sent.Source
+	index     *sent.Index
+	// clear has the jobs that share no document with it, or that nobody can ever read.
+	clear map[ident.Job]bool
+}
+
+// openUpload opens a job if none of its documents has been sent. It calls offer once, when that looks to be so.
+//
+// The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
+// Each such round means that another job has opened.
+func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.Source, clear []ident.Job, manifest ident.Hash, offer func() error) (api.JobStatus, error) {
+	k := &opening{Engine: e, job: j, documents: documents, index: sent.NewIndex(documents), clear: map[ident.Job]bool{j.ID(): true}}
+	for _, id := range clear {
+		k.clear[id] = true
+	}
+	defer e.beingOpened.Delete(j.ID())
+	for offered := false; ; offered = true {
+		list, compared, err := k.check(ctx)
+		if err == nil && !offered {
+			if err = j.Update(func(course *jobdir.Course) { course.Account = k.book.Account() }); err == nil {
+				err = offer()
+			}
+			if err == nil {
+				err = k.book.Publish(ctx, list)
+			}
+		}
+		if err != nil {
+			return api.JobStatus{}, err
+		}
+		status, err := e.open(ctx, j, manifest, k.besideOthers(ctx, compared))
+		if err == nil {
+			err = k.book.Add(list)
+		}
+		if api.CodeOf(err) != api.Overtaken {
+			return status, err
+		}
+	}
+}
+
+// check compares the job's documents with all lists that there are now.
+func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Compared, err error) {
+	if k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.Dir())); err != nil {
+		return list, nil, err
+	}
+	// A copy of the folder that is older than the first offer does not remember it.
+	if k.book.IsGone(k.job.ID()) {
+		return list, nil, errors.Join(jobdir.ErrOfferedBefore, k.job.Settle())
+	}
+	if !k.job.Record().FreshBudget {
+		compared = &api.Compared{Version: k.book.Version()}
+	}
+	err = k.compare(ctx)
+	if err == nil {
+		list, err = k.job.ListWithKept(ctx, k.book, k.index, k.documents)
+	}
+	if err == nil {
+		k.beingOpened.Store(k.job.ID(), list)
+	}
+	return list, compared, err
+}
+
+func (k *opening) compare(ctx context.Context) error {
+	allowed := sent.Allowance{FreshBudget: k.job.Record().FreshBudget, SendKept: k.job.Record().SendKept}
+	isClear := func(id ident.Job) bool {
+		l, found, _ := k.book.Find(id) // Review reports the damage.
+		return k.clear[id] || allowed.FreshBudget && found && l.KnowsKept() && l.Kept == 0
+	}
+	known := map[ident.Job]int{}
+	var withheld error
+	err := k.book.Review(ctx, k.index, allowed, isClear, func(m sent.Match) error {
+		if m.Known > 0 && !allowed.FreshBudget {
+			known[m.Job] = m.Known
+		} else if len(m.Withheld) > 0 {
+			withheld = api.Errorf(api.Refused, "these documents were not sent, since job %s kept some of them from volunteers: JobOptions.SendKept sends them", m.Job)
+		}
+		k.clear[m.Job] = true // Otherwise the opening ends here.
+		return nil
+	})
+	if err == nil && len(known) > 0 {
+		return &AlreadySent{known}
+	}
+	return cmp.Or(err, withheld)
+}
+
+// besideOthers compares the job with the others that its client is opening, so that they need not open one at a time.
+func (k *opening) besideOthers(ctx context.Context, compared *api.Compared) *api.Compared {
+	if compared == nil {
+		return nil
+	}
+	for _, other := range k.beingOpened.Range {
+		if list := other.(sent.List); !k.clear[list.Job] {
+			// If that fails, the other has just opened, and the cluster will have this one compared again.
+			m, err := k.index.Compare(ctx, list)
+			k.clear[list.Job] = err == nil && m.Known == 0
+		}
+	}
+	listed := k.book.Listed()
+	for id, clear := range k.clear {
+		if clear && !listed[id] {
+			compared.Besides = append(compared.Besides, id)
+		}
+	}
+	return compared
+}

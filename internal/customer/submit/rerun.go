@@ -1,0 +1,242 @@
+package submit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
+	"capline/internal/customer/upload"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
+)
+
+// RerunOptions say how to run a job's documents again. What is left zero stays as in that job, and so does the cap.
+type RerunOptions struct {
+	// Name is a label, which the operator can see.
+	Name string
+	// Function changes the limits and sizes that it sets, for Module or the job's own. With no Module, one that sets
+	// nothing but a Cost is the built-in classifier.
+	Function *spec.Spec
+	Module   []byte
+	// Data is what the module reads. With no Module it takes the place of the job's data, for the job's module.
+	Data function.DataFile
+	// Failed runs only the groups that have a document whose label is missing or in doubt. The rerun's labels and summary
+	// then include the job's for the rest, so its function must have the same fields.
+	Failed bool
+	// NoFamilies says that no unread column of the input holds families. A function that sees a group's documents together
+	// needs it if `capline submit` did not ask, because its own function saw each alone.
+	NoFamilies bool
+	// These are as in JobOptions.
+	MergeMargin, Checks uint32
+	NoCombine           *bool
+	Weight              float64
+}
+
+// A Rerun is a job that runs another's documents again.
+type Rerun struct {
+	Job    *jobdir.Job
+	Status api.JobStatus
+	// Existing tells that an earlier call made it.
+	Existing bool
+}
+
+// Rerun runs the documents of a job again, with no upload. All their runs share one cap: what an owner read in any counts in all.
+// Documents have one run at a time, so it is Refused until the last has ended.
+//
+// The rerun's folder goes beside the job's, and needs it. Repeating the call returns the same run, unless that was cancelled.
+// It is Refused if that run's folder is elsewhere.
+func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions) (rerun Rerun, err error) {
+	if err := checkRerunnable(j); err != nil {
+		return rerun, err
+	}
+	record, err := rerunRecord(ctx, j, &options)
+	if err != nil {
+		return rerun, err
+	}
+	// Of two calls at once, the second finds the run that the first made.
+	unlock, err := j.LockReruns(ctx)
+	if err != nil {
+		return rerun, err
+	}
+	defer unlock()
+	if rerun, err = e.findRerun(ctx, j, record); err != nil || rerun.Existing {
+		return rerun, err
+	}
+	if err := j.CheckReading(ctx, jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}, options.NoFamilies); err != nil {
+		return Rerun{}, err
+	}
+	manifest, err := e.rerunManifest(ctx, j, record, options)
+	if err != nil {
+		return Rerun{}, err
+	}
+	if rerun.Job == nil {
+		if rerun.Job, err = j.NewRerun(record, options.Module, options.Data); err != nil {
+			return Rerun{}, err
+		}
+	}
+	rerun.Status, err = e.openRerun(ctx, rerun.Job, manifest)
+	return rerun, err
+}
+
+// rerunRecord returns all of a rerun's record but its secrets. It gives the options the job's module and data, if they keep those.
+func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (record jobdir.Record, err error) {
+	before := j.Record().Terms
+	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data)
+	if err != nil {
+		return record, err
+	}
+	options.Module, options.Data = revised.Module, revised.Data
+	terms, err := jobdir.Options{
+		Name: options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
+		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
+	}.Terms(int(before.Groups))
+	terms.Cap = before.Cap
+	record = jobdir.Record{Name: options.Name, Terms: terms, DiscardIDs: j.Record().DiscardIDs, Input: j.Input().ID()}
+	if options.Failed {
+		record.Completes = j.ID()
+	}
+	return record, err
+}
+
+// findRerun returns the run that was made for this record, or just its folder if it has yet to open, or nothing.
+func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Record) (found Rerun, _ error) {
+	for j, err := range jobdir.Under(filepath.Dir(of.Dir())) {
+		if err != nil {
+			return Rerun{}, err
+		}
+		r := j.Record()
+		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || r.Terms != record.Terms {
+			continue
+		}
+		switch status, err := e.caller.Status(ctx, j.ID()); {
+		case err == nil && status.State != job.Cancelled:
+			return Rerun{j, status, true}, nil
+		case err != nil && api.CodeOf(err) != api.NotFound:
+			return Rerun{}, err
+		case err != nil && !j.Settled():
+			found.Job = j
+		}
+	}
+	return found, e.checkNotRunElsewhere(ctx, record)
+}
+
+// checkNotRunElsewhere refuses a rerun that exists, and whose folder is not at hand.
+func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record) error {
+	jobs, err := e.caller.Jobs(ctx)
+	for _, j := range jobs {
+		if j.Rerun == nil || j.Rerun.Input != record.Input || j.Rerun.Completes != record.Completes || j.Name != record.Name {
+			continue
+		}
+		switch j.Terms.Documents = record.Terms.Documents; {
+		case j.Problem != "":
+			return api.Errorf(api.Unavailable, "job %s may be this very run, and cannot be read just now: %s", j.ID, j.Problem)
+		case j.State != job.Cancelled && j.Terms == record.Terms:
+			return api.Errorf(api.Refused, "nothing was run: this is job %s already, which was started from another profile or copy of the folder. "+
+				"Ask whoever started it for its results, or for its folder, jobs/%[1]s. Documents have one run at a time, and one under another name would cost further reads", j.ID)
+		}
+	}
+	return err
+}
+
+// rerunManifest returns all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation.
+func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record jobdir.Record, options RerunOptions) (*pack.Manifest, error) {
+	input := j.Input()
+	uploaded, err := e.caller.Status(ctx, input.ID())
+	if err != nil {
+		return nil, err
+	}
+	o, err := input.Outline()
+	if err != nil {
+		return nil, err
+	} else if o.Documents == 0 {
+		return nil, input.ErrUnsealed()
+	}
+	m := &pack.Manifest{Terms: record.Terms, Digest: o.Digest, Rerun: &pack.Source{Job: input.ID(), Manifest: uploaded.Manifest}, Completes: record.Completes}
+	if m.Terms.Documents = o.Documents; record.Completes == (ident.Job{}) {
+		return m, nil
+	}
+	if status, err := e.caller.Status(ctx, j.ID()); err != nil {
+		return nil, err
+	} else if !status.State.Ended() {
+		return nil, api.Errorf(api.Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
+	}
+	if _, err := j.FittingProgram(ctx, jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}); err != nil {
+		return nil, err
+	}
+	m.Skipped, err = results.NewReader(e.caller, e.tried).SoundGroups(ctx, j)
+	return m, err
+}
+
+func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *pack.Manifest) (api.JobStatus, error) {
+	prepared, err := e.prepare(ctx, j)
+	if api.CodeOf(err) == api.Conflict { // This secret will never open a job, so the next call must make another.
+		return api.JobStatus{}, errors.Join(err, j.Settle())
+	} else if err != nil {
+		return api.JobStatus{}, err
+	}
+	hash := prepared.Submitted
+	if hash == (ident.Hash{}) {
+		m.Job, m.Nonce, m.Incarnation = j.ID(), j.Record().Nonce, prepared.Incarnation
+		var data []byte
+		if data, hash, err = m.Encode(); err != nil {
+			return api.JobStatus{}, api.Errorf(api.Invalid, "%v", err)
+		}
+		if err := e.uploadHeader(ctx, j, upload.New(e.caller, j, prepared.Ticket), prepared.Incarnation, hash, data); err != nil {
+			return api.JobStatus{}, err
+		}
+	}
+	status, err := e.open(ctx, j, hash, nil)
+	if err != nil {
+		return status, err
+	}
+	return status, j.Settle()
+}
+
+// PlanRerun weighs what [Engine.Rerun] would do against the room that the owners seen in the last day have left. It changes nothing.
+func (e *Engine) PlanRerun(ctx context.Context, j *jobdir.Job, options RerunOptions) (job.RerunPlan, error) {
+	if err := checkRerunnable(j); err != nil {
+		return job.RerunPlan{}, err
+	}
+	record, err := rerunRecord(ctx, j, &options)
+	if err != nil {
+		return job.RerunPlan{}, err
+	}
+	revised := jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}
+	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
+		return job.RerunPlan{}, err
+	}
+	manifest, err := e.rerunManifest(ctx, j, record, options)
+	if err != nil {
+		return job.RerunPlan{}, err
+	}
+	if !revised.Spec.IsBuiltIn() {
+		program, err := revised.Load(ctx)
+		if err == nil {
+			err = e.checkFunction(ctx, j.Input(), record, program)
+		}
+		if err != nil {
+			return job.RerunPlan{}, err
+		}
+	}
+	request := api.PlanRerunRequest{Job: j.ID(), Terms: manifest.Terms}
+	for group := range manifest.Terms.Groups {
+		if !manifest.Skipped.Has(group) {
+			request.Groups++
+		}
+	}
+	return api.PlanRerun.Call(ctx, e.caller, request)
+}
+
+func checkRerunnable(j *jobdir.Job) error {
+	if j.Record().Terms.Function.Format < spec.Current {
+		return api.Errorf(api.Refused, "%s was sealed by an earlier capline, in a form that cannot be run again: `capline finish` runs what it lacks on this machine, and `capline try` all of it", j)
+	}
+	return nil
+}

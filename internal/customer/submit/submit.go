@@ -1,0 +1,209 @@
+// Package submit opens jobs and reruns, for the command and for programs alike. It holds the rule that no document is sent twice.
+package submit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/sent"
+	"capline/internal/customer/upload"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
+)
+
+// An Engine sends one customer's documents. It is safe for concurrent use.
+type Engine struct {
+	caller  *api.Caller
+	sentDir string
+	tried   func(documents int)
+	keys    *sent.Keyring
+	// beingOpened has the sent.List of each job that is being opened, by its ID.
+	beingOpened sync.Map
+}
+
+// New keeps the record of sent documents in sentDir, or beside the jobs if that is empty. tried is as for [jobdir.TryOn].
+func New(caller *api.Caller, sentDir string, tried func(documents int)) *Engine {
+	return &Engine{caller: caller, sentDir: sentDir, tried: tried, keys: sent.NewKeyring(caller.Token().Key)}
+}
+
+// Pass is what a reissued token needs in order to see who was given what.
+func (e *Engine) Pass(ctx context.Context) (ident.Hash, error) {
+	return sent.Pass(ctx, e.sentDir, e.caller, e.keys)
+}
+
+// Submit opens the job, and then seals and uploads its groups, which are dealt as they arrive. It returns once all
+// have. After [Job.Seal] the input may be the zero Input.
+// progress may be nil. It is first called when the job is open, and never concurrently.
+//
+// Repeating Submit carries on an interrupted upload, or returns the job that is already there, which may have been cancelled.
+// It puts back any IDs that the folder lacks. Other documents than the job's give [ErrInputChanged]. A job that no fleet
+// could run, or that the ledgers have no memory for, is Refused before any group is uploaded.
+// So is one with documents that were sent before: see [AlreadySent] and [ErrNoKey]. One that lacks owners is opened and held.
+func (e *Engine) Submit(ctx context.Context, j *jobdir.Job, in jobdir.Input, progress func(jobdir.Progress)) (api.JobStatus, error) {
+	unlock, err := j.Lock()
+	if err != nil {
+		return api.JobStatus{}, err
+	}
+	defer unlock()
+	if reason := j.Record().Terms.Refusal(); reason != "" {
+		return api.JobStatus{}, errors.Join(api.Errorf(api.Refused, "%s", reason), j.Settle())
+	}
+	prepared, err := e.prepare(ctx, j)
+	if api.CodeOf(err) == api.Conflict {
+		return api.JobStatus{}, e.turnedAway(ctx, j, err)
+	} else if err != nil {
+		return api.JobStatus{}, err
+	}
+	var status api.JobStatus
+	isOpen := prepared.Submitted != ident.Hash{}
+	if isOpen {
+		if status, err = e.open(ctx, j, prepared.Submitted, nil); err != nil {
+			return api.JobStatus{}, err
+		}
+	} else if err := j.CheckOfferable(prepared.Incarnation); err != nil {
+		return api.JobStatus{}, e.turnedAway(ctx, j, err)
+	}
+	if isOpen && (status.Stored == j.Record().Terms.Groups || status.State.Ended() || !j.IsShuffled()) {
+		err = j.RestoreParts(ctx, in, prepared)
+	} else {
+		status, err = e.send(ctx, j, in, prepared, status, progress)
+	}
+	if _, lost := errors.AsType[*AlreadySent](err); lost && j.Offered() { // Another job opened first.
+		return status, errors.Join(err, j.Update(func(course *jobdir.Course) { course.Settled = true }))
+	} else if err != nil {
+		return status, err
+	}
+	return status, j.Settle()
+}
+
+// turnedAway settles a job whose secret will never open one, so that the next submit starts anew.
+// Another customer's or cluster's refusal shows no such thing.
+func (e *Engine) turnedAway(ctx context.Context, j *jobdir.Job, refusal error) error {
+	if own := j.Course().Account; own != (ident.Hash{}) {
+		lists, err := api.Lists.Call(ctx, e.caller, api.None{})
+		if err != nil {
+			return err
+		} else if lists.Account != own {
+			return fmt.Errorf("%w. Submit it with the login that it began under. Its folder is %s", refusal, j.Dir())
+		}
+	}
+	return errors.Join(refusal, j.Settle())
+}
+
+// open is safe to repeat.
+func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared) (api.JobStatus, error) {
+	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Compared: compared}
+	if j.Input() != j {
+		request.Input = j.Input().Record().Secret
+	}
+	return api.Submit.Call(ctx, e.caller, request)
+}
+
+func (e *Engine) prepare(ctx context.Context, j *jobdir.Job) (api.Prepared, error) {
+	return api.Prepare.Call(ctx, e.caller, api.PrepareRequest{Secret: j.Record().Secret})
+}
+
+// send opens the job, unless status is its own already, and brings the rest of its packs into the store.
+func (e *Engine) send(ctx context.Context, j *jobdir.Job, in jobdir.Input, prepared api.Prepared, status api.JobStatus, progress func(jobdir.Progress)) (api.JobStatus, error) {
+	k, err := j.StartPacking(ctx, in, prepared)
+	if err != nil {
+		return status, err
+	}
+	defer k.Close()
+	data, hash, err := k.Manifest(prepared.Incarnation).Encode()
+	if err != nil {
+		return status, api.Errorf(api.Invalid, "%v", err)
+	}
+	u := upload.New(e.caller, j, prepared.Ticket)
+	switch prepared.Submitted {
+	case hash:
+		u.Resuming = true
+		err = j.NoteOffer(prepared.Incarnation, hash)
+	case ident.Hash{}:
+		if err := k.SampleEarly(ctx); err != nil {
+			return status, err
+		}
+		var documents sent.Source
+		if documents, err = k.Sent(in); err == nil {
+			status, err = e.openUpload(ctx, j, documents, cmp.Or(in.Scanned, new(jobdir.Scanned)).Clear, hash, func() error { return e.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+		}
+		if err == nil { // Only a ticket for a job that is open lets packs in.
+			err = u.RenewTicket(ctx)
+		}
+	default:
+		err = jobdir.ErrInputChanged
+	}
+	if err == nil {
+		err = j.Update(func(course *jobdir.Course) { course.Opened, course.Settled = true, false })
+	}
+	if err != nil {
+		return status, err
+	}
+	return u.Packs(ctx, k, status, progress)
+}
+
+func (e *Engine) uploadHeader(ctx context.Context, j *jobdir.Job, u *upload.Uploader, incarnation, hash ident.Hash, manifest []byte) error {
+	if !j.Record().Terms.Function.IsBuiltIn() {
+		if err := e.uploadModule(ctx, j, u); err != nil {
+			return err
+		}
+	}
+	if err := j.NoteOffer(incarnation, hash); err != nil {
+		return err
+	}
+	return u.Put(ctx, pack.Manifests, hash, manifest)
+}
+
+// uploadModule sends its data too. It first loads and tries the module, so that no budget is spent on one that cannot give rows.
+func (e *Engine) uploadModule(ctx context.Context, j *jobdir.Job, u *upload.Uploader) error {
+	wasm, err := j.Module(ctx)
+	if err != nil {
+		return err
+	}
+	program, err := j.Program(ctx)
+	if errors.Is(err, function.ErrBadModule) {
+		return api.Errorf(api.Invalid, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	if err := e.checkFunction(ctx, j.Input(), *j.Record(), program); err != nil {
+		return err
+	}
+	if err := u.Data(ctx); err != nil {
+		return err
+	}
+	return u.Put(ctx, pack.Modules, ident.Hash(j.Record().Terms.Function.Module), wasm)
+}
+
+// checkFunction refuses a run of an upload, if its module would spend the budget on wrong rows or on rows that do not fit.
+func (e *Engine) checkFunction(ctx context.Context, input *jobdir.Job, run jobdir.Record, program function.Program) error {
+	o, err := input.Outline()
+	if err != nil {
+		return err
+	}
+	trial, err := input.Try(ctx, program, nil, e.tried)
+	if err != nil {
+		return err
+	}
+	// Groups may be of any size if they were seen to fit, or if the upload's first run declared records as long.
+	terms, room := run.Terms, spec.MaxGroupDocs
+	hasPrecedent := run.Input == input.ID() && terms.Function.ResultBytes <= input.Record().Terms.Function.ResultBytes
+	if trial.Overfull {
+		room = function.RoomFor(program)
+	} else if trial.Documents == 0 && !hasPrecedent {
+		room = function.MostDocuments(program)
+	}
+	if o.Documents > uint64(room)*uint64(terms.Groups) {
+		return api.Errorf(api.Invalid, "a group's result holds %d KiB, which is room for %d records of the %d bytes that the function declares, "+
+			"and this job's groups have %.1f documents on average: make the records shorter, or the groups smaller",
+			spec.MaxResult>>10, room, terms.Function.ResultBytes, float64(o.Documents)/float64(terms.Groups))
+	}
+	return nil
+}
