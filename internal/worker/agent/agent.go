@@ -2,7 +2,8 @@
 // hands each to its runner once the input is whole, and reports results in the same message that asks for more.
 // Its fetcher brings modules and data over the same connection.
 //
-// It writes nothing to disk but its identity and functions' data. After a restart the ledger gives it the tasks that it held again, at no new charge.
+// It writes nothing to disk but its identity, functions' data, and finished work that is sealed.
+// After a restart the ledger gives it the tasks that it held again, at no new charge.
 // It reads only the monotonic clock. An idle agent is one goroutine, whose read deadline is its only timer,
 // so that one process can hold thousands.
 package agent
@@ -32,6 +33,7 @@ import (
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
 	"capline/internal/worker/runner"
+	"capline/internal/worker/saved"
 )
 
 // MaxCores is the most tasks that an agent runs at once. It leaves room to hold as many again at one shard.
@@ -45,7 +47,7 @@ var ErrRevoked = errors.New("this machine may no longer take part: ask the opera
 
 // Config adjusts an agent. The zero value runs one task at a time, silently.
 type Config struct {
-	// Cores is how many tasks run at once, up to MaxCores.
+	// Cores is how many tasks, or pieces of them, run at once, up to MaxCores.
 	Cores int
 	// Memory bounds the bytes of the tasks' input and of their running modules. A task that cannot fit alone is given back.
 	Memory int64
@@ -55,6 +57,8 @@ type Config struct {
 	DownloadRate int64
 	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
 	Data fetcher.Store
+	// Saved, if set, keeps finished work until its task closes.
+	Saved saved.Store
 	// Save keeps an identity that has changed, as it does with new stamps, and when the cluster is restored or gains a placer.
 	Save func(Identity) error
 	// Loader may be shared by many agents, which then compile each module once.
@@ -81,7 +85,7 @@ type Config struct {
 
 // Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
 //
-// All but WrapConn and Attempt are called under the agent's lock: never two at once, and they must not
+// All but WrapConn, Attempt and Piece are called under the agent's lock: never two at once, and they must not
 // call the agent or keep their arguments, but for those of Sent.
 type Hooks struct {
 	// WrapConn wraps each connection, under its TLS.
@@ -101,8 +105,10 @@ type Hooks struct {
 	// Reporting is called when reports are first sent, and Acknowledged when the ledger has them.
 	Reporting, Acknowledged func(job ident.Job, reports []exchange.Report)
 	// Attempt stands in for running one task, which run does. If report is false, the task stays held and is never reported.
-	Attempt func(ctx context.Context, job ident.Job, task ident.Task,
-		run func() ([]byte, exchange.Failure)) (result []byte, failure exchange.Failure, report bool)
+	Attempt runner.Attempt
+	// Each stands in for the function's word on whether a job's documents stand alone. If they do, Attempt's run calls Piece for each that is not saved.
+	Each  func(job ident.Job) bool
+	Piece runner.Piece
 }
 
 // A State says in a word what an agent is doing.
@@ -226,7 +232,7 @@ func New(identity Identity, config Config) (*Agent, error) {
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), instance: rand.Uint64()}
 	a.assemble()
-	a.stamps.latest = Stamps{}
+	a.stamps.latest, a.pace.carried = Stamps{}, identity.Pace
 	maps.Copy(a.stamps.latest, identity.Stamps)
 	a.adopt(identity)
 	a.orderPlacers()
@@ -263,6 +269,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	ctx, finish := context.WithCancelCause(ctx)
 	a.loop.Change(func() { a.loop.Ctx, a.finish = ctx, finish })
+	a.runner.Recover()
 	if a.config.CheckSandbox {
 		a.runner.CheckSandbox(ctx)
 	}

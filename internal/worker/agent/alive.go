@@ -86,7 +86,7 @@ func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 		return min(max(2*probeWhenOwed, l.quietSince-owedSince), l.quiet)
 	case owedSince != never:
 		return min(max(probeWhenOwed, l.quietSince-owedSince), l.quiet)
-	case n.idle == 0 && a.runner.Busy() > 0: // its next report will tell
+	case n.idle == 0 && a.runner.Started() > 0: // its next report will tell
 		return wire.MostQuiet
 	}
 	return a.link.quiet

@@ -19,7 +19,7 @@ const (
 
 // A need is the work that a machine would take now.
 type need struct {
-	// want counts all of it, and idle the part that would start at once.
+	// want counts all of it in tasks, each of which may keep several cores busy, and idle the part that would start at once.
 	want, idle int
 	// low is set when the queue will run dry unless it is topped up now.
 	low bool
@@ -40,8 +40,9 @@ func (a *Agent) need(now moment) need {
 	if a.runner.ChangesModules() {
 		most, low = 0, -1
 	}
-	want := max(0, min(cores+most-held, a.pace.downloadable()-a.tally[awaited], exchange.MaxGrants))
-	return need{want: want, idle: max(0, min(want, cores-held)), low: want > 0 && held-cores <= low && !a.pace.soonDone(held, cores)}
+	room := a.runner.Room(cores) - a.tally[awaited]
+	want := max(0, min(room+most, a.pace.downloadable()-a.tally[awaited], exchange.MaxGrants))
+	return need{want: want, idle: max(0, min(want, room)), low: want > 0 && -room <= low && !a.pace.soonDone(held, cores)}
 }
 
 // usableCores is how many tasks like the last fit in memory at once.

@@ -81,5 +81,5 @@ func (a *Agent) pullData(now moment) (due moment) {
 
 // isFetching is false for a machine that takes no modules, unless a task that it holds may be waiting.
 func (a *Agent) isFetching() bool {
-	return a.fetcher.AwaitsData() && (a.willing() && a.runner.Trouble() == "" || a.runner.Busy() > 0)
+	return a.fetcher.AwaitsData() && (a.willing() && a.runner.Trouble() == "" || a.runner.Started() > 0)
 }

@@ -96,7 +96,7 @@ func (a *Agent) copyStamps() (changed bool) {
 	defer a.loop.Unlock()
 	book := &a.stamps
 	book.saving, book.unsaved = book.unsaved, false
-	a.identity.Stamps = maps.Clone(book.latest)
+	a.updateIdentity()
 	return book.saving
 }
 

@@ -35,8 +35,8 @@ type tally [stages]int
 // queued counts the tasks that will start without another request.
 func (a *Agent) queued() int { return a.tally[awaited] + a.tally[deferred] + a.runner.Queued() }
 
-// held counts those, and the ones that have a core.
-func (a *Agent) held() int { return a.runner.Busy() + a.queued() }
+// held counts those, and the ones that have started.
+func (a *Agent) held() int { return a.runner.Started() + a.queued() }
 
 // owed counts the tasks whose reports the ledger has yet to get.
 func (n *tally) owed() int {
@@ -51,6 +51,8 @@ type task struct {
 	work
 	lane  *lane
 	stage stage
+	// toldFrom is when letters begin to tell its progress.
+	toldFrom moment
 	// missingSince is when its input first failed, or zero.
 	missingSince moment
 	// failedAt is the same, but a refusal does not renew it.
@@ -73,6 +75,9 @@ func (a *Agent) move(t *task, to stage) {
 		a.runner.Enqueue(&t.work)
 	} else if to == gone || to == deferred || to >= finished {
 		a.runner.FreeRecord(&t.work)
+	}
+	if to == gone {
+		a.runner.Close(&t.work)
 	}
 }
 
@@ -116,3 +121,6 @@ func (t *task) Finished(report exchange.Report, now moment) {
 func (t *task) Missing(now moment) { t.lane.agent.miss(t, now) }
 func (t *task) Evicted()           { t.lane.agent.move(t, deferred) }
 func (t *task) Withheld()          { t.lane.agent.move(t, withheld) }
+
+// Resumed has the shard told at once, since it may be about to give the task to another.
+func (t *task) Resumed() { t.toldFrom, t.lane.ungreeted = 0, true }

@@ -23,6 +23,7 @@ type Function interface {
 	// Run returns the result of one group, of spec.PaddedSize and spec.SummarySize bytes. A module that fails on a document by its own
 	// fault still has a result: see Faulty. A job of format 0 has results of any length, and errors instead.
 	Run(ctx context.Context, docs [][]byte) (result []byte, err error)
+	Piecewise
 	// Combine returns the partial of one or more results of Run, of spec.PartialSize bytes. Of a large result it needs only the summary.
 	Combine(ctx context.Context, results [][]byte) (partial []byte, err error)
 }

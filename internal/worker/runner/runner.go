@@ -1,5 +1,6 @@
 // Package runner computes a machine's tasks. It has the cores and the memory: it queues the tasks whose input is whole,
-// opens and runs each as soon as both allow, and knows which work the machine cannot do for now.
+// opens and runs each as soon as both allow, spreads documents that stand alone over its cores, and saves what is finished.
+// It also knows which work the machine cannot do for now.
 //
 // It knows nothing of shards or connections. The caller of a method holds the loop's lock, unless the method takes a context.
 package runner
@@ -14,6 +15,7 @@ import (
 	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
+	"capline/internal/worker/saved"
 )
 
 // A Machine is what a runner needs of the protocol. It is called under the loop's lock.
@@ -41,6 +43,9 @@ type Supplies interface {
 type Attempt = func(ctx context.Context, job ident.Job, task ident.Task,
 	run func() ([]byte, exchange.Failure)) (result []byte, failure exchange.Failure, report bool)
 
+// A Piece stands in for running the document at one place in a group, which run does. It may leave that out once ctx has ended.
+type Piece = func(ctx context.Context, job ident.Job, task ident.Task, docs [][]byte, place int, run func())
+
 // Config sets a runner up. agent.Config and agent.Hooks explain the fields.
 type Config struct {
 	Cores   int
@@ -49,6 +54,9 @@ type Config struct {
 	Collect func()
 	Busy    func(cores int)
 	Attempt Attempt
+	Each    func(ident.Job) bool
+	Piece   Piece
+	Saved   saved.Store
 	// SandboxReady reports why the machine cannot run modules.
 	SandboxReady func(context.Context) error
 	// FirstRest, if set, is the first rest from a job whose sandbox has failed.
@@ -77,6 +85,14 @@ type Runner struct {
 	runs  []*run
 	// busy counts the cores that have work, and shownBusy is what Config.Busy was last told.
 	busy, shownBusy int
+	// lastInPieces is that of the latest group, and lastDocs counts the documents of the latest that was in pieces.
+	lastInPieces bool
+	lastDocs     int
+	paces        []jobPace
+
+	// leftovers has the saved work of earlier processes, until its task is granted again.
+	leftovers []exchange.Name
+	diskFails atomic.Bool
 
 	// withRecords lists the tasks that have memory for a record, the latest last.
 	withRecords []*Task
@@ -108,8 +124,8 @@ func New(loop *loop.Loop, machine Machine, supplies Supplies, config Config) *Ru
 // Totals returns the present figures.
 func (m *Runner) Totals() Totals { return m.totals }
 
-// Busy counts the cores that have work.
-func (m *Runner) Busy() int { return m.busy }
+// Started counts the tasks that have left the queue, and not yet ended.
+func (m *Runner) Started() int { return len(m.runs) }
 
 // Queued counts the tasks that wait for a core.
 func (m *Runner) Queued() int { return len(m.queue) }

@@ -2,9 +2,11 @@ package runner
 
 import (
 	"slices"
+	"time"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/loop"
 	"capline/internal/worker/scratch"
@@ -18,6 +20,7 @@ type Task struct {
 	exchange.Grant
 	Job, Input ident.Job
 	Function   spec.Spec
+	Machine    ident.Machine
 	Holder     Holder
 	// Prompt tasks belong to a job that is near its end.
 	Prompt bool
@@ -31,9 +34,15 @@ type Task struct {
 	inflated int64
 	// run is set while it is running.
 	run *run
+	// inPieces is set if its documents stand alone. hasSaved is set if the disk may have work of it,
+	// opened once this process has read that, and closed once the machine no longer holds the task.
+	inPieces, hasSaved, opened, closed bool
+	// These are as Foresee last found them.
+	done         float64
+	worked, left time.Duration
 }
 
-// A Holder takes its task back from the runner, under the loop's lock. Each method must call Runner.Drop.
+// A Holder takes its task back from the runner, under the loop's lock. Each method but Resumed must call Runner.Drop.
 type Holder interface {
 	// Finished gives the task's report, which may give it back untried.
 	Finished(report exchange.Report, now loop.Moment)
@@ -43,6 +52,18 @@ type Holder interface {
 	Evicted()
 	// Withheld tells that Config.Attempt keeps the task from being reported.
 	Withheld()
+	// Resumed tells that the task goes on from saved work.
+	Resumed()
+}
+
+// Name names the task among all jobs'.
+func (t *Task) Name() exchange.Name { return exchange.Name{Job: t.Job, Task: t.Task} }
+
+func (t *Task) resultKey() keys.ResultKey {
+	if t.Task.IsCombine() {
+		return t.Key
+	}
+	return keys.GroupKey(t.Key).Result(t.Job, t.Input)
 }
 
 // HasInput reports whether the task can be queued.
@@ -75,8 +96,11 @@ func (t *Task) buffers() int64 { return t.Size + t.inflated }
 
 // workspace is the memory that running the task needs beside its record. The packed plaintext has gone before its module runs.
 func (t *Task) workspace() int64 {
-	return max(t.buffers(), max(t.Size, t.inflated)+t.Function.ModuleMemory()-t.sharedBytes())
+	return max(t.buffers(), max(t.Size, t.inflated)+t.callBytes())
 }
+
+// callBytes is the memory of one call of its module.
+func (t *Task) callBytes() int64 { return t.Function.ModuleMemory() - t.sharedBytes() }
 
 // Urgency orders the queue. A job waits on its combines, and on whatever it deals last.
 func (t *Task) Urgency() int {

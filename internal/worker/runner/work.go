@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,10 +14,11 @@ import (
 	"capline/internal/worker/fetcher"
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
+	"capline/internal/worker/saved"
 	"capline/internal/worker/scratch"
 )
 
-// A run is one core's go at a task. It has the task's record and workspace until it ends, even if the task is dropped.
+// A run is one go at a task. It has the task's record and workspace until it ends, even if the task is dropped.
 type run struct {
 	runner *Runner
 	ctx    context.Context
@@ -26,47 +28,63 @@ type run struct {
 	// size, workspace and overhead are the memory that is set aside for it. buffers is the part of the workspace
 	// that is in this process, and opened the length of its plaintext.
 	size, workspace, overhead, buffers, opened int64
-	// compilesAgain is set if its module had been dropped.
-	compilesAgain bool
+	// compilesAgain is set if its module had been dropped, and resumes if the task has saved work.
+	compilesAgain, resumes bool
 
 	// keptData, if the function has data, reports that the file has been right until now.
 	keptData func() bool
 	program  function.Function
 	report   exchange.Report
 	withheld bool
-	took     time.Duration
-	// fault is an error that is not the function's result.
-	fault error
+	// missing is why the input was not at hand after all, and fault any other error that is not the function's result.
+	missing, fault error
+
+	// The loop's lock guards the rest. A run has a core, since began, unless its pieces have.
+	hasCore bool
+	began   loop.Moment
+	// worked is the time of its finished work, savedWork the part that has gone to the disk, and longest its longest step.
+	worked, savedWork, longest time.Duration
+	unsaved                    []saved.Piece
+	// bytes is the weight of its documents, and doneBytes that of the finished ones.
+	bytes, doneBytes int64
+	spread
 }
 
-// StartTasks gives each free core a task, as far as memory allows.
-func (m *Runner) StartTasks() {
-	for r := m.nextRun(); r != nil; r = m.nextRun() {
-		m.loop.Go(func() { m.work(r) })
-	}
-	if hook := m.config.Busy; hook != nil && m.busy != m.shownBusy {
-		m.shownBusy = m.busy
-		hook(m.busy)
-	}
+func (r *run) takeCore(now loop.Moment) {
+	r.hasCore, r.began, r.runner.busy = true, now, r.runner.busy+1
+}
+
+func (r *run) leaveCore(now loop.Moment) {
+	r.countOwnWork(now)
+	r.hasCore = false
+	r.runner.freeCore(now)
+}
+
+// countOwnWork counts the time that the run has had a core.
+func (r *run) countOwnWork(now loop.Moment) {
+	took := now - r.began
+	r.began, r.worked, r.longest = now, r.worked+took, max(r.longest, took)
+	r.runner.totals.Busy += took
 }
 
 // nextRun takes the first task in the queue, if it can start. None may pass it, or a large task would wait for ever.
 func (m *Runner) nextRun() *run {
-	if m.busy == m.config.Cores || len(m.queue) == 0 || m.loop.Ctx.Err() != nil {
+	if len(m.queue) == 0 {
 		return nil
 	}
 	t := m.queue[0]
 	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)
 	modules := m.config.Loader.Claimed(func(module spec.Hash) bool { return module == t.Function.Module || m.isRunning(module) })
 	if m.taskBytes = t.Size + workspace + overhead; m.toStart(t)+overhead+modules > m.freeMemory() {
-		if m.busy > 0 {
+		if len(m.runs) > 0 {
 			return nil
 		}
 		m.makeRoom(t)
 	}
-	r := &run{runner: m, task: t, record: t.Record, size: t.Size, workspace: workspace, overhead: overhead, buffers: t.buffers()}
+	r := &run{runner: m, task: t, record: t.Record, size: t.Size, workspace: workspace, overhead: overhead, buffers: t.buffers(), resumes: t.hasSaved}
 	r.ctx, r.stop = context.WithCancel(m.loop.Ctx)
-	t.run, t.Record, m.busy, m.workspaceBytes = r, nil, m.busy+1, m.workspaceBytes+workspace+overhead
+	r.takeCore(m.loop.Now())
+	t.run, t.Record, m.workspaceBytes = r, nil, m.workspaceBytes+workspace+overhead
 	m.bufferBytes += r.buffers
 	m.countReader(t, 1)
 	r.compilesAgain = m.takeTurn(t)
@@ -75,30 +93,24 @@ func (m *Runner) nextRun() *run {
 	return r
 }
 
-// work is one core. It goes on to the next task itself, and ends when none can start.
-func (m *Runner) work(r *run) {
+func (r *run) perform() {
 	space := scratch.New()
-	defer space.Release()
-	for r != nil {
-		err := r.attempt(space)
-		if cap(space.Bytes) > scratch.LargestPooled {
-			*space = scratch.Buffer{}
-		}
-		m.letGo(r.buffers)
-		m.loop.Change(func() {
-			m.conclude(r, err, m.loop.Now())
-			r = m.nextRun()
-		})
+	r.missing = r.attempt(space)
+	if cap(space.Bytes) > scratch.LargestPooled {
+		clear(space.Docs) // so that nothing keeps the plaintext's memory
+		*space = scratch.Buffer{}
 	}
+	space.Release()
+	r.runner.letGo(r.buffers)
 }
 
 // conclude takes back what a run had, and moves its task on.
-func (m *Runner) conclude(r *run, err error, now loop.Moment) {
-	t := r.task
-	m.busy, m.workspaceBytes, m.totals.WorkedAt = m.busy-1, m.workspaceBytes-r.workspace-r.overhead, now
+func (r *run) conclude(now loop.Moment) {
+	m, t, err := r.runner, r.task, r.missing
+	m.freeCore(now)
+	m.workspaceBytes -= r.workspace + r.overhead
 	m.runs, m.bufferBytes = without(m.runs, r), m.bufferBytes-r.buffers
 	m.countReader(t, -1)
-	m.totals.Busy += r.took
 	damaged := errors.Is(err, keys.ErrDamaged)
 	if damaged || errors.Is(err, function.ErrWrongModule) {
 		m.machine.DoubtPlacer()
@@ -110,6 +122,8 @@ func (m *Runner) conclude(r *run, err error, now loop.Moment) {
 		t.Record = r.record
 	}
 	switch {
+	case t.closed:
+		m.Close(t)
 	case t.run != r || m.loop.Ctx.Err() != nil:
 	case errors.Is(err, keys.ErrNotAdmitted) && m.Fits(t):
 		m.Drop(t)
@@ -123,7 +137,10 @@ func (m *Runner) conclude(r *run, err error, now loop.Moment) {
 	case r.withheld:
 		t.Holder.Withheld()
 	default:
-		m.totals.Bytes += uint64(r.opened)
+		if m.totals.Bytes += uint64(r.opened); !r.report.Failure.Untried() {
+			m.noteGoodWork(t)
+		}
+		m.notePace(r)
 		t.Holder.Finished(r.report, now)
 	}
 }
@@ -136,34 +153,89 @@ func (r *run) attempt(space *scratch.Buffer) error {
 	if err := r.load(); err != nil {
 		return err
 	}
-	key := keys.ResultKey(t.Key)
+	var docs [][]byte
 	if !t.Task.IsCombine() {
 		plaintext, witness, err := keys.GroupKey(t.Key).OpenIf(space.Bytes[:0], r.record.Bytes, r.widen)
 		if err != nil {
 			return err
 		}
 		defer clear(plaintext)
-		space.Bytes, r.report.Witness, key = plaintext, witness, keys.GroupKey(t.Key).Result(t.Job, t.Input)
+		space.Bytes, r.report.Witness = plaintext, witness
 		if r.opened = int64(len(plaintext)); r.size > scratch.LargestPooled {
 			r.record.Bytes = nil // Its room is what a sandbox's overhead takes on a machine that has no other.
 			m.letGo(r.size)
 		}
+		if space.Docs, err = function.DecodeGroup(space.Docs, plaintext); err != nil {
+			r.program = failing{err}
+		}
+		docs = space.Docs
 	}
-	var result []byte
-	began, reported := time.Now(), true
-	if hook := m.config.Attempt; hook != nil {
-		result, r.report.Failure, reported = hook(r.ctx, t.Job, t.Task, func() ([]byte, exchange.Failure) { return r.compute(space) })
+	result := r.begin(docs, r.readSaved())
+	if result == nil {
+		result = r.computeAsTold(docs)
+	}
+	return r.finish(result)
+}
+
+// begin starts the run's clock, and takes up its saved work. It returns the result, if that is among it.
+func (r *run) begin(docs [][]byte, found []saved.Piece) (result []byte) {
+	m, t := r.runner, r.task
+	m.loop.Lock()
+	defer m.loop.Unlock()
+	for _, doc := range docs {
+		r.bytes += weight(doc)
+	}
+	if t.inPieces && docs != nil {
+		r.divide(docs, found)
+	}
+	for _, p := range found {
+		if p.Place == saved.Result {
+			result, r.worked, r.longest = p.Bytes, p.Took, cmp.Or(r.longest, p.Took)
+		}
+	}
+	r.began, r.savedWork, t.opened = m.loop.Now(), r.worked, true
+	if len(found) > 0 && t.run == r {
+		t.Holder.Resumed()
+	}
+	return result
+}
+
+// computeAsTold lets Config.Attempt stand in for compute.
+func (r *run) computeAsTold(docs [][]byte) (result []byte) {
+	reported := true
+	if hook := r.runner.config.Attempt; hook != nil {
+		result, r.report.Failure, reported = hook(r.ctx, r.task.Job, r.task.Task, func() ([]byte, exchange.Failure) { return r.compute(docs) })
 	} else {
-		result, r.report.Failure = r.compute(space)
+		result, r.report.Failure = r.compute(docs)
 	}
+	r.withheld = !reported
+	return result
+}
+
+// finish completes the report. The result is saved too, since the servers may be away for longer than the machine stays.
+func (r *run) finish(result []byte) error {
+	err := r.checkData()
+	m, t, sound := r.runner, r.task, err == nil && !r.withheld && r.report.Failure == exchange.NoFailure
+	var due batch
+	m.loop.Lock()
+	r.countOwnWork(m.loop.Now())
+	r.waiting = nil // Config.Attempt may have run none, and the plaintext is about to go.
+	r.report.WorkedMicros, r.report.LongestMicros = uint64(r.worked.Microseconds()), uint64(r.longest.Microseconds())
+	if sound {
+		due = r.addUnsaved(saved.Piece{Place: saved.Result, Took: r.worked, Bytes: result})
+	}
+	m.loop.Unlock()
+	if sound {
+		r.save(due)
+		r.report.Sealed, r.report.Faulty = t.resultKey().Seal(t.Job, t.Task, result), function.Faulty(t.Function, result)
+	}
+	return err
+}
+
+func (r *run) checkData() error {
 	if r.keptData != nil && !r.keptData() {
 		return errDataChanged
 	}
-	if r.withheld = !reported; reported && r.report.Failure == exchange.NoFailure {
-		r.report.Sealed, r.report.Faulty = key.Seal(t.Job, t.Task, result), function.Faulty(t.Function, result)
-	}
-	r.took = time.Since(began)
-	r.report.WorkedMicros = uint64(r.took.Microseconds())
 	return nil
 }
 
@@ -187,7 +259,7 @@ func (r *run) load() error {
 	case errors.Is(err, fetcher.ErrNoModule) || errors.Is(err, function.ErrWrongModule):
 		return err
 	case err != nil:
-		r.program = unloadable{err}
+		r.program = failing{err}
 	default:
 		r.program = program
 	}
@@ -210,13 +282,16 @@ func (r *run) widen(plaintext int) bool {
 	return true
 }
 
-// compute runs the function on a combine's inputs, or on the plaintext in space.
-func (r *run) compute(space *scratch.Buffer) (result []byte, _ exchange.Failure) {
+// compute runs the function on a combine's inputs, or on a group's documents.
+func (r *run) compute(docs [][]byte) (result []byte, _ exchange.Failure) {
 	var err error
-	if r.task.Task.IsCombine() {
+	switch {
+	case r.task.Task.IsCombine():
 		result, err = r.combine()
-	} else if space.Docs, err = function.DecodeGroup(space.Docs, space.Bytes); err == nil {
-		result, err = r.program.Run(r.ctx, space.Docs)
+	case r.task.inPieces:
+		result, err = r.runPieces()
+	default:
+		result, err = r.program.Run(r.ctx, docs)
 	}
 	failure := function.FailureOf(err)
 	switch failure {
@@ -239,8 +314,10 @@ func (r *run) combine() ([]byte, error) {
 	return r.program.Combine(r.ctx, results)
 }
 
-// unloadable stands for a function that could not be loaded. Every task of its job ends with that error.
-type unloadable struct{ err error }
+// failing stands for a function that could not be loaded, or whose input could not be decoded.
+type failing struct{ err error }
 
-func (u unloadable) Run(context.Context, [][]byte) ([]byte, error)     { return nil, u.err }
-func (u unloadable) Combine(context.Context, [][]byte) ([]byte, error) { return nil, u.err }
+func (f failing) Run(context.Context, [][]byte) ([]byte, error)      { return nil, f.err }
+func (f failing) RunPiece(context.Context, []byte) ([]byte, error)   { return nil, f.err }
+func (f failing) Assemble(context.Context, [][]byte) ([]byte, error) { return nil, f.err }
+func (f failing) Combine(context.Context, [][]byte) ([]byte, error)  { return nil, f.err }

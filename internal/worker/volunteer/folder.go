@@ -1,7 +1,7 @@
 // Package volunteer runs an agent as a person's own program: it keeps the machine's identity, settings and totals
 // in a folder, lets only one worker use that folder, and takes orders from another terminal.
 //
-// No document, key or result is ever written to the folder.
+// No document, task's key or unsealed result is ever written to the folder.
 package volunteer
 
 import (
@@ -20,11 +20,13 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/worker/agent"
 	"capline/internal/worker/datacache"
+	"capline/internal/worker/saved"
 )
 
 const (
 	recordFile    = "worker.json"
 	dataDir       = "function-data"
+	savedDir      = "saved-work"
 	lockFile      = "lock"
 	recordVersion = 1
 
@@ -127,6 +129,8 @@ func (f *folder) write(r record) error {
 func (f *folder) dataCache() *datacache.Cache {
 	return &datacache.Cache{Dir: filepath.Join(f.dir, dataDir), Limit: f.Settings.DiskLimit()}
 }
+
+func (f *folder) savedWork() saved.Folder { return saved.Folder(filepath.Join(f.dir, savedDir)) }
 
 func (f *folder) close() error { return f.lock.Unlock() }
 

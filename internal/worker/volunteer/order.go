@@ -85,5 +85,5 @@ func (f *folder) retire(ctx context.Context) error {
 	if err := agent.Retire(ctx, f.Identity); err != nil && api.CodeOf(err) != api.Unauthorized && api.CodeOf(err) != api.NotFound {
 		return fmt.Errorf("the worker has stopped, but the cluster has not heard that it left: %w\nTry again later, or just delete %s", err, path)
 	}
-	return errors.Join(os.Remove(path), f.dataCache().Clear())
+	return errors.Join(os.Remove(path), f.dataCache().Clear(), f.savedWork().Clear())
 }

@@ -111,7 +111,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 		w.log.Warn("cannot bring the data of jobs within --disk", "error", err)
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
-		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data, Collect: debug.FreeOSMemory,
+		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data, Saved: f.savedWork(), Collect: debug.FreeOSMemory,
 		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: &function.Loader{Memory: w.giving.Memory}, CheckSandbox: true,
 	})
 	if err != nil {
@@ -149,6 +149,8 @@ func (w *Worker) Run(ctx context.Context) error {
 	err := w.agent.Run(running)
 	if running.Err() != nil {
 		err = nil
+	} else if errors.Is(err, agent.ErrRevoked) {
+		err = errors.Join(err, w.folder.savedWork().Clear())
 	}
 	abandon()
 	helpers.Wait()

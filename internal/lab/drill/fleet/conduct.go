@@ -48,6 +48,31 @@ func (m *machine) roll() uint64 {
 // unpaced is for jobs that are not the drill's.
 var unpaced scenario.Pace
 
+func (m *machine) pace(job ident.Job) *scenario.Pace {
+	if recorded := m.slice.job(job); recorded != nil {
+		return &recorded.Pace
+	}
+	return &unpaced
+}
+
+func (m *machine) each(job ident.Job) bool { return m.pace(job).Each }
+
+func (m *machine) piece(ctx context.Context, job ident.Job, task ident.Task, docs [][]byte, place int, run func()) {
+	m.spend(ctx, m.pace(job).OfPiece(task, docs, place), run)
+}
+
+// spend waits for as long as some work takes this machine, and then runs the real function, unless ctx has ended.
+func (m *machine) spend(ctx context.Context, work time.Duration, run func()) {
+	if !m.frozen.Spend(ctx, time.Duration(float64(work)/m.Speed)) {
+		return
+	}
+	if throttle := m.slice.throttle; throttle != nil {
+		throttle <- struct{}{}
+		defer func() { <-throttle }()
+	}
+	run()
+}
+
 // attempt runs the real function, and adds what the drill file says about the machine and the job.
 func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
 	switch {
@@ -56,18 +81,17 @@ func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, r
 	case m.chance(m.conduct.Abandon):
 		return nil, exchange.NoFailure, false
 	}
-	pace := &unpaced
-	if recorded := m.slice.job(job); recorded != nil {
-		pace = &recorded.Pace
+	var result []byte
+	var failure exchange.Failure
+	pace := m.pace(job)
+	if pace.InPieces(task) {
+		result, failure = run()
+	} else {
+		m.spend(ctx, pace.Of(task), func() { result, failure = run() })
 	}
-	if !m.frozen.Spend(ctx, time.Duration(float64(pace.Of(task))/m.Speed)) {
+	if ctx.Err() != nil {
 		return nil, exchange.NoFailure, false
 	}
-	if throttle := m.slice.throttle; throttle != nil {
-		throttle <- struct{}{}
-		defer func() { <-throttle }()
-	}
-	result, failure := run()
 	if failure != exchange.NoFailure || !m.chance(m.conduct.Lie) {
 		return result, failure, true
 	}

@@ -36,6 +36,7 @@ type machine struct {
 	cores        cores
 	// downloads has a download for each spec.Data.
 	downloads sync.Map
+	disk      Disk
 
 	// mu guards the dice and all below.
 	mu     sync.Mutex
@@ -90,7 +91,7 @@ func (m *machine) live(ctx context.Context, invitation string) error {
 		m.slice.ready.Add(1)
 	})
 	for fresh := true; m.gone.Wait(ctx) && ctx.Err() == nil; fresh = false {
-		if err := m.run(ctx, identity, fresh, online); err != nil {
+		if err := m.run(ctx, &identity, fresh, online); err != nil {
 			return fmt.Errorf("the agent of machine %d stopped: %w", m.Index, err)
 		}
 		if m.conduct.Off > 0 && !m.gone.Held() {
@@ -115,8 +116,8 @@ func enroll(ctx context.Context, invitation string) (agent.Identity, error) {
 	}
 }
 
-// run is one spell online. It ends as a crash would.
-func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, online func()) error {
+// run is one spell online. It ends as a crash would: the identity, the data and the saved work are left.
+func (m *machine) run(ctx context.Context, identity *agent.Identity, fresh bool, online func()) error {
 	ctx, vanish := context.WithCancel(ctx)
 	s := &spell{machine: m, ctx: ctx}
 	defer func() {
@@ -134,7 +135,7 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 
 	var err error
 	connected := make(chan struct{})
-	s.agent, err = agent.New(identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Data: m, Fresh: fresh, Hooks: agent.Hooks{
+	s.agent, err = agent.New(*identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Data: m, Saved: &m.disk, Fresh: fresh, Hooks: agent.Hooks{
 		WrapConn: func(conn net.Conn) net.Conn { return &freezable{m.link.Carry(conn), s} },
 		Online: func() {
 			if !s.wasOnline {
@@ -145,12 +146,13 @@ func (m *machine) run(ctx context.Context, identity agent.Identity, fresh bool, 
 			}
 		},
 		Granted: s.recordRead, Unread: m.recordUnread, Reporting: m.noteReports, Acknowledged: m.recordReports,
-		Busy: m.cores.occupy, Attempt: m.attempt, Sent: s.sent,
+		Busy: m.cores.occupy, Attempt: m.attempt, Each: m.each, Piece: m.piece, Sent: s.sent,
 		Messages: func(count int) { m.slice.messages.Add(int64(count)) },
 	}})
 	if err != nil {
 		return err
 	}
+	defer func() { *identity = s.agent.Identity() }()
 	if m.conduct.On > 0 {
 		s.helpers.Go(func() {
 			// The drill starts once every machine has connected, so one that left before that would hold it up for a whole absence.

@@ -112,7 +112,7 @@ func (c *Cast) drawJobs(index int, slowest float64) error {
 			return err
 		}
 		pace := Pace{WorkMs: class.WorkMs, SlowMs: class.SlowMs, SlowShare: class.SlowShare, MsPerKB: class.WorkMsPerKB, Dice: Dice(dice.Uint64())}
-		pace.CombineMs = *cmp.Or(class.CombineMs, &class.WorkMs)
+		pace.CombineMs, pace.Each = *cmp.Or(class.CombineMs, &class.WorkMs), class.Each
 		pace.Contents = Contents{class.DocsPerGroup, class.DocBytes, Dice(dice.Uint64())}
 		terms := job.Terms{Groups: groups, Cap: capGroups, MergeMargin: class.MergeMargin, Checks: class.Checks, Combine: class.Combine, Weight: class.Weight}
 		terms.Function.Seconds = pace.timeLimit(groups, slowest)

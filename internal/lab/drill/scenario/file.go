@@ -84,6 +84,7 @@ type JobClass struct {
 	Combine      bool    `json:"combine"`
 	WorkMs       Range   `json:"work_ms"`
 	WorkMsPerKB  float64 `json:"work_ms_per_kb,omitempty"`
+	Each         bool    `json:"each,omitempty"`
 	CombineMs    *Range  `json:"combine_ms,omitempty"` // nil for WorkMs
 	SlowShare    float64 `json:"slow_share,omitempty"`
 	SlowMs       Range   `json:"slow_ms,omitzero"`

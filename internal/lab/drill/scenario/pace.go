@@ -41,6 +41,7 @@ type Pace struct {
 	WorkMs, SlowMs     Range
 	CombineMs          Range
 	SlowShare, MsPerKB float64
+	Each               bool
 	Contents           Contents
 	Dice               Dice
 }
@@ -60,6 +61,21 @@ func (p *Pace) Of(task ident.Task) time.Duration {
 		ms += p.MsPerKB * float64(bytes) / 1000
 	}
 	return time.Duration(ms * float64(time.Millisecond))
+}
+
+// InPieces reports whether the task's time is spent on its documents, one by one.
+func (p *Pace) InPieces(task ident.Task) bool { return p.Each && !task.IsCombine() }
+
+// OfPiece returns one document's part of its group's time, by its bytes.
+func (p *Pace) OfPiece(task ident.Task, docs [][]byte, place int) time.Duration {
+	bytes := 0
+	for _, doc := range docs {
+		bytes += len(doc)
+	}
+	if bytes == 0 {
+		return p.Of(task) / time.Duration(len(docs))
+	}
+	return time.Duration(float64(p.Of(task)) * float64(len(docs[place])) / float64(bytes))
 }
 
 // timeLimit is the default, unless a task could take longer than that at the given speed.

@@ -1,0 +1,61 @@
+package fleet
+
+import (
+	"slices"
+	"sync"
+
+	"capline/internal/proto/exchange"
+)
+
+// A Disk stands for a machine's folder of saved work, and outlasts its agents. It implements saved.Store.
+type Disk struct {
+	mu    sync.Mutex
+	files []savedFile
+}
+
+type savedFile struct {
+	task   exchange.Name
+	number int
+	entry  []byte
+}
+
+// Tasks lists those that have entries.
+func (d *Disk) Tasks() (tasks []exchange.Name, _ error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		if !slices.Contains(tasks, f.task) {
+			tasks = append(tasks, f.task)
+		}
+	}
+	return tasks, nil
+}
+
+// Read returns a task's entries.
+func (d *Disk) Read(task exchange.Name) (entries [][]byte, _ error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, f := range d.files {
+		if f.task == task {
+			entries = append(entries, f.entry)
+		}
+	}
+	return entries, nil
+}
+
+// Write replaces an entry.
+func (d *Disk) Write(task exchange.Name, number int, entry []byte, _ bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files = slices.DeleteFunc(d.files, func(f savedFile) bool { return f.task == task && f.number == number })
+	d.files = append(d.files, savedFile{task, number, entry})
+	return nil
+}
+
+// Delete deletes a task's entries.
+func (d *Disk) Delete(task exchange.Name) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files = slices.DeleteFunc(d.files, func(f savedFile) bool { return f.task == task })
+	return nil
+}

@@ -1,0 +1,154 @@
+package runner
+
+import (
+	"context"
+	"slices"
+
+	"capline/internal/worker/loop"
+	"capline/internal/worker/saved"
+)
+
+// A task whose documents stand alone is spread: each is a piece, which any free core takes. The run gives its own core up
+// meanwhile, and gets that of its last piece, to assemble them in the group's order. So the result does not depend on
+// which core made a piece, or when.
+//
+// A run's workspace has room for one call of its module, so every run can always go on. Each further call at the same time
+// starts only if its memory is free.
+
+// A spread is the state of a run's pieces. The loop's lock guards it.
+type spread struct {
+	// docs is nil until the group is open. made has the piece of each document that is finished.
+	docs, made [][]byte
+	// waiting has the places of the pieces that no core has taken, the longest document first, since that ends the task soonest.
+	waiting []int
+	active  []*piece
+	// calls is the memory that is set aside for the active pieces beyond the first.
+	calls []int64
+
+	// While cores may take pieces, ended is not nil. It gets the first failure, or nil, once none is waiting or active.
+	ended      chan error
+	failure    error
+	piecesCtx  context.Context
+	stopPieces context.CancelFunc
+}
+
+// A piece is one document on one core.
+type piece struct {
+	saved.Piece
+	run   *run
+	began loop.Moment
+	err   error
+}
+
+// divide makes a piece of each document that has none saved.
+func (r *run) divide(docs [][]byte, found []saved.Piece) {
+	r.docs, r.made, r.runner.lastDocs = docs, make([][]byte, len(docs)), len(docs)
+	for _, p := range found {
+		if p.Place < len(docs) && r.made[p.Place] == nil {
+			r.count(p)
+		}
+	}
+	for place := range docs {
+		if r.made[place] == nil {
+			r.waiting = append(r.waiting, place)
+		}
+	}
+	slices.SortStableFunc(r.waiting, func(a, b int) int { return len(docs[b]) - len(docs[a]) })
+}
+
+func (r *run) count(p saved.Piece) {
+	r.made[p.Place] = p.Bytes
+	r.worked, r.longest, r.doneBytes = r.worked+p.Took, max(r.longest, p.Took), r.doneBytes+weight(r.docs[p.Place])
+}
+
+// runPieces has the machine's cores make the pieces that are lacking, and assembles all.
+func (r *run) runPieces() ([]byte, error) {
+	m, ended := r.runner, make(chan error, 1)
+	ctx, stop := context.WithCancel(r.ctx)
+	defer stop()
+	m.loop.Change(func() {
+		r.leaveCore(m.loop.Now())
+		r.piecesCtx, r.stopPieces, r.ended = ctx, stop, ended
+		r.reviewPieces(nil)
+	})
+	var err error
+	select {
+	case err = <-ended:
+	case <-r.ctx.Done():
+		m.loop.Change(func() { r.reviewPieces(r.ctx.Err()) })
+		err = <-ended // The active pieces still read the plaintext.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.program.Assemble(r.ctx, r.made)
+}
+
+// reviewPieces stops the rest at the first failure, and wakes the run, on a core, when none is left.
+func (r *run) reviewPieces(err error) {
+	if r.ended == nil {
+		return
+	}
+	if err != nil && r.failure == nil {
+		r.failure, r.waiting = err, nil
+		r.stopPieces()
+	}
+	if len(r.waiting)+len(r.active) == 0 {
+		r.takeCore(r.runner.loop.Now())
+		r.ended <- r.failure
+		r.ended = nil
+	}
+}
+
+// nextPiece takes a core for the run's next piece, if it has one that can start.
+func (r *run) nextPiece() *piece {
+	m := r.runner
+	if r.ended == nil || len(r.waiting) == 0 || r.task.run != r {
+		return nil
+	}
+	if len(r.active) > 0 {
+		call := r.task.callBytes() + m.config.Loader.Overhead(r.task.Function)
+		if call+m.config.Loader.Claimed(m.isRunning) > m.freeMemory() {
+			return nil
+		}
+		r.calls, m.workspaceBytes = append(r.calls, call), m.workspaceBytes+call
+		m.pressLoader()
+	}
+	p := &piece{Piece: saved.Piece{Place: r.waiting[0]}, run: r, began: m.loop.Now()}
+	r.waiting, r.active, m.busy = r.waiting[1:], append(r.active, p), m.busy+1
+	return p
+}
+
+func (p *piece) perform() {
+	r, m := p.run, p.run.runner
+	compute := func() { p.Bytes, p.err = r.program.RunPiece(r.piecesCtx, r.docs[p.Place]) }
+	if hook := m.config.Piece; hook != nil {
+		p.err = context.Canceled
+		hook(r.piecesCtx, r.task.Job, r.task.Task, r.docs, p.Place, compute)
+	} else {
+		compute()
+	}
+	if p.err == nil {
+		p.err = r.checkData() // A saved piece outlasts this process's doubts of the file.
+	}
+	if p.err != nil {
+		return
+	}
+	m.loop.Lock()
+	p.Took = m.loop.Now() - p.began
+	r.count(p.Piece)
+	due := r.addUnsaved(p.Piece)
+	m.loop.Unlock()
+	r.save(due)
+}
+
+func (p *piece) conclude(now loop.Moment) {
+	r, m := p.run, p.run.runner
+	r.active = without(r.active, p)
+	m.totals.Busy += now - p.began
+	m.freeCore(now)
+	if last := len(r.calls) - 1; last >= 0 {
+		r.calls, m.workspaceBytes = r.calls[:last], m.workspaceBytes-r.calls[last]
+	}
+	r.reviewPieces(p.err)
+}

@@ -1,0 +1,130 @@
+package runner
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/keys"
+	"capline/internal/worker/saved"
+)
+
+// A task's finished work is saved once there is enough of it to be worth a write: pieces as they end, and then the result.
+// It is deleted when the task closes. journal/pieces-and-saved-work.md has the costs.
+const (
+	// writeAfter is the most finished work of a task that a crash loses.
+	writeAfter = 250 * time.Millisecond
+	// syncAfter is the least that is worth a wait for the disk. The system writes the rest out within a minute.
+	syncAfter = 5 * time.Second
+)
+
+// A batch is finished work, and the time that it took.
+type batch struct {
+	pieces []saved.Piece
+	took   time.Duration
+}
+
+// Recover lists what earlier processes saved. It comes before the first task, outside the lock.
+func (m *Runner) Recover() {
+	if m.config.Saved == nil {
+		return
+	}
+	tasks, err := m.config.Saved.Tasks()
+	m.noteDisk(err)
+	m.loop.Lock()
+	defer m.loop.Unlock()
+	m.leftovers = tasks
+}
+
+// HasLeftovers reports that some saved work has no task in this process.
+func (m *Runner) HasLeftovers() bool { return len(m.leftovers) > 0 }
+
+// DropLeftovers deletes that work. It follows the shards' lists of all that the machine holds.
+func (m *Runner) DropLeftovers() {
+	for _, name := range m.leftovers {
+		m.deleteSaved(name)
+	}
+	m.leftovers = nil
+}
+
+func (m *Runner) findSaved(t *Task) {
+	t.hasSaved = slices.Contains(m.leftovers, t.Name())
+	m.leftovers = without(m.leftovers, t.Name())
+}
+
+// Close follows the end of the machine's hold on a task. A run that is still stopping may yet write, so the last to end deletes.
+func (m *Runner) Close(t *Task) {
+	t.closed = true
+	if t.hasSaved && !slices.ContainsFunc(m.runs, func(r *run) bool { return r.task == t }) {
+		t.hasSaved = false
+		m.deleteSaved(t.Name())
+	}
+}
+
+// deleteSaved leaves what it cannot delete to the next start.
+func (m *Runner) deleteSaved(name exchange.Name) {
+	m.loop.Go(func() {
+		if err := m.config.Saved.Delete(name); err != nil {
+			m.noteDisk(err)
+		}
+	})
+}
+
+// noteDisk warns once for each spell of failures, which cost only work that a restart would have to do again.
+func (m *Runner) noteDisk(err error) {
+	failedBefore := m.diskFails.Swap(err != nil)
+	if err != nil && !failedBefore {
+		m.loop.Log.Warn("cannot keep finished work on the disk; working on, but a restart would have to repeat it", "error", err)
+	}
+}
+
+// savedKey is bound to the run's very input: a group's record, or the results under a combine.
+func (r *run) savedKey() keys.SavedKey {
+	t, input := r.task, r.report.Witness
+	for _, in := range t.Inputs {
+		input = sha256.Sum256(append(input[:], in.Sealed...))
+	}
+	return t.resultKey().Saved(t.Job, t.Task, t.Machine, input)
+}
+
+func (r *run) readSaved() (found []saved.Piece) {
+	if !r.resumes {
+		return nil
+	}
+	entries, err := r.runner.config.Saved.Read(r.task.Name())
+	r.runner.noteDisk(err)
+	key := r.savedKey()
+	for _, entry := range entries {
+		found = append(found, saved.Open(key, entry)...)
+	}
+	r.runner.loop.Log.Info("carrying on with saved work", "job", r.task.Job, "task", r.task.Task, "pieces", len(found))
+	return found
+}
+
+// addUnsaved notes a finished piece, under the lock. It returns the batch that is now due, if any.
+func (r *run) addUnsaved(p saved.Piece) (due batch) {
+	if r.runner.config.Saved == nil {
+		return due
+	}
+	if p.Place == saved.Result {
+		r.unsaved = nil
+	}
+	r.unsaved = append(r.unsaved, p)
+	if took := r.worked - r.savedWork; took >= writeAfter>>r.runner.loop.Haste {
+		due, r.unsaved, r.savedWork, r.task.hasSaved = batch{r.unsaved, took}, nil, r.worked, true
+	}
+	return due
+}
+
+func (r *run) save(b batch) {
+	if len(b.pieces) == 0 {
+		return
+	}
+	m, t, first := r.runner, r.task, b.pieces[0]
+	resultBytes := len(first.Bytes)
+	if first.Place != saved.Result {
+		resultBytes = t.Function.ResultSize(len(b.pieces))
+	}
+	m.noteDisk(m.config.Saved.Write(t.Name(), first.Place, saved.Seal(r.savedKey(), b.pieces, resultBytes), b.took >= syncAfter))
+}
