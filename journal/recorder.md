@@ -35,6 +35,9 @@ On a busy host the status names ledgers as slow for minutes on end, which is tru
 After those fixes, seeds 1 to 10 found nothing at `e57d6a0`, each at its first run there. A model that reviewed the checker found it looser than the docs in three places, which remain:
 a ledger that is wrongly called slow for good passes, any other archive of a job excuses a lost one, and a dry run may omit any rerun that has no key yet.
 
+Ten more runs at `b4d631b`, side by side on one host, flagged three. A seed does not fix timing. In one, a job opened again on another shard after a rewind, and four owners passed the merge margin, at most to 88 groups of a cap of 156.
+[No muster now ends until all have](rollback-stamps.md#no-muster-ends-until-all-have). In two, the store lost a pack before a ledger had looked for it, and `submit` failed where it could have sent the pack again.
+
 ## What is left
 
 - A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
@@ -42,5 +45,4 @@ a ledger that is wrongly called slow for good passes, any other archive of a job
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.
 - Losses last seconds, so no run sees a copy released after ten minutes. None takes a mark altogether, or a restore's tombstones, or comes together with the loss of disks.
 - Few runs see a status in the middle of an upload, so the limit's share of one is seldom checked.
-- In one run a job that was submitted during the muster went to a shard that had been idle, and got 161 keys in the 0.3 s before the verdict reached it. The docs allow that, but [no longer for a rerun](rollback-stamps.md#a-rerun-on-an-idle-shard).
 - No rewind resumes a running host, or crosses a restore.

@@ -105,7 +105,21 @@ Only the last option was built.
 | **a rerun gets its charges only once every shard says that its muster is over** | Chosen. It deals nothing without them, and no format changes. |
 
 It costs each rerun one read at every shard, and none starts while any shard has no leader. A failed try is repeated after 5 s, with a warning in the log.
-It leaves `lost-cancel-deals-before-the-verdict`, whose job has started already. Either of the first two options would close that.
+
+## No muster ends until all have
+That choice was too narrow, in two ways. A job whose cancel and rerun were lost had started already, and got 8 keys of 8 in the simulator.
+And the recorder saw 144 keys leave in 0.2 s, from what seemed a shard with witnesses. We first suspected the stamps.
+In fact the job had opened on shard 1 in the lost history, and its customer's repeat opened it again on shard 7, which had lost nothing. It had a whole new budget there.
+
+| option | why, or why not |
+|---|---|
+| every run of an upload goes to one shard | The directory forgets that shard with the rest. A shard that follows from the job's ID could not be chosen for its room or health. |
+| wait for the other shards, but only for the minute | A shard that is down would then let an owner pass the cap, with no cheating placer. |
+| **wait for every shard, without limit** | Chosen. |
+
+So after a cold start a shard with no leader holds every job, and the status says why. A shard that dies while the others are warm holds nothing.
+A warm shard answers only once a placer has spoken on an old link, which adds up to 0.5 s to a cold start or a rerun. A cluster that knows no owner asks nobody.
+Reruns keep their own wait, since a ledger that the rollback spared holds no muster.
 
 ## What is left
 [The guarantees](../docs/guarantees.md#machines-prove-a-rollback) list what is unseen. Two of those could be narrowed:

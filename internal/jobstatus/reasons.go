@@ -118,7 +118,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case p.NoInput:
 		return "a placer cannot read the job's documents, module or data from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
 	case p.Mustering:
-		return "the servers have just started, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost, or have had a minute to"
+		return "the servers have just started, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost, or have had a minute to. Every shard must have a leader for that"
 	case p.NoKey:
 		return "the ledger cannot read the job's key from the blob store"
 	case p.Shunned:

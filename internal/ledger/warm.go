@@ -69,5 +69,5 @@ func (h *hosted) excuseAt(ctx context.Context, index, call uint64) {
 			return
 		}
 	}
-	h.shard.Muster().Excuse(call)
+	h.shard.Muster().End(call)
 }

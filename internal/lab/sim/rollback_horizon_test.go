@@ -10,7 +10,6 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/muster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -94,7 +93,7 @@ func TestARerunOnAnIdleShardWaitsForTheShardThatLostTheRunBeforeIt(t *testing.T)
 }
 
 func TestAJobWhoseCancellingWasLostWaitsForTheShardThatLostItsRerun(t *testing.T) {
-	failure := perform(t, hangAfter, 3, func(w *world) {
+	play(t, 3, func(w *world) {
 		w.open()
 		fleet := w.addKeepers("owner", 4)
 		w.timeToWork(fleet, func() {}) // A first stamp from any shard would leave proof at the first.
@@ -112,10 +111,6 @@ func TestAJobWhoseCancellingWasLostWaitsForTheShardThatLostItsRerun(t *testing.T
 		time.Sleep(time.Until(w.putBackWithSlowShard(before, shard)))
 		w.expectStopped(fleet, keys)
 	})
-	if failure != "" && !strings.Contains(failure, "keys have left since the rollback") {
-		t.Fatal(failure)
-	}
-	knownbugs.Expect(t, "lost-cancel-deals-before-the-verdict", failure != "", failure[max(0, strings.LastIndex(failure, "FAILURE")):])
 }
 
 // idleImage finishes an upload, and then takes a backup and an image that lack no stamp. The fleet is left paused.
@@ -183,5 +178,32 @@ func TestTheRestoredClusterServesOnceItIsPutBackInPlaceOfAnEndedOne(t *testing.T
 		w.awaitWhole()
 		w.awaitEnd(w.finish(w.customer))
 		w.expectNoAlarm()
+	})
+}
+
+// The job opened in the history that was lost, so its customer's repeat opens it afresh, on a shard that has lost nothing.
+func TestAJobThatOpensAgainElsewhereWaitsForTheShardThatLostIt(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		w.finish(w.customer)
+		time.Sleep(time.Minute)
+		before := w.takeImage()
+		input := client.InputOf([][]client.Document{{{ID: "a", Bytes: []byte("one text")}}, {{ID: "b", Bytes: []byte("another")}}})
+		lost := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true}))
+		must.Get(w.customer.Submit(w.ctx, lost, input, nil))
+		w.awaitEnd(lost)
+		shard, keys := must.Get(w.customer.Status(w.ctx, lost.ID())).Shard, fleet.keys()
+
+		slowUntil := w.putBackWithSlowShard(before, shard)
+		briefly, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+		defer cancel()
+		_, _ = w.submit(briefly, w.customer) // It is bound to the slow shard, so the repeat goes elsewhere.
+		must.Get(w.customer.Submit(w.ctx, lost, input, nil))
+		if status := must.Get(w.customer.Status(w.ctx, lost.ID())); status.Shard == shard {
+			w.failf("the job went to shard %d twice", shard)
+		}
+		time.Sleep(time.Until(slowUntil))
+		w.expectStopped(fleet, keys)
 	})
 }

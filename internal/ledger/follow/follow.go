@@ -51,6 +51,7 @@ func (f *Feed) RunShard(ctx context.Context, sh lead.Shard, ended chan<- struct{
 	waiting := make(chan struct{}, 1)
 	var wg sync.WaitGroup
 	wg.Go(func() { f.feedCharges(ctx, sh, waiting) })
+	wg.Go(func() { f.endMusters(ctx, sh) })
 	f.follow(ctx, sh, ended, waiting)
 	wg.Wait()
 }

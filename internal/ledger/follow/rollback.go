@@ -3,15 +3,15 @@ package follow
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/sleep"
-	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/lead"
 	"capline/internal/ledger/rpc"
-	"capline/internal/policy"
 	"capline/internal/proto/ident"
 )
 
@@ -23,9 +23,33 @@ func (f *Feed) takeVerdict(ctx context.Context, d *dirlog.Log) (err error) {
 	return err
 }
 
+// askAgainAfter spares a cluster that has stopped, whose shards refuse at once.
+const askAgainAfter = time.Second
+
 var musteredRPC = rpc.Path[ident.Shard, struct{}]("/v1/control/mustered")
 
-// awaitMusters fails unless every shard soon says that its muster is over, and found nothing.
+// endMusters ends each muster of a shard that this node leads, once every shard's has heard enough.
+func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
+	var warnedOf uint64
+	for sleep.For(ctx, rpc.RetryPause) {
+		call := sh.Muster().Call() // It is read first, so that no answer ends a later one.
+		if call == 0 || !sh.Muster().HeardEnough() {
+			continue
+		}
+		switch err := f.awaitMusters(ctx); {
+		case err == nil:
+			sh.Muster().End(call)
+		case ctx.Err() != nil:
+		case call != warnedOf:
+			warnedOf = call
+			f.Logger.Warn("the shard deals nothing after a cold start until every shard has been mustered", "shard", sh.ID(), "error", err)
+		default:
+			sleep.For(ctx, askAgainAfter)
+		}
+	}
+}
+
+// awaitMusters fails unless every shard soon says that its muster has heard enough, and found nothing.
 // A muster speaks only for its own shard's history, while the runs of one upload go to any shard.
 func (f *Feed) awaitMusters(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
@@ -47,14 +71,7 @@ func (f *Feed) serveMustered(ctx context.Context, id ident.Shard) (none struct{}
 	if err != nil {
 		return none, err
 	}
-	for sh.Muster().Call() != 0 {
-		if !sleep.For(ctx, rpc.RetryPause) {
-			return none, ctx.Err()
-		}
-	}
-	// The kernel is read only now, behind every entry in which the muster had a stamp judged.
-	var rolledBack bool
-	err = sh.Do(ctx, nil, func(k *kernel.Kernel, _ *policy.Policy) { rolledBack = k.RolledBack() })
+	rolledBack, err := sh.AwaitMuster(ctx)
 	if err == nil && rolledBack {
 		err = dirlog.ErrRolledBack()
 	}

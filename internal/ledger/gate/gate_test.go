@@ -68,7 +68,7 @@ func newRigOf(t testing.TB, function spec.Spec) *rig {
 	group, err := replica.Open(host, 1, state, members)
 	check(t, err)
 	r.shard = r.gate.Shard(1, group, state)
-	r.shard.muster.Excuse(r.shard.muster.Call())
+	r.shard.muster.End(r.shard.muster.Call())
 
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())

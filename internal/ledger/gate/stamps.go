@@ -1,8 +1,12 @@
 package gate
 
 import (
+	"context"
 	"time"
 
+	"capline/internal/base/sleep"
+	"capline/internal/kernel"
+	"capline/internal/ledger/replica"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -64,7 +68,7 @@ func (s *Shard) confront(machine ident.Machine, enrollment ident.Enrollment, sta
 
 // advanceMuster counts only the time in which machines could hear the call, and only once the directory has said who they are.
 func (s *Shard) advanceMuster(p *policy.Policy, conditions policy.Conditions) {
-	if call := s.muster.Call(); call == 0 || call != s.tenure.call || conditions.Placers == 0 || !p.Informed() {
+	if s.muster.HeardEnough() || s.muster.Call() != s.tenure.call || conditions.Placers == 0 || !p.Informed() {
 		return
 	}
 	count := s.muster.Advance(conditions.Elapsed, p)
@@ -73,9 +77,27 @@ func (s *Shard) advanceMuster(p *policy.Policy, conditions policy.Conditions) {
 		log = s.gate.config.Logger.Warn
 	}
 	if count.Over() && count.Needed > 0 {
-		log("the wait after a cold start is over, and no machine has shown a rollback",
+		log("the wait for machines after a cold start is over, and none has shown this shard a rollback",
 			"shard", s.id, "owners_heard", count.Present, "owners_wanted", count.Needed, "waited", count.Waited.Round(time.Millisecond))
 	}
+}
+
+// AwaitMuster waits until the shard's muster has heard enough, and reports whether the shard has been proved to be rolled back.
+// Its errors are Do's.
+func (s *Shard) AwaitMuster(ctx context.Context) (rolledBack bool, err error) {
+	// A muster that is over may date from before the snapshot from which this ledger has just resumed.
+	current := func() bool { return s.muster.Call() != 0 || s.gate.AwaitContinuity(ctx) }
+	for !current() || !s.muster.HeardEnough() {
+		if !s.IsLeader() {
+			return false, &replica.NotLeaderError{}
+		}
+		if !sleep.For(ctx, lookForWordEvery) {
+			return false, ctx.Err()
+		}
+	}
+	// The kernel is read only now, behind every entry in which the muster had a stamp judged.
+	err = s.Do(ctx, nil, func(k *kernel.Kernel, _ *policy.Policy) { rolledBack = k.RolledBack() })
+	return rolledBack, err
 }
 
 // takesTurns reports whether machines' requests may go into the log.

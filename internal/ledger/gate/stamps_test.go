@@ -34,7 +34,14 @@ func TestAColdShardHearsNoRequestUntilHalfOfTheOwnersHaveAnsweredItsCall(t *test
 	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Retry {
 		t.Errorf("with 24 of 50 owners, the verdict is %+v", verdict)
 	}
+	if r.shard.muster.HeardEnough() {
+		t.Error("24 of 50 owners are enough")
+	}
 	r.answerCall(call, 25)
+	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Retry || !r.shard.muster.HeardEnough() {
+		t.Errorf("with 25, and no word from the other shards, the verdict is %+v", verdict)
+	}
+	r.shard.muster.End(call)
 	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Answered {
 		t.Errorf("with 25, the verdict is %+v", verdict)
 	}
@@ -95,7 +102,7 @@ func TestAMusterBeginsOnceEveryLinkIsNewerThanTheLastWordOfOneThatIsLost(t *test
 	if g.detach(second); r.shard.muster.Call() == 0 {
 		t.Error("a link that opened beside a dead one passed for an old one")
 	}
-	r.shard.muster.Excuse(r.shard.muster.Call())
+	r.shard.muster.End(r.shard.muster.Call())
 	if g.detach(late); r.shard.muster.Call() == 0 {
 		t.Error("the last link's loss began no muster")
 	}

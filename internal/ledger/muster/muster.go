@@ -2,6 +2,9 @@
 //
 // Ledgers that went back in time together with their store are just as they once rightly were. Only machines remember more,
 // and a cheat forgets on purpose. So whoever comes first must get nothing until others have had their say.
+//
+// A stamp proves only its own shard's loss, while in the lost history any shard may have dealt the same documents.
+// So a muster that has heard enough goes on until every other shard's has too.
 package muster
 
 import (
@@ -31,6 +34,8 @@ type Census interface {
 // A Muster is one replica's of one shard. It is safe for concurrent use.
 type Muster struct {
 	call atomic.Uint64
+	// short is set while too few owners have answered the call.
+	short atomic.Bool
 
 	mu      sync.Mutex
 	present map[ident.Enrollment]bool
@@ -44,6 +49,7 @@ func (m *Muster) Begin() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.present, m.waited = map[ident.Enrollment]bool{}, 0
+	m.short.Store(true) // first, so that nobody sees the new call as heard
 	m.call.Store(binary.BigEndian.Uint64(call[:]) | 1)
 }
 
@@ -51,20 +57,24 @@ func (m *Muster) Begin() {
 // It is zero once the wait is over.
 func (m *Muster) Call() uint64 { return m.call.Load() }
 
+// HeardEnough reports whether the shard waits for no more machines. It may still wait for other shards.
+func (m *Muster) HeardEnough() bool { return !m.short.Load() }
+
 // Hear notes that a machine has answered a call. Its stamp must have been judged.
 func (m *Muster) Hear(call uint64, from ident.Enrollment) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if call != 0 && call == m.Call() {
+	if !m.HeardEnough() && call == m.Call() {
 		m.present[from] = true
 	}
 }
 
-// Excuse ends the wait under one call, and no later one, because the shard's start was not cold after all.
-func (m *Muster) Excuse(call uint64) {
+// End ends the wait under one call, and no later one: every shard has heard enough, or this one's start was not cold after all.
+func (m *Muster) End(call uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.call.CompareAndSwap(call, 0) {
+		m.short.Store(false)
 		m.present = nil
 	}
 }
@@ -78,7 +88,7 @@ type Count struct {
 // Over reports whether the shard has waited enough.
 func (c Count) Over() bool { return c.Present >= c.Needed || c.Waited >= Patience }
 
-// Advance adds time in which machines could have answered, and ends the wait if the count that it returns is Over.
+// Advance adds time in which machines could have answered. The muster has heard enough once the count that it returns is Over.
 func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -97,8 +107,10 @@ func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	m.waited += elapsed
 	count := Count{len(owners), needed, m.waited}
 	if count.Over() {
-		m.call.Store(0)
-		m.present = nil
+		m.short.Store(false)
+	}
+	if known == 0 {
+		m.call.Store(0) // No other shard waits for a machine either.
 	}
 	return count
 }

@@ -29,7 +29,7 @@ func TestItWaitsForHalfOfTheOwnersOrAFewHundred(t *testing.T) {
 			heard++
 			m.Hear(m.Call(), heard)
 		}
-		if heard != needed || m.Call() != 0 {
+		if heard != needed || !m.HeardEnough() {
 			t.Errorf("of %d owners it waited for %d", owners, heard)
 		}
 	}
@@ -43,14 +43,14 @@ func TestNoCheatOrPlacerCutsTheMinuteShort(t *testing.T) {
 	m.Advance(muster.Patience-time.Second, census(4))
 	m.Begin()
 	m.Hear(earlier, 3)
-	m.Excuse(earlier)
+	m.End(earlier)
 	for _, cheat := range []ident.Enrollment{1, 1, 1e6 + 1, 1e6 + 2, 77} {
 		m.Hear(m.Call(), cheat)
 	}
-	if count := m.Advance(muster.Patience-time.Second, census(4)); m.Call() == 0 {
+	if count := m.Advance(muster.Patience-time.Second, census(4)); m.HeardEnough() || m.Call() == 0 {
 		t.Fatalf("it is over at %+v", count)
 	}
-	if count := m.Advance(time.Second, census(4)); m.Call() != 0 {
+	if count := m.Advance(time.Second, census(4)); !m.HeardEnough() {
 		t.Errorf("it goes on at %+v", count)
 	}
 }
