@@ -122,6 +122,9 @@ func TestANewLinkBesideSilentOnesGetsNoKeyBeforeAMuster(t *testing.T) {
 	}
 	resumed.reads()
 	resumed.answerCall(r.shard.muster.Call(), 25)
+	if r.shard.muster.HeardEnough() {
+		r.shard.muster.End(r.shard.muster.Call()) // as the other shards' word would
+	}
 	if verdict, _ := resumed.send(r.forward(2, firstAsk)); verdict.Status != wire.Answered {
 		t.Errorf("after the muster, the verdict is %+v", verdict)
 	}
