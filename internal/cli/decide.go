@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/terminal"
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
@@ -224,7 +225,7 @@ func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unl
 
 // confirm asks the person at the terminal. A script must pass --yes.
 func (a *app) confirm(ctx context.Context, question string) error {
-	if !isTerminal(a.stdin) {
+	if !terminal.Is(a.stdin) {
 		return usageErrorf("this cannot be undone: add --yes to go ahead")
 	}
 	if _, err := fmt.Fprintf(a.stderr, "%s [y/N] ", question); err != nil {

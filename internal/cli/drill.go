@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"capline/internal/base/terminal"
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/lab/drill"
@@ -163,7 +164,7 @@ func (a *app) drillRandomCommand() *cobra.Command {
 			if replicas != 3 && replicas != 5 {
 				return usageErrorf("--replicas must be 3 or 5")
 			}
-			return writeJSON(a.stdout, scenario.Random(seed, replicas))
+			return terminal.WriteJSON(a.stdout, scenario.Random(seed, replicas))
 		},
 	}
 	cmd.Flags().Int64Var(&seed, "seed", 1, "the same seed gives the same file")

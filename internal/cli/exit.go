@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"capline/internal/base/terminal"
 	"capline/internal/proto/api"
 )
 
@@ -84,9 +85,9 @@ func (a *app) report(err error) int {
 	code := exitCode(err)
 	if a.json {
 		// Nothing is left to do if standard error is closed.
-		_ = json.NewEncoder(a.stderr).Encode(map[string]any{"error": printableLines(err.Error()), "exit_code": code})
+		_ = json.NewEncoder(a.stderr).Encode(map[string]any{"error": terminal.PrintableLines(err.Error()), "exit_code": code})
 	} else {
-		_, _ = fmt.Fprintln(a.stderr, "capline:", printableLines(err.Error()))
+		_, _ = fmt.Fprintln(a.stderr, "capline:", terminal.PrintableLines(err.Error()))
 	}
 	return code
 }

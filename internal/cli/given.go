@@ -10,7 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/terminal"
 	"capline/internal/base/words"
+	"capline/internal/customer/export"
 	"capline/internal/customer/jobdir"
 )
 
@@ -24,7 +26,7 @@ type givenReport struct {
 }
 
 func (a *app) givenCommand() *cobra.Command {
-	var ids idFlags
+	var ids export.IDChoice
 	cmd := &cobra.Command{
 		Use:   "given JOB... OWNER",
 		Short: "List the documents that one owner was given, over all their runs",
@@ -39,12 +41,12 @@ Where owners have digits for names, write a number as number:412.
 			return a.given(cmd.Context(), args[:len(args)-1], args[len(args)-1], ids)
 		},
 	}
-	ids.addTo(cmd)
+	addIDFlags(&ids, cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) given(ctx context.Context, names []string, owner string, ids idFlags) error {
+func (a *app) given(ctx context.Context, names []string, owner string, ids export.IDChoice) error {
 	c, jobs, err := a.connectToUploads(ctx, names)
 	if err != nil {
 		return err
@@ -68,9 +70,9 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids idFla
 	}
 	switch several := len(names) > 1; {
 	case a.json && several:
-		err = writeJSON(a.stdout, map[string]any{"document_count": documents, "group_count": groups, "cap_groups": caps, "uploads": reports})
+		err = terminal.WriteJSON(a.stdout, map[string]any{"document_count": documents, "group_count": groups, "cap_groups": caps, "uploads": reports})
 	case a.json:
-		err = writeJSON(a.stdout, reports[0])
+		err = terminal.WriteJSON(a.stdout, reports[0])
 	default:
 		err = writeIDs(a.stdout, reports, several, ids)
 		capIs := "The cap is"
@@ -124,19 +126,19 @@ func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, ow
 	return report, err
 }
 
-func writeIDs(w io.Writer, reports []givenReport, withJob bool, ids idFlags) error {
+func writeIDs(w io.Writer, reports []givenReport, withJob bool, ids export.IDChoice) error {
 	columns := 1
 	if withJob {
 		columns++
 	}
-	cells := sheet{ids: ids, onTerminal: isTerminal(w)}
+	cells := export.Sheet{IDs: ids, OnTerminal: terminal.Is(w)}
 	rows := [][]string{[]string{"id", "job"}[:columns]}
 	for _, report := range reports {
 		for _, id := range report.Documents {
-			if err := ids.check(id); err != nil {
+			if err := ids.Check(id); err != nil {
 				return err
 			}
-			rows = append(rows, []string{cells.idCell(id), report.Job.String()}[:columns])
+			rows = append(rows, []string{cells.IDCell(id), report.Job.String()}[:columns])
 		}
 	}
 	return csv.NewWriter(w).WriteAll(rows)

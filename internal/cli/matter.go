@@ -58,7 +58,7 @@ type matterAudit struct {
 }
 
 func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known, flags auditFlags) error {
-	if flags.save.path != "" || flags.manifest != "" || flags.owner != 0 || len(flags.against)+len(flags.runs) > 0 {
+	if flags.save.Path != "" || flags.manifest != "" || flags.owner != 0 || len(flags.against)+len(flags.runs) > 0 {
 		return usageErrorf("with several jobs only --cluster applies: audit each by itself for the other flags, and use `capline given` for one owner")
 	}
 	c, jobs, err := a.connectToUploads(ctx, args)

@@ -2,23 +2,19 @@ package cli
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-	"unicode"
-	"unicode/utf8"
 
-	"golang.org/x/term"
+	"capline/internal/base/terminal"
+	"capline/internal/customer/export"
 )
 
 // emit prints a command's result: value as one line of JSON with --json, and otherwise what text writes.
 func (a *app) emit(value any, text func(p *page)) error {
 	if a.json {
-		return writeJSON(a.stdout, value)
+		return terminal.WriteJSON(a.stdout, value)
 	}
 	var p page
 	text(&p)
@@ -30,7 +26,7 @@ func (a *app) emit(value any, text func(p *page)) error {
 func (a *app) notef(format string, args ...any) {
 	if !a.json {
 		// A note that cannot be shown is no reason to fail the command.
-		_, _ = fmt.Fprintln(a.stderr, printableLines(fmt.Sprintf(format, args...)))
+		_, _ = fmt.Fprintln(a.stderr, terminal.PrintableLines(fmt.Sprintf(format, args...)))
 	}
 }
 
@@ -50,7 +46,7 @@ type page struct {
 // linef adds one line. Line breaks are escaped like any other control character, so text cannot forge a line.
 func (p *page) linef(format string, args ...any) {
 	p.endTable()
-	p.text.WriteString(printable(fmt.Sprintf(format, args...)) + "\n")
+	p.text.WriteString(terminal.Printable(fmt.Sprintf(format, args...)) + "\n")
 }
 
 // row adds a line whose cells line up with those of the rows next to it.
@@ -60,7 +56,7 @@ func (p *page) row(cells ...any) {
 	}
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = printable(fmt.Sprint(cell))
+		texts[i] = terminal.Printable(fmt.Sprint(cell))
 	}
 	_, _ = io.WriteString(p.table, strings.Join(texts, "\t")+"\n") // a buffer takes everything
 }
@@ -77,65 +73,18 @@ func (p *page) bytes() []byte {
 	return p.text.Bytes()
 }
 
-// steers reports whether a character can move the cursor, start an escape sequence or reorder a line.
-func steers(r rune) bool {
-	return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
-}
-
-// printable spells out the characters of s that would steer a terminal, and replaces bytes that are not UTF-8.
-func printable(s string) string {
-	var out strings.Builder
-	for _, r := range s {
-		if steers(r) {
-			out.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
-		} else {
-			out.WriteRune(r)
-		}
-	}
-	return out.String()
-}
-
-// printableLines is printable for text whose line breaks are meant.
-func printableLines(s string) string {
-	lines := strings.Split(s, "\n")
-	for i, line := range lines {
-		lines[i] = printable(line)
-	}
-	return strings.Join(lines, "\n")
-}
-
-// writeJSON writes one line. It also escapes the steering characters that JSON allows bare, such as U+009B.
-func writeJSON(w io.Writer, value any) error {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	line := make([]byte, 0, len(data)+1)
-	for len(data) > 0 {
-		r, size := utf8.DecodeRune(data)
-		if r >= unicode.MaxASCII && steers(r) {
-			line = fmt.Appendf(line, `\u%04x`, r)
-		} else {
-			line = append(line, data[:size]...)
-		}
-		data = data[size:]
-	}
-	_, err = w.Write(append(line, '\n'))
-	return err
-}
-
-// isTerminal reports whether a stream is a person's terminal.
-func isTerminal(stream any) bool {
-	file, ok := stream.(*os.File)
-	return ok && term.IsTerminal(int(file.Fd()))
-}
-
 // terminalSafe passes on a stream of someone else's text, such as a module's standard error.
 type terminalSafe struct{ out io.Writer }
 
 func (t terminalSafe) Write(data []byte) (int, error) {
-	if _, err := io.WriteString(t.out, printableLines(strings.ReplaceAll(string(data), "\t", "    "))); err != nil {
+	if _, err := io.WriteString(t.out, terminal.PrintableLines(strings.ReplaceAll(string(data), "\t", "    "))); err != nil {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+// guard writes the files that the user names.
+func (a *app) guard() export.Guard {
+	home, _ := a.profile() // With no profile, every file counts as someone else's.
+	return export.Guard{Profile: home.Dir, Streams: []io.Writer{a.stdout, a.stderr}}
 }

@@ -13,6 +13,8 @@ import (
 	"unicode/utf8"
 
 	"capline/client"
+	"capline/internal/base/terminal"
+	"capline/internal/customer/export"
 	"capline/internal/customer/results"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -28,11 +30,11 @@ func FuzzTextCannotSteerATerminal(f *testing.F) {
 		p.linef("%s", text)
 		p.row(text, text)
 		var line bytes.Buffer
-		if err := writeJSON(&line, text); err != nil {
+		if err := terminal.WriteJSON(&line, text); err != nil {
 			t.Fatal(err)
 		}
 		if all := string(p.bytes()) + line.String(); strings.Count(all, "\n") != 3 || !utf8.ValidString(all) ||
-			strings.ContainsFunc(strings.ReplaceAll(all, "\n", ""), steers) {
+			strings.ContainsFunc(strings.ReplaceAll(all, "\n", ""), terminal.Steers) {
 			t.Errorf("%q came out as %q", text, all)
 		}
 		var back string
@@ -54,7 +56,7 @@ func TestHostileNamesCannotSteerTheStatusOrAnError(t *testing.T) {
 		t.Errorf("a name forged a line:\n%s", &out)
 	}
 	a.report(errors.New(hostile))
-	if strings.ContainsFunc(strings.ReplaceAll(out.String(), "\n", ""), steers) {
+	if strings.ContainsFunc(strings.ReplaceAll(out.String(), "\n", ""), terminal.Steers) {
 		t.Errorf("an escape got through: %q", &out)
 	}
 }
@@ -62,7 +64,7 @@ func TestHostileNamesCannotSteerTheStatusOrAnError(t *testing.T) {
 func TestCSVKeepsEveryRowOfALargeJob(t *testing.T) {
 	const rows, awkward = 20_000, `a "b", c`
 	var out bytes.Buffer
-	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(labelFlags{}, labelSource{each: func(_ *labelReport, write func(results.Label) error) (err error) {
+	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(export.Options{}, export.Source{Each: func(_ *export.Report, write func(results.Label) error) (err error) {
 		for range rows {
 			err = errors.Join(err, write(results.Label{ID: awkward, Label: "spam"}))
 		}
@@ -80,7 +82,7 @@ func TestAFailedDownloadLeavesTheOldFile(t *testing.T) {
 	if err := os.WriteFile(path, []byte("old"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	err := replaceFile(path, func(w io.Writer) error {
+	err := export.Guard{}.Write(export.Destination{Path: path, Overwrite: true}, func(w io.Writer) error {
 		_, err := io.WriteString(w, "half")
 		return errors.Join(err, lost)
 	})

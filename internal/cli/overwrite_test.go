@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
+	"capline/internal/customer/export"
 )
 
 func TestNotEvenOverwriteReplacesWhatTheCommandReadsOrAFileOfTheProfile(t *testing.T) {
@@ -143,22 +144,22 @@ func TestOutputIsReplacedOnlyAsAndWhereThisProfileWroteIt(t *testing.T) {
 
 func TestAFileThatAppearsOrChangesWhileTheOutputIsMadeStays(t *testing.T) {
 	a, dir := &app{home: t.TempDir()}, t.TempDir()
-	to := destination{path: filepath.Join(dir, "labels.csv")}
+	to := export.Destination{Path: filepath.Join(dir, "labels.csv")}
 	rows := func(w io.Writer) error {
 		_, err := io.WriteString(w, "rows")
 		return err
 	}
 	for _, wasWritten := range []bool{false, true} {
 		if wasWritten {
-			noError(t, os.Remove(to.path))
-			noError(t, a.writeOutput(to, rows))
+			noError(t, os.Remove(to.Path))
+			noError(t, a.guard().Write(to, rows))
 		}
-		noError(t, a.checkOutput(to))
-		err := a.writeOutput(to, func(w io.Writer) error {
-			noError(t, os.WriteFile(to.path, []byte("my only copy"), 0o600))
+		noError(t, a.guard().Check(to))
+		err := a.guard().Write(to, func(w io.Writer) error {
+			noError(t, os.WriteFile(to.Path, []byte("my only copy"), 0o600))
 			return rows(w)
 		})
-		if kept := must.Get(os.ReadFile(to.path)); exitCode(err) != exitUsage || string(kept) != "my only copy" || len(must.Get(os.ReadDir(dir))) != 1 {
+		if kept := must.Get(os.ReadFile(to.Path)); exitCode(err) != exitUsage || string(kept) != "my only copy" || len(must.Get(os.ReadDir(dir))) != 1 {
 			t.Errorf("the file has %q: %v", kept, err)
 		}
 	}

@@ -8,9 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/base/words"
-
 	"golang.org/x/term"
+
+	"capline/internal/base/terminal"
+	"capline/internal/base/words"
 )
 
 // A progressLine shows how far a long step has come, on standard error: redrawn in place on a terminal, as a
@@ -34,7 +35,7 @@ func (a *app) progressLine() *progressLine {
 	switch {
 	case a.json:
 		return &progressLine{out: io.Discard}
-	case isTerminal(a.stderr):
+	case terminal.Is(a.stderr):
 		return &progressLine{out: a.stderr, terminal: true}
 	}
 	return &progressLine{out: a.stderr, next: time.Now().Add(logLineEvery)}
@@ -48,7 +49,7 @@ func (l *progressLine) showf(format string, args ...any) {
 	if now.Before(l.next) {
 		return
 	}
-	text := printable(fmt.Sprintf(format, args...))
+	text := terminal.Printable(fmt.Sprintf(format, args...))
 	if l.terminal {
 		l.next = now.Add(redrawEvery)
 		l.draw([]rune(text))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 
@@ -82,12 +81,12 @@ func (f termsFlags) jobOptions(ctx context.Context, input *inputFlags) (jobdir.O
 	if options.Weight == 0 {
 		return options, usageErrorf("--weight must be above 0")
 	}
-	chosen, err := f.run.load(ctx, io.Discard)
+	chosen, err := f.run.load(ctx, nil)
 	if err != nil {
 		return options, err
 	}
 	input.readFor(chosen.program)
-	options.Function, options.Module, options.Data = chosen.spec, chosen.module, chosen.data
+	options.Function, options.Module, options.Data = chosen.Spec, chosen.Module, chosen.Data
 	_, err = options.Terms(1)
 	return options, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"capline/internal/base/terminal"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 )
@@ -93,7 +94,7 @@ const maxSecretBytes = 128 << 10
 
 // readSecret takes a token from standard input, which keeps it out of the shell's history and the process list.
 func (a *app) readSecret(what string) (string, error) {
-	if !isTerminal(a.stdin) {
+	if !terminal.Is(a.stdin) {
 		data, err := io.ReadAll(io.LimitReader(a.stdin, maxSecretBytes))
 		return strings.TrimSpace(string(data)), err
 	}

@@ -2,32 +2,27 @@ package cli
 
 import (
 	"context"
-	"errors"
 
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
 	"capline/internal/worker/function"
 )
 
 // tryModule is the trial that the client gives a module before a job opens, for a command that has no job.
 func (a *app) tryModule(ctx context.Context, chosen chosenFunction, in *intake.Input) error {
-	if chosen.spec.IsBuiltIn() {
+	if chosen.Spec.IsBuiltIn() {
 		return nil
 	}
 	var sample function.Sample
 	for docs, err := range in.All(ctx) {
 		if err != nil {
 			return err
-		} else if !sample.Add(textsOf(docs)) {
+		} else if !sample.Add(jobdir.ContentsOf(docs)) {
 			break
 		}
 	}
-	trial, err := function.Try(ctx, chosen.program, sample)
-	if errors.Is(err, function.ErrEnginesDiffer) {
-		return exitError{exitUsage, err}
-	} else if err == nil {
-		a.noteTrial(trial.Documents)
-	}
+	_, err := jobdir.TryOn(ctx, chosen.program, sample, a.noteTrial)
 	return err
 }
 
@@ -37,12 +32,4 @@ func (a *app) noteTrial(documents int) {
 	} else {
 		a.notef("The compiled function agrees with an interpreter on %s.", words.Count(documents, "document"))
 	}
-}
-
-func textsOf(docs []intake.Document) [][]byte {
-	texts := make([][]byte, len(docs))
-	for i, doc := range docs {
-		texts[i] = doc.Bytes
-	}
-	return texts
 }

@@ -78,16 +78,7 @@ func (j *Job) restoreFunction(ctx context.Context, options Options) error {
 }
 
 func (j *Job) saveRoll(s *Scanned) error {
-	r, w := io.Pipe()
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		w.CloseWithError(roll.Write(w, j.id, s.Sent, s.Kept))
-	}()
-	err := safefile.WriteFrom(j.Path(rollFile), r)
-	r.CloseWithError(err)
-	<-written
-	return err
+	return safefile.WriteWith(j.Path(rollFile), func(w io.Writer) error { return roll.Write(w, j.id, s.Sent, s.Kept) })
 }
 
 // HasRoll reports whether the job's folder should have a roll, without reading that.

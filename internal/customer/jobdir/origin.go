@@ -1,10 +1,11 @@
-package cli
+package jobdir
 
 import (
 	"bytes"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -12,15 +13,18 @@ import (
 	"path/filepath"
 	"strings"
 
+	"capline/internal/base/safefile"
 	"capline/internal/customer/intake"
-	"capline/internal/customer/jobdir"
 )
 
-// An origin is what an input calls its documents, which an overlay gives back to the review platform.
-type origin struct {
-	idColumn string
-	// families has each named family, by the digests of its documents' IDs.
-	families map[uint64]string
+// IDColumnSeparator joins the names of all columns that gave an ID. No heading has it.
+const IDColumnSeparator = "\x00"
+
+// An Origin is what an input calls its documents, which an overlay gives back to the review platform.
+type Origin struct {
+	IDColumn string
+	// Families has each named family, by the digests of its documents' IDs.
+	Families map[uint64]string
 }
 
 // originFile, in an upload's folder, holds the ID column's name, a run of familyBatches, and a checksum.
@@ -33,15 +37,15 @@ type familyBatch struct {
 	IDs   []uint64
 }
 
-func idColumnOf(in *intake.Input) string {
+func IDColumnOf(in *intake.Input) string {
 	if in.Unheaded {
 		return ""
 	}
-	return strings.Join(in.Columns.ID, idColumnSeparator)
+	return strings.Join(in.Columns.ID, IDColumnSeparator)
 }
 
-func originOf(in *intake.Input) (origin, error) {
-	o := origin{idColumnOf(in), map[uint64]string{}}
+func OriginOf(in *intake.Input) (Origin, error) {
+	o := Origin{IDColumnOf(in), map[uint64]string{}}
 	return o, eachFamilyBatch(in, func(b familyBatch) error {
 		o.add(b)
 		return nil
@@ -68,24 +72,24 @@ func eachFamilyBatch(in *intake.Input, take func(familyBatch) error) error {
 	return take(b)
 }
 
-func (o origin) add(b familyBatch) {
+func (o Origin) add(b familyBatch) {
 	ids := b.IDs
 	for i, name := range b.Names {
 		for _, id := range ids[:b.Sizes[i]] {
-			o.families[id] = name
+			o.Families[id] = name
 		}
 		ids = ids[b.Sizes[i]:]
 	}
 }
 
-func (o origin) familyOf(id string) string { return o.families[intake.DigestOfID([]byte(id))] }
+func (o Origin) FamilyOf(id string) string { return o.Families[intake.DigestOfID([]byte(id))] }
 
-// saveOrigin must come before the input is settled.
-func saveOrigin(local *jobdir.Job, in *intake.Input) error {
-	return replaceFile(filepath.Join(local.Dir(), originFile), func(w io.Writer) error {
+// SaveOrigin must come before the input is settled.
+func (j *Job) SaveOrigin(in *intake.Input) error {
+	return safefile.WriteWith(j.Path(originFile), func(w io.Writer) error {
 		sum := crc32.NewIEEE()
 		values := gob.NewEncoder(io.MultiWriter(w, sum))
-		if err := values.Encode(idColumnOf(in)); err != nil {
+		if err := values.Encode(IDColumnOf(in)); err != nil {
 			return err
 		}
 		if err := eachFamilyBatch(in, func(b familyBatch) error { return values.Encode(b) }); err != nil {
@@ -96,9 +100,9 @@ func saveOrigin(local *jobdir.Job, in *intake.Input) error {
 	})
 }
 
-// loadOrigin returns no families, not even an empty map, for a job that kept none.
-func loadOrigin(local *jobdir.Job, withFamilies bool) (o origin, err error) {
-	path := filepath.Join(local.Input().Dir(), originFile)
+// LoadOrigin returns no families, not even an empty map, for a job that kept none.
+func (j *Job) LoadOrigin(withFamilies bool) (o Origin, err error) {
+	path := filepath.Join(j.Input().Dir(), originFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return o, nil
@@ -107,16 +111,25 @@ func loadOrigin(local *jobdir.Job, withFamilies bool) (o origin, err error) {
 	}
 	end := len(data) - crc32.Size
 	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return o, exitErrorf(exitFailed, "%s is damaged: restore the job's folder from a backup, or remove that file", path)
+		return o, fmt.Errorf("%s is damaged: restore the job's folder from a backup, or remove that file", path)
 	}
 	rest := bytes.NewReader(data[:end])
 	values := gob.NewDecoder(rest)
-	o.families, err = map[uint64]string{}, values.Decode(&o.idColumn)
+	o.Families, err = map[uint64]string{}, values.Decode(&o.IDColumn)
 	for withFamilies && err == nil && rest.Len() > 0 {
 		var b familyBatch
 		if err = values.Decode(&b); err == nil {
 			o.add(b)
 		}
+	}
+	return o, err
+}
+
+// CheckedOrigin is loadOrigin, but fails for a job that had one and lacks it.
+func (j *Job) CheckedOrigin(withFamilies bool) (Origin, error) {
+	o, err := j.LoadOrigin(withFamilies)
+	if err == nil && j.HasRoll() && o.Families == nil {
+		err = fmt.Errorf("the folder %s lacks the names of its families", j.Dir())
 	}
 	return o, err
 }

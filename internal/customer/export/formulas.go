@@ -1,42 +1,37 @@
-package cli
+package export
 
 import (
 	"regexp"
 	"strings"
 
-	"github.com/spf13/cobra"
+	"capline/internal/base/terminal"
+	"capline/internal/proto/api"
 )
 
-// idFlags settle what becomes of an ID that a spreadsheet could run as a formula. Both ways can do harm, so neither is the default.
-type idFlags struct{ exact, guard bool }
+// IDChoice settle what becomes of an ID that a spreadsheet could run as a formula. Both ways can do harm, so neither is the default.
+type IDChoice struct{ Exact, Guard bool }
 
-func (f *idFlags) addTo(cmd *cobra.Command) {
-	cmd.Flags().BoolVar(&f.exact, "exact-ids", false, "in CSV and TSV, write IDs as they are, even if a spreadsheet could run one as a formula")
-	cmd.Flags().BoolVar(&f.guard, "guard-ids", false, "in CSV and TSV, put an apostrophe before an ID that a spreadsheet could run as a formula")
-	cmd.MarkFlagsMutuallyExclusive("exact-ids", "guard-ids")
-}
+func (f IDChoice) IsSettled() bool { return f.Exact || f.Guard }
 
-func (f idFlags) isSettled() bool { return f.exact || f.guard }
-
-// check refuses an ID that needs the user's choice.
-func (f idFlags) check(id string) error {
-	if f.isSettled() || spreadsheetText(id) == id {
+// Check refuses an ID that needs the user's choice.
+func (f IDChoice) Check(id string) error {
+	if f.IsSettled() || spreadsheetText(id) == id {
 		return nil
 	}
-	return usageErrorf(`a spreadsheet could run the ID %q as a formula, and guarding against that would change it. Choose:
+	return api.Errorf(api.Invalid, `a spreadsheet could run the ID %q as a formula, and guarding against that would change it. Choose:
   --exact-ids  writes IDs as they are, for a program or a review platform: do not open the file in a spreadsheet
   --guard-ids  puts an apostrophe before such IDs, for a spreadsheet: they no longer match the input's`, id)
 }
 
-// A sheet makes the cells of a table that a spreadsheet may open.
-type sheet struct {
-	ids        idFlags
-	onTerminal bool
+// A Sheet makes the cells of a table that a spreadsheet may open.
+type Sheet struct {
+	IDs        IDChoice
+	OnTerminal bool
 	// guarded counts the cells that got an apostrophe.
 	guarded int
 }
 
-func (s *sheet) cell(text string) string {
+func (s *Sheet) cell(text string) string {
 	safe := spreadsheetText(text)
 	if safe != text {
 		s.guarded++
@@ -44,17 +39,17 @@ func (s *sheet) cell(text string) string {
 	return s.shown(safe)
 }
 
-// idCell takes an ID that has passed ids.check.
-func (s *sheet) idCell(id string) string {
-	if s.ids.guard {
+// IDCell takes an ID that has passed ids.check.
+func (s *Sheet) IDCell(id string) string {
+	if s.IDs.Guard {
 		return s.cell(id)
 	}
 	return s.shown(id)
 }
 
-func (s *sheet) shown(text string) string {
-	if s.onTerminal {
-		return printable(text)
+func (s *Sheet) shown(text string) string {
+	if s.OnTerminal {
+		return terminal.Printable(text)
 	}
 	return text
 }

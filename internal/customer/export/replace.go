@@ -1,4 +1,4 @@
-package cli
+package export
 
 import (
 	"errors"
@@ -7,32 +7,29 @@ import (
 	"path/filepath"
 
 	"capline/internal/base/safefile"
+	"capline/internal/proto/api"
 )
 
 // replaceFile writes a file beside path and renames it, so that a run that fails leaves no half a file that
 // could pass for the whole. A link stays, and its target is replaced. A device or a pipe is written in place.
-func replaceFile(path string, fill func(io.Writer) error) error {
-	return replaceFileIf(path, fill, func(string) error { return nil })
-}
-
-// replaceFileIf asks allow last of all, when only the rename of the staged file is left.
-func replaceFileIf(path string, fill func(io.Writer) error, allow func(staged string) error) error {
+// It asks allow last of all, when only the rename of the staged file is left.
+func replaceFile(path string, fill func(io.Writer) error, allow func(staged string) error) error {
 	target, err := followLinks(path)
 	if err != nil {
-		return usageErrorf("cannot write %s: %w", path, err)
+		return api.Errorf(api.Invalid, "cannot write %s: %v", path, err)
 	}
 	// A link such as /dev/fd/3 leads to a file that is open already, and that its text need not name.
 	info, err := os.Stat(path)
 	if named, _ := os.Stat(target); err == nil && (!info.Mode().IsRegular() || !os.SameFile(info, named)) {
 		file, err := os.Create(path)
 		if err != nil {
-			return usageErrorf("cannot write the output: %w", err)
+			return api.Errorf(api.Invalid, "cannot write the output: %v", err)
 		}
 		return errors.Join(fill(file), file.Close())
 	}
 	staged, err := os.CreateTemp(filepath.Dir(target), ".capline-*")
 	if err != nil {
-		return usageErrorf("cannot write %s: %w", path, errors.Unwrap(err))
+		return api.Errorf(api.Invalid, "cannot write %s: %v", path, errors.Unwrap(err))
 	}
 	if err = fill(staged); err == nil && target != path && info != nil { // Others may read it where it lies.
 		err = staged.Chmod(info.Mode().Perm())
@@ -54,17 +51,17 @@ func replaceFileIf(path string, fill func(io.Writer) error, allow func(staged st
 }
 
 // streamOf returns the command's standard output or error if that is the file at path, and otherwise nil.
-func (a *app) streamOf(path string) io.Writer {
-	for _, stream := range []io.Writer{a.stdout, a.stderr} {
-		if isKeptStream(stream, path) {
+func (g Guard) streamOf(path string) io.Writer {
+	for _, stream := range g.Streams {
+		if IsKeptStream(stream, path) {
 			return stream
 		}
 	}
 	return nil
 }
 
-// isKeptStream reports whether a stream goes to path, to be read back. Nobody reads a terminal or /dev/null back.
-func isKeptStream(stream io.Writer, path string) bool {
+// IsKeptStream reports whether a stream goes to path, to be read back. Nobody reads a terminal or /dev/null back.
+func IsKeptStream(stream io.Writer, path string) bool {
 	file, hasFile := stream.(*os.File)
 	if !hasFile {
 		return false

@@ -1,4 +1,4 @@
-package cli
+package export
 
 import (
 	"bufio"
@@ -10,26 +10,28 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"capline/internal/base/terminal"
 	"capline/internal/customer/results"
+	"capline/internal/proto/api"
 )
 
-// A format is a way to write rows.
-type format string
+// A Format is a way to write rows.
+type Format string
 
 const (
-	csvFormat  format = "csv"
-	tsvFormat  format = "tsv"
-	datFormat  format = "dat"
-	jsonFormat format = "jsonl"
+	CSV       Format = "csv"
+	TSV       Format = "tsv"
+	DAT       Format = "dat"
+	JSONLines Format = "jsonl"
 )
 
 // isForSheets reports whether a spreadsheet may open the rows.
-func (f format) isForSheets() bool { return f == csvFormat || f == tsvFormat }
+func (f Format) isForSheets() bool { return f == CSV || f == TSV }
 
-// formatOfExtension includes the names that promise no format.
-var formatOfExtension = map[string]format{
-	".csv": csvFormat, ".tsv": tsvFormat, ".tab": tsvFormat, ".dat": datFormat,
-	".jsonl": jsonFormat, ".ndjson": jsonFormat, ".json": jsonFormat, "": csvFormat, ".txt": csvFormat,
+// FormatOfExtension includes the names that promise no format.
+var FormatOfExtension = map[string]Format{
+	".csv": CSV, ".tsv": TSV, ".tab": TSV, ".dat": DAT,
+	".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSONLines, "": CSV, ".txt": CSV,
 }
 
 // A rowLayout is the columns of some rows: the ID, label and problem, the function's fields, and then the extras.
@@ -49,7 +51,7 @@ type extra struct {
 type rowWriter func(label results.Label, extras []string) error
 
 // start writes any header, and returns what writes a row.
-func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(results.Label) error, error) {
+func (l rowLayout) start(out *bufio.Writer, f Format, s *Sheet) (func(results.Label) error, error) {
 	write, err := l.writer(out, f, s)
 	extras := make([]string, len(l.extras))
 	return func(label results.Label) error {
@@ -57,10 +59,10 @@ func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(results.La
 			extras[i] = e.of(label)
 		}
 		if err := checkRow(f, label, extras); err != nil {
-			return usageErrorf("the row of document %q %w", label.ID, err)
+			return api.Errorf(api.Invalid, "the row of document %q %v", label.ID, err)
 		}
 		if f.isForSheets() {
-			if err := s.ids.check(label.ID); err != nil {
+			if err := s.IDs.Check(label.ID); err != nil {
 				return err
 			}
 		}
@@ -69,15 +71,15 @@ func (l rowLayout) start(out *bufio.Writer, f format, s *sheet) (func(results.La
 }
 
 // checkRow refuses a row that would read back as something else.
-func checkRow(f format, label results.Label, extras []string) error {
-	if f == datFormat && strings.Contains(label.ID, "\r") {
+func checkRow(f Format, label results.Label, extras []string) error {
+	if f == DAT && strings.Contains(label.ID, "\r") {
 		return errNotInDAT
 	}
 	err := cmp.Or(checkReadsBack(f, label.ID), checkReadsBack(f, label.Label))
 	for _, text := range extras {
 		err = cmp.Or(err, checkReadsBack(f, text))
 	}
-	for i := 0; f == datFormat && i < len(label.Fields); i++ {
+	for i := 0; f == DAT && i < len(label.Fields); i++ {
 		err = cmp.Or(err, checkReadsBack(f, label.Fields[i].Text()))
 	}
 	return err
@@ -86,29 +88,31 @@ func checkRow(f format, label results.Label, extras []string) error {
 // Review platforms differ on whether a doubled quote stands for one, so DAT has no escapes to rely on.
 var errNotInDAT = errors.New("has þ, ®, U+0014 or a carriage return, which a DAT file cannot carry: write TSV or CSV")
 
-func checkReadsBack(f format, text string) error {
+func checkReadsBack(f Format, text string) error {
 	switch {
 	case !utf8.ValidString(text):
 		return fmt.Errorf("has %q, which an earlier capline took from an input that was not UTF-8: leave that column out", text)
-	case f == datFormat && strings.ContainsAny(text, "þ®\x14"):
+	case f == DAT && strings.ContainsAny(text, "þ®\x14"):
 		return errNotInDAT
 	}
 	return nil
 }
 
-func (l rowLayout) writer(out *bufio.Writer, f format, s *sheet) (rowWriter, error) {
+func (l rowLayout) writer(out *bufio.Writer, f Format, s *Sheet) (rowWriter, error) {
 	if err := checkReadsBack(f, l.idName); err != nil {
-		return nil, usageErrorf("the ID's heading %w, or name another with --id-heading", err)
+		return nil, api.Errorf(api.Invalid, "the ID's heading %v, or name another with --id-heading", err)
 	}
-	if f == jsonFormat {
-		return func(label results.Label, extras []string) error { return writeJSON(out, jsonRow{l, label, extras}) }, nil
+	if f == JSONLines {
+		return func(label results.Label, extras []string) error {
+			return terminal.WriteJSON(out, jsonRow{l, label, extras})
+		}, nil
 	}
 	table := csv.NewWriter(out) // It adopts the buffer, and has none of its own.
-	idCell, cell, writeRow := s.idCell, s.cell, table.Write
+	idCell, cell, writeRow := s.IDCell, s.cell, table.Write
 	switch f {
-	case tsvFormat:
+	case TSV:
 		table.Comma = '\t'
-	case datFormat:
+	case DAT:
 		cell = func(text string) string { return s.shown(datCell(text)) }
 		idCell, writeRow = cell, func(cells []string) error {
 			_, err := out.WriteString("þ" + strings.Join(cells, "þ\x14þ") + "þ\r\n")
@@ -150,11 +154,11 @@ type jsonRow struct {
 func (r jsonRow) MarshalJSON() ([]byte, error) {
 	row := []byte{'{'}
 	add := func(name string, value []byte) {
-		row = append(append(append(append(row, jsonText(name)...), ':'), value...), ',')
+		row = append(append(append(append(row, JsonText(name)...), ':'), value...), ',')
 	}
-	add(r.idName, jsonText(r.label.ID))
-	add("label", jsonText(r.label.Label))
-	add("problem", jsonText(problemOf(r.label))) // A dataframe takes its columns, and their types, from the first rows.
+	add(r.idName, JsonText(r.label.ID))
+	add("label", JsonText(r.label.Label))
+	add("problem", JsonText(problemOf(r.label))) // A dataframe takes its columns, and their types, from the first rows.
 	for i, name := range r.fields {
 		if i < len(r.label.Fields) {
 			add(name, r.label.Fields[i].Value)
@@ -163,12 +167,12 @@ func (r jsonRow) MarshalJSON() ([]byte, error) {
 		}
 	}
 	for i, e := range r.extras {
-		add(e.name, jsonText(r.texts[i]))
+		add(e.name, JsonText(r.texts[i]))
 	}
 	return append(row[:len(row)-1], '}'), nil
 }
 
-func jsonText(text string) []byte {
+func JsonText(text string) []byte {
 	encoded, _ := json.Marshal(text) // Any string can be written.
 	return encoded
 }

@@ -1,0 +1,68 @@
+// Package terminal keeps other people's text from steering a terminal.
+package terminal
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+)
+
+// Steers reports whether a character can move the cursor, start an escape sequence or reorder a line.
+func Steers(r rune) bool {
+	return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+}
+
+// Printable spells out the characters of s that would steer a terminal, and replaces bytes that are not UTF-8.
+func Printable(s string) string {
+	var out strings.Builder
+	for _, r := range s {
+		if Steers(r) {
+			out.WriteString(strings.Trim(strconv.QuoteRuneToASCII(r), "'"))
+		} else {
+			out.WriteRune(r)
+		}
+	}
+	return out.String()
+}
+
+// PrintableLines is printable for text whose line breaks are meant.
+func PrintableLines(s string) string {
+	lines := strings.Split(s, "\n")
+	for i, line := range lines {
+		lines[i] = Printable(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// WriteJSON writes one line. It also escapes the steering characters that JSON allows bare, such as U+009B.
+func WriteJSON(w io.Writer, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	line := make([]byte, 0, len(data)+1)
+	for len(data) > 0 {
+		r, size := utf8.DecodeRune(data)
+		if r >= unicode.MaxASCII && Steers(r) {
+			line = fmt.Appendf(line, `\u%04x`, r)
+		} else {
+			line = append(line, data[:size]...)
+		}
+		data = data[size:]
+	}
+	_, err = w.Write(append(line, '\n'))
+	return err
+}
+
+// Is reports whether a stream is a person's terminal.
+func Is(stream any) bool {
+	file, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}

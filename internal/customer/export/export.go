@@ -1,0 +1,182 @@
+// Package export writes rows as CSV, TSV, DAT or JSON Lines, so that they read back as they were and no spreadsheet runs one.
+// It replaces only files that could be made again.
+package export
+
+import (
+	"bufio"
+	"io"
+	"iter"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"capline/internal/base/terminal"
+	"capline/internal/customer/intake"
+	"capline/internal/customer/results"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/function"
+)
+
+// problemOf says why a document has no label, or why its label is in doubt.
+func problemOf(label results.Label) string {
+	switch label.State {
+	case results.Pending:
+		return "no result"
+	case results.Failed:
+		return label.Failure.String()
+	case results.Disputed:
+		return "disputed: independent owners later agreed on a different result"
+	case results.Unchecked:
+		return "unchecked: a merge showed its producer and checker to be one owner"
+	}
+	return ""
+}
+
+// A Report sums up the rows that a command wrote.
+type Report struct {
+	Documents int `json:"documents"`
+	Labelled  int `json:"labelled"`
+	// Local counts the labels of a job that this machine computed.
+	Local    int `json:"local,omitempty"`
+	Problems int `json:"problems"`
+	// Guarded counts the cells that got an apostrophe, so that no spreadsheet runs them.
+	Guarded int `json:"guarded_cells,omitempty"`
+	// Failed names each document that the function failed on.
+	Failed         []failedDocument `json:"failed,omitempty"`
+	Summary        function.Summary `json:"summary"`
+	SummaryProblem string           `json:"summary_problem,omitempty"`
+	// Claimed is no summary of the rows: see [client.Client.ClaimedSummary].
+	Claimed        string      `json:"claimed_summary,omitempty"`
+	CombinesDiffer bool        `json:"combines_differ,omitempty"`
+	Input          InputReport `json:"input,omitzero"`
+	Lacking        results.Tally
+	// StandIn tells that the built-in classifier made the labels.
+	StandIn bool `json:"stand_in,omitempty"`
+	// Unsound is the first job that has a row with a problem.
+	Unsound ident.Job
+	File    string `json:"file,omitempty"`
+}
+
+type failedDocument struct {
+	ID      string `json:"id"`
+	Problem string `json:"problem"`
+}
+
+// Options say where labels go and in what form. The commands results and try share them.
+type Options struct {
+	Destination
+	Format, IDHeading string
+	With              []string
+	SummaryOnly       bool
+	IDs               IDChoice
+	// Claimed is for results alone.
+	Claimed bool
+}
+
+// FormatFor checks the flags, and returns the format that they choose.
+func (f Options) FormatFor(jsonFlag bool) (Format, error) {
+	for _, column := range f.With {
+		if !slices.Contains([]string{WithFamily, withRun, withFunction}, column) {
+			return "", api.Errorf(api.Invalid, "--with takes family, run and function, not %q", column)
+		}
+	}
+	extension := strings.ToLower(filepath.Ext(f.Path))
+	named, isKnown := FormatOfExtension[extension]
+	switch {
+	case slices.Contains([]Format{CSV, TSV, DAT, JSONLines}, Format(f.Format)):
+		return Format(f.Format), nil
+	case f.Format != "":
+		return "", api.Errorf(api.Invalid, "--format must be csv, tsv, dat or jsonl, not %q", f.Format)
+	case !isKnown:
+		return "", api.Errorf(api.Invalid, "capline does not write %s files: end the name in .csv, .tsv, .dat or .jsonl, or choose one of those with --format", extension)
+	case f.Path == "" && jsonFlag:
+		return JSONLines, nil
+	}
+	return named, nil
+}
+
+// A Source has a row for each document.
+type Source struct {
+	// Fields names the values that the function gives a document besides its label.
+	Fields []string
+	// IDColumn is what the input called its IDs, if anything.
+	IDColumn             string
+	FamilyOf, FunctionOf func(results.Label) string
+	// ids, if set, has the rows' IDs beforehand. It leaves errors to each.
+	IDs iter.Seq[string]
+	// Each passes every row to write, and adds the function's own summary of them to the report.
+	Each func(report *Report, write func(results.Label) error) error
+}
+
+func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) error {
+	columns, err := flags.layoutOf(source, chosen)
+	if err == nil {
+		err = flags.CheckIDs(chosen, source.IDs)
+	}
+	if err != nil {
+		return err
+	}
+	r.Summary.Counts = map[string]uint64{}
+	buffer := bufio.NewWriterSize(w, 64<<10)
+	cells := Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}
+	write, err := columns.start(buffer, chosen, &cells)
+	if err != nil {
+		return err
+	}
+	if flags.SummaryOnly {
+		write = func(results.Label) error { return nil }
+	}
+	err = source.Each(r, func(label results.Label) error {
+		r.count(label)
+		return write(label)
+	})
+	if err != nil {
+		return err
+	}
+	r.Guarded = cells.guarded
+	return buffer.Flush()
+}
+
+// CheckIDs asks for a choice that the IDs need before any row is made, so that no work is lost and no pipe gets half a table.
+func (f Options) CheckIDs(chosen Format, ids iter.Seq[string]) error {
+	if ids == nil || f.SummaryOnly || f.IDs.IsSettled() || !chosen.isForSheets() {
+		return nil
+	}
+	for id := range ids {
+		if err := f.IDs.Check(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Report) count(label results.Label) {
+	if r.Documents++; label.Label != "" {
+		r.Labelled++
+		r.Summary.Counts[label.Label]++
+	}
+	if r.Lacking.Add(label.State, label.Kept); problemOf(label) != "" {
+		r.Problems++
+	}
+	switch label.State {
+	case results.Local:
+		r.Local++
+	case results.Failed:
+		r.Failed = append(r.Failed, failedDocument{label.ID, problemOf(label)})
+	}
+}
+
+// An InputReport says with --json what scan says in words.
+type InputReport struct {
+	Documents int            `json:"documents"`
+	Empty     int            `json:"empty_documents,omitempty"`
+	Skipped   int            `json:"skipped_files,omitempty"`
+	Own       []string       `json:"own_files,omitempty"`
+	Columns   intake.Columns `json:"columns,omitzero"`
+	Format    string         `json:"format,omitempty"`
+}
+
+func InputReportOf(in *intake.Input) InputReport {
+	return InputReport{in.Documents, in.Empty, in.Skipped, in.Own, in.Columns, in.Format()}
+}
