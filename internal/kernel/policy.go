@@ -79,6 +79,7 @@ type jobReader interface {
 	Combinable(group uint32) bool
 	Uncovered() uint32
 	LeastResultBytes() int64
+	StoredBytes() int64
 }
 
 // View returns a view that follows the job.

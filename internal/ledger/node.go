@@ -23,6 +23,7 @@ import (
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/custody"
+	"capline/internal/ledger/depot"
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/mesh"
@@ -123,8 +124,12 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 		return nil, err
 	}
 	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: n.escrow, Escrow: n.escrow, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
+	results, err := depot.Open(n.escrow, config.UploadsDir(), log)
+	if err != nil {
+		return nil, err
+	}
 	n.gate = gate.New(gate.Config{
-		Vault: n.vault, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
+		Vault: n.vault, Depot: results, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
 		BlobsUp: func() bool { return n.blobs.problem() == "" },
 	})

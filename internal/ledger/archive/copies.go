@@ -9,6 +9,7 @@ import (
 	"capline/internal/ledger/register"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 )
 
@@ -57,7 +58,7 @@ func isUnwanted(state *directory.State, key string) bool {
 		return false
 	case strings.HasPrefix(key, Prefix(id)):
 		return j.Place.Gone() || j.Place == directory.Archived && j.Archive != nil && j.Archive.Key != key
-	case strings.HasPrefix(key, ChargesPrefix(id)), strings.HasPrefix(key, SparePrefix(id)):
+	case strings.HasPrefix(key, ChargesPrefix(id)), strings.HasPrefix(key, SparePrefix(id)), strings.HasPrefix(key, job.SegmentsOf(id)):
 		return j.Place.Gone()
 	}
 	return false

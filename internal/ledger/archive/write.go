@@ -122,7 +122,7 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
 			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
-			highest = HighestOwner(j)
+			highest, archive.Results = HighestOwner(j), j.StoredBytes()
 		}
 	})
 	if err != nil || write == nil {

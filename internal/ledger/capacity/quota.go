@@ -32,7 +32,7 @@ func (u use) plus(other use, times int64) use {
 // useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
 func useOf(order *job.Order) use {
 	memory := order.Reservation()
-	return use{1, memory, uploaded(order) + memory}
+	return use{1, memory, uploaded(order) + memory + order.Terms.StoredRoom()}
 }
 
 func uploaded(order *job.Order) int64 {
@@ -58,7 +58,7 @@ func (r *Room) accounting(state *directory.State, now time.Time) accounting {
 		if j.Place == directory.Live {
 			u = useOf(&j.Order)
 		} else if j.Archive != nil {
-			u.stored += j.Archive.Bytes
+			u.stored += j.Archive.Bytes + j.Archive.Results
 		}
 		a.uses[j.Customer] = a.uses[j.Customer].plus(u, 1)
 	}

@@ -39,6 +39,7 @@ type query struct {
 	Exposures  bool
 	Checkpoint bool
 	Results    *api.ResultsRequest
+	Settled    *api.Position
 	Records    *api.RecordsRequest
 	Preview    roster.Merge
 	GivenTo    []ident.Enrollment
@@ -56,10 +57,11 @@ type finding struct {
 	Covered    int
 	Effect     job.MergeEffect
 	Groups     []uint32
-	// The attachment is a page of records, or one of results, which Next and More go with.
+	// The attachment is a page of records, or one of results, which More and either Next or Reached go with.
 	rpc.Attachment
-	Next ident.Task
-	More bool
+	Next    ident.Task
+	Reached api.Position
+	More    bool
 }
 
 var queryRPC = rpc.Path[query, finding]("/v1/control/query")
@@ -150,7 +152,7 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 }
 
 func (q *query) statusOnly() bool {
-	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Records == nil && q.Preview == nil && q.GivenTo == nil
+	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Settled == nil && q.Records == nil && q.Preview == nil && q.GivenTo == nil
 }
 
 func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err error) {
@@ -217,6 +219,9 @@ func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found 
 	switch {
 	case q.Results != nil:
 		found.Attached, found.Next, found.More = j.Results(q.Results.From, q.Results.MaxBytes)
+		return found, nil
+	case q.Settled != nil:
+		found.Attached, found.Reached, found.More = settledAfter(j, *q.Settled)
 		return found, nil
 	case q.Checkpoint && j.Ended():
 		ended := status(j)

@@ -71,6 +71,8 @@ func routes() map[string]handler {
 	handle(h, api.Exposures, paged, (*caller).exposures)
 	handle(h, api.GivenTo, slowPaged, (*caller).given)
 	handle(h, api.Results, paged, (*caller).results)
+	handle(h, api.Settled, paged, (*caller).settled)
+	handle(h, api.Segments, paged, (*caller).segments)
 	handle(h, api.Cancel, quick, (*caller).cancel)
 	handle(h, api.Resume, quick, (*caller).resume)
 	handle(h, api.Delete, slow, (*caller).delete)

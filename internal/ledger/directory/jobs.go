@@ -229,6 +229,8 @@ type Archive struct {
 	Job   ident.Job `json:"job"`
 	Key   string    `json:"key"`
 	Bytes int64     `json:"bytes"`
+	// Results is what the job's large results take beside it.
+	Results int64 `json:"results,omitempty"`
 	// Status is the job's after the first Merges of its own incarnation's MergeLog: see KeptStatusStands.
 	// It is left out if it has lists, which may be long.
 	Status *job.Status `json:"status,omitempty"`

@@ -36,7 +36,7 @@ func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failur
 		for key, err := range s.Blobs.Traces(ctx, folder) {
 			failures = errors.Join(failures, err)
 			var id ident.Job
-			for _, prefix := range []string{folder, "charges/", "manifests/"} {
+			for _, prefix := range []string{folder, "charges/", "manifests/", "results/"} {
 				key = strings.TrimPrefix(key, prefix)
 			}
 			name, _, _ := strings.Cut(key, "/")
@@ -61,6 +61,6 @@ func (s *Sweeper) removeLeftovers(ctx context.Context, id ident.Job) error {
 		return err
 	}
 	s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
-	_, err = s.removeBlobs(ctx, id)
+	_, err = s.removeBlobs(ctx, id, true)
 	return err
 }

@@ -24,6 +24,14 @@ type Witness [digestSize + stampSize]byte
 // Documents is the group's count of documents. It means something only once the witness is known to be Genuine.
 func (w Witness) Documents() int { return int(binary.BigEndian.Uint16(w[digestSize:])) }
 
+// ClaimedDocuments is the count of documents in a record's stamp, which only a ledger can check.
+func ClaimedDocuments(record []byte) int {
+	if len(record) < stampSize {
+		return 0
+	}
+	return int(binary.BigEndian.Uint16(record[len(record)-stampSize:]))
+}
+
 // RecordBound is the most bytes in the record of a plaintext of this length.
 func RecordBound(plaintext int) int { return padded(packedHeader+plaintext) + recordOverhead }
 

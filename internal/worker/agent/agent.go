@@ -190,7 +190,8 @@ type Agent struct {
 	shunned []ident.Job
 	missed  bool
 
-	pace pace
+	pace   pace
+	uplink uplink
 	// inputMoves counts the connections that have ended since a record last came whole.
 	inputMoves int
 }

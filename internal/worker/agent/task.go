@@ -60,6 +60,8 @@ type task struct {
 	// refused is the last wire.Piece.Refused for its input.
 	refused bool
 	report  exchange.Report
+	// uploaded is how much the ledger has of the report's records.
+	uploaded int
 }
 
 // move is the only way in which a task's stage changes, so that the tallies and the runner agree with it.
@@ -67,6 +69,7 @@ func (a *Agent) move(t *task, to stage) {
 	if t.stage == running {
 		a.runner.Drop(&t.work)
 	}
+	a.uplink.count(t, to)
 	a.tally[t.stage]--
 	t.lane.tally[t.stage]--
 	a.tally[to]++
@@ -86,7 +89,7 @@ func (a *Agent) settle(t *task, report exchange.Report, now moment) {
 	report.Job, report.Task = t.Job, t.Task
 	t.report = report
 	a.move(t, finished)
-	if t.lane.reportAt = min(t.lane.reportAt, now+reportWithin); t.Urgency() > 0 || report.Failure.Untried() {
+	if t.lane.reportAt = min(t.lane.reportAt, now+reportWithin); t.Urgency() > 0 || report.Failure.Untried() || a.uplink.waiting > a.uplink.slots*slotBytes/2 {
 		t.lane.reportAt = now
 	}
 }

@@ -73,7 +73,7 @@ func (m *Runner) nextRun() *run {
 		return nil
 	}
 	t := m.queue[0]
-	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)
+	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)+t.resultBytes()
 	modules := m.config.Loader.Claimed(func(module spec.Hash) bool { return module == t.Function.Module || m.isRunning(module) })
 	if m.taskBytes = t.Size + workspace + overhead; m.toStart(t)+overhead+modules > m.freeMemory() {
 		if len(m.runs) > 0 {
@@ -227,7 +227,8 @@ func (r *run) finish(result []byte) error {
 	m.loop.Unlock()
 	if sound {
 		r.save(due)
-		r.report.Sealed, r.report.Faulty = t.resultKey().Seal(t.Job, t.Task, result), function.Faulty(t.Function, result)
+		r.report.Sealed, r.report.Chunk = t.seal(result)
+		r.report.Faulty = function.Faulty(t.Function, result)
 	}
 	return err
 }

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+var (
+	// Settled lists a job's groups in the order in which they got their results.
+	Settled = Method[SettledRequest, SettledPage]{Name: "settled", Roles: customers}
+	// Segments reads the records of a job's large results.
+	Segments = Method[SegmentsRequest, SegmentBytes]{Name: "segments", Roles: customers}
+)
+
+// A Position is the place in a job's transcript after so many Events of one Record. The zero value is its start.
+type Position struct {
+	Record uint32 `json:"record"`
+	Events uint32 `json:"events"`
+}
+
+// A SettledRequest asks for the groups that were accepted or given up after a position.
+type SettledRequest struct {
+	Job   ident.Job `json:"job"`
+	After Position  `json:"after"`
+	// Partial is as in a ResultsRequest.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// A SettledPage has those up to Next. Unless More is set, that is all that were settled before the call.
+type SettledPage struct {
+	// Page is for job.ReadResults.
+	Page []byte
+	Next Position
+	More bool
+}
+
+// MarshalBinary spares results the cost of JSON.
+func (p SettledPage) MarshalBinary() ([]byte, error) {
+	return append(codec.AppendBool(codec.AppendUint(codec.AppendUint(nil, p.Next.Record), p.Next.Events), p.More), p.Page...), nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (p *SettledPage) UnmarshalBinary(data []byte) error {
+	r := codec.NewReader(data)
+	*p = SettledPage{Next: Position{codec.Uint[uint32](&r), codec.Uint[uint32](&r)}, More: r.Bool(), Page: append([]byte(nil), r.Rest()...)}
+	return r.Done()
+}
+
+// MaxExtents is the most in one SegmentsRequest. Together they may have PageBytes.
+const MaxExtents = 64
+
+// An Extent is a stretch of a segment.
+type Extent struct {
+	At     job.Location `json:"at"`
+	Length uint32       `json:"length"`
+}
+
+// A SegmentsRequest asks for some extents of a job's segments.
+type SegmentsRequest struct {
+	Job     ident.Job `json:"job"`
+	Extents []Extent  `json:"extents"`
+	// Doubted tells that an earlier answer did not match its digests. A ledger that has a copy then mends the store.
+	Doubted bool `json:"doubted,omitempty"`
+}
+
+// SegmentBytes are the extents' bytes, one after another.
+type SegmentBytes struct{ Bytes []byte }
+
+// MarshalBinary spares them the cost of JSON.
+func (s SegmentBytes) MarshalBinary() ([]byte, error) { return s.Bytes, nil }
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (s *SegmentBytes) UnmarshalBinary(data []byte) error {
+	s.Bytes = append([]byte(nil), data...)
+	return nil
+}
