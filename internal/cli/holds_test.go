@@ -213,7 +213,7 @@ var holdScenes = map[string]struct {
 		},
 	}},
 	"every owner ran out of time": {job.HoldParked, withASlowDocument(12), map[string]func(*heldJob){
-		"finish PATH --function-time 3600s":            isWholeHere,
+		"finish PATH --function-time 86400s":           isWholeHere,
 		"cancel && rerun --failed --function-time 60s": isWholeInARerun,
 		"resume --give-up": func(h *heldJob) {
 			finishesWith(exitIncomplete, "time limit")(h)

@@ -31,7 +31,7 @@ const (
 	LeastMemory    = 2*MaxGroupBytes + DefaultMemoryMiB<<20
 	MaxMemoryMiB   = 2048
 	DefaultSeconds = 60
-	MaxSeconds     = 3600
+	MaxSeconds     = 24 * 3600
 )
 
 // Spec says which function to run and under what limits. A zero setting means

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
 
@@ -16,15 +15,13 @@ type piece struct {
 	summary []byte
 }
 
-// runEach gives every document the time limit, and the group the longest that any job may set.
-func (p moduleProgram) runEach(ctx context.Context, docs [][]byte) ([]byte, error) {
-	return p.runOneByOne(ctx, docs, spec.MaxSeconds*time.Second)
+// runOneByOne has one limit for all of its calls, as the group had when it ran whole.
+func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, limit time.Duration) ([]byte, error) {
+	return p.runEach(sandbox.WithBudget(ctx, limit), docs)
 }
 
-// runOneByOne has one limit for all of its calls, so that a large group cannot hold a core without end.
-func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, limit time.Duration) ([]byte, error) {
-	ctx, stop := context.WithTimeoutCause(ctx, limit, sandbox.TimeError(limit))
-	defer stop()
+// runEach gives every document the time limit.
+func (p moduleProgram) runEach(ctx context.Context, docs [][]byte) ([]byte, error) {
 	pieces := make([]piece, len(docs))
 	for i, doc := range docs {
 		var err error

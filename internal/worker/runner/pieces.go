@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 
 	"capline/internal/worker/loop"
@@ -140,6 +141,9 @@ func (p *piece) perform() {
 	due := r.addUnsaved(p.Piece)
 	m.loop.Unlock()
 	r.save(due)
+	if log := m.loop.Log; log.Enabled(r.ctx, slog.LevelDebug) {
+		log.Debug("finished a document", "job", r.task.Job, "group", r.task.Task.Index(), "place", p.Place, "seconds", p.Took.Seconds())
+	}
 }
 
 func (p *piece) conclude(now loop.Moment) {

@@ -32,6 +32,8 @@ type process struct {
 	job ident.Job
 	// spent is set once it can take no more calls.
 	spent bool
+	// lastUsed is the time that its last request took.
+	lastUsed time.Duration
 
 	// The pool's watch shares these. overhead is what the process may take beyond its module's limit.
 	imageBytes, overhead  atomic.Int64
@@ -146,7 +148,7 @@ func (p *process) isUsable() bool {
 	}
 }
 
-func (p *process) call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
+func (p *process) askCall(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
 	send := func() error { return writeCall(p.in, operation, items) }
 	if p.stderr == nil {
 		return p.ask(ctx, limit, send)
@@ -165,12 +167,14 @@ func (p *process) call(ctx context.Context, limit time.Duration, operation Opera
 
 // ask sends a request and returns the answer. It ends the process if ctx ends or the limit passes first.
 func (p *process) ask(ctx context.Context, limit time.Duration, send func() error) ([]byte, error) {
-	timer, unwatch := time.AfterFunc(limit, p.kill), context.AfterFunc(ctx, p.kill)
+	meter, unwatch := startMeter(limit, p.processorTime, p.kill), context.AfterFunc(ctx, p.kill)
 	sendErr := send()
 	// A process that stopped reading may have said why.
 	kind, body, err := p.readAnswer()
-	late, abandoned := !timer.Stop(), !unwatch()
-	p.spent = p.spent || late || abandoned || err != nil || sendErr != nil
+	var late error
+	p.lastUsed, late = meter.stop()
+	abandoned := !unwatch()
+	p.spent = p.spent || late != nil || abandoned || err != nil || sendErr != nil
 	switch {
 	case err == nil && kind == kindDone:
 		return body, nil
@@ -182,8 +186,8 @@ func (p *process) ask(ctx context.Context, limit time.Duration, send func() erro
 	switch {
 	case abandoned:
 		return nil, context.Cause(ctx)
-	case late:
-		return nil, TimeError(limit)
+	case late != nil:
+		return nil, late
 	case p.crowdedOut.Load():
 		return nil, errCrowdedOut
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,14 @@ func privateBytes(pid int) int64 {
 	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
 	_, _ = fmt.Sscan(string(statm), &size, &resident, &shared)
 	return (resident - shared) * int64(pageBytes)
+}
+
+// processorTime reads the process's CPU clock, whose ID is made as by clock_getcpuclockid(3).
+func (p *process) processorTime() (time.Duration, bool) {
+	const scheduled = 2
+	var now unix.Timespec
+	err := unix.ClockGettime(^int32(p.command.Process.Pid)<<3|scheduled, &now)
+	return time.Duration(now.Nano()), err == nil
 }
 
 // standardStreams returns the pipes to the parent.

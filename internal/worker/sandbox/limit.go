@@ -1,0 +1,116 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// A time limit counts the processor time of the sandbox's process, on all of its threads. So a call is not ended because
+// the machine slept, was stopped, or gave its cores to the volunteer's own programs. Where the system does not tell
+// that time, the limit counts the time for which the worker was awake.
+const (
+	// readEvery is the longest gap between two readings. In a longer one the worker did not run.
+	readEvery = time.Second
+	// longestStall is how long a process may go without any processor time while the worker runs.
+	longestStall = 5 * time.Minute
+)
+
+var errStalled = fmt.Errorf("%w: its process did not run for %s", ErrBroken, longestStall)
+
+type budgetKey struct{}
+
+// WithBudget returns a context whose calls, made one after another, share one limit beside their own.
+func WithBudget(ctx context.Context, limit time.Duration) context.Context {
+	return context.WithValue(ctx, budgetKey{}, &budget{limit: limit})
+}
+
+type budget struct {
+	limit, spent time.Duration
+}
+
+// call runs an operation within its limit, and the context's budget, if it has one.
+func (p *process) call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
+	shared, _ := ctx.Value(budgetKey{}).(*budget)
+	if shared == nil {
+		return p.askCall(ctx, limit, operation, items)
+	}
+	left := shared.limit - shared.spent
+	if left <= 0 {
+		return nil, TimeError(shared.limit)
+	}
+	output, err := p.askCall(ctx, min(limit, left), operation, items)
+	shared.spent += p.lastUsed
+	if left < limit && ranOut(ctx, err) {
+		err = TimeError(shared.limit)
+	}
+	return output, err
+}
+
+// A meter ends a process when a request has had its time.
+type meter struct {
+	// clock reads the process's processor time. It fails where the system does not tell, and once the process has gone.
+	clock func() (_ time.Duration, ok bool)
+	kill  func()
+	limit time.Duration
+
+	mu    sync.Mutex
+	timer *time.Timer
+	// wait is what the timer was last set to, at setAt, and reading is the clock's last.
+	wait, reading, used, stalled time.Duration
+	setAt                        time.Time
+	stopped                      bool
+	verdict                      error
+}
+
+func startMeter(limit time.Duration, clock func() (time.Duration, bool), kill func()) *meter {
+	m := &meter{clock: clock, kill: kill, limit: limit, wait: min(limit, readEvery), setAt: time.Now()}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.reading, _ = clock()
+	m.timer = time.AfterFunc(m.wait, m.check)
+	return m
+}
+
+// count adds the time since the last reading, during which the worker was awake for at least so long.
+func (m *meter) count(awake time.Duration) {
+	switch now, ok := m.clock(); {
+	case !ok:
+		m.used += awake
+	case now == m.reading:
+		m.stalled += awake
+	default:
+		m.used, m.reading, m.stalled = m.used+now-m.reading, now, 0
+	}
+}
+
+func (m *meter) check() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.stopped {
+		return
+	}
+	m.count(m.wait)
+	switch {
+	case m.used >= m.limit:
+		m.verdict = TimeError(m.limit)
+	case m.stalled >= longestStall:
+		m.verdict = errStalled
+	default:
+		m.wait, m.setAt = min(max(m.limit-m.used, readEvery/100), readEvery), time.Now()
+		m.timer.Reset(m.wait)
+		return
+	}
+	m.kill()
+}
+
+// stop returns the time used, and why the meter has ended the process, if it has.
+func (m *meter) stop() (time.Duration, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stopped = true
+	m.timer.Stop()
+	m.count(min(time.Since(m.setAt), m.wait))
+	return m.used, m.verdict
+}
