@@ -23,6 +23,9 @@ const (
 	Reader = "capline/internal/lab/functiontest/testdata/reader"
 )
 
+// Tensors is the package of a reactor that uses every tensor operation.
+const Tensors = "capline/internal/lab/functiontest/testdata/tensors"
+
 var built struct {
 	sync.Mutex
 	modules map[string][]byte

@@ -35,7 +35,7 @@ func BenchmarkWorkarounds(b *testing.B) {
 		forCompiler = passes
 		m := must(newMachine(s, io.Discard))
 		must(0, m.compile(wasm))
-		must(0, m.start())
+		must(0, m.start(nil))
 		return func() float64 {
 			defer m.rewind()
 			began := time.Now()

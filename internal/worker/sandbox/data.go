@@ -4,27 +4,33 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/tetratelabs/wazero"
-	"github.com/tetratelabs/wazero/api"
 	"github.com/zeebo/xxh3"
+
+	"capline/guest/tensor"
 )
 
 // hostName is the import through which a module gets its data.
 const hostName = "capline"
 
+// maxDataInMemory is the most data that read_data gives.
+const maxDataInMemory = 1 << 30
+
 var (
-	errDataMissing = fmt.Errorf("%w: it reads data, and was given none", ErrBadModule)
-	errDataUnread  = fmt.Errorf("%w: it was given data, but is no reactor that calls read_data as it starts", ErrBadModule)
-	errDataMisread = fmt.Errorf("%w: it may call read_data once, as a reactor starts, with a multiple of %d at which its memory has room for the data", ErrBadModule, wasmPage)
-	errDataChanged = fmt.Errorf("%w: it wrote to its data as it started, and must copy what it changes", ErrBadModule)
+	errDataTooLarge = fmt.Errorf("%w: read_data gives at most %d GiB, and larger data is read through %s", ErrBadModule, maxDataInMemory>>30, tensor.Set)
+	errDataMissing  = fmt.Errorf("%w: it reads data, and was given none", ErrBadModule)
+	errDataUnread   = fmt.Errorf("%w: it was given data, but is no reactor that calls read_data as it starts", ErrBadModule)
+	errDataMisread  = fmt.Errorf("%w: it may call read_data once, as a reactor starts, with a multiple of %d at which its memory has room for the data", ErrBadModule, wasmPage)
+	errDataChanged  = fmt.Errorf("%w: it wrote to its data as it started, and must copy what it changes", ErrBadModule)
 )
 
 // A dataFile is a module's data. The zero value is none.
 type dataFile struct {
 	file *os.File
 	size int
+	// inMemory is its size if it lies in the module's memory.
+	inMemory int
 	// wanted is set while the module may ask for it.
 	wanted bool
 	placed placedData
@@ -90,17 +96,19 @@ func (d *dataFile) place(memory []byte, at uint64) error {
 }
 
 // checkImports refuses a module that would fail for want of data, or ignore it.
-func (d *dataFile) checkImports(code wazero.CompiledModule, reactor bool) error {
-	reads := slices.ContainsFunc(code.ImportedFunctions(), func(f api.FunctionDefinition) bool {
-		from, _, _ := f.Import()
-		return from == hostName
-	})
-	switch d.wanted = d.file != nil; {
-	case reads && !d.wanted:
+// One that reads its data takes it into its memory. One that maps it leaves it outside, and may have none.
+func (d *dataFile) checkImports(reads, maps, reactor bool) error {
+	switch {
+	case reads && d.file == nil:
 		return errDataMissing
-	case d.wanted && (!reads || !reactor):
+	case d.file == nil || maps && !reads:
+		return nil
+	case !reads || !reactor:
 		return errDataUnread
+	case d.size > maxDataInMemory:
+		return errDataTooLarge
 	}
+	d.wanted, d.inMemory = true, d.size
 	return nil
 }
 
@@ -109,7 +117,7 @@ func (d *dataFile) checkStarted(space []byte) error {
 	switch {
 	case d.wanted:
 		return errDataUnread
-	case d.file != nil && xxh3.Hash(space[d.placed.start:d.placed.end]) != d.sum:
+	case d.inMemory > 0 && xxh3.Hash(space[d.placed.start:d.placed.end]) != d.sum:
 		return errDataChanged
 	}
 	return d.placed.renew(space)

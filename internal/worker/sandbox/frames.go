@@ -43,11 +43,8 @@ type settings struct {
 	WantStderr                  bool
 	// OneCall spares the memory of an image. Trial says that no module will follow.
 	OneCall, Trial bool
-}
-
-// space is the most linear memory that the module may have: its limit, and whole pages for its data.
-func (s settings) space() uint64 {
-	return s.MemoryLimit + uint64(s.DataBytes+wasmPage-1)/wasmPage*wasmPage
+	// Instructions names the set for tensor operations.
+	Instructions string
 }
 
 // started answers the call that starts a module.
@@ -55,10 +52,15 @@ type started struct {
 	Interface int
 	// MemoryBytes is the size of its linear memory without its data. ImageBytes is what its image takes outside the process.
 	MemoryBytes, ImageBytes int64
+	UsesTensors             bool
 }
 
-// kindStart follows the module, and asks for its start-up code to be run.
-const kindStart = 0xff
+const (
+	// kindStart follows the module, and asks for its start-up code to be run. It has the parameters.
+	kindStart = 0xff
+	// kindCores may come before a call. It has no body, and in place of a length the cores for tensor operations.
+	kindCores = 0xfe
+)
 
 var failures = []error{ErrBroken, ErrNoRoom, ErrTrap, ErrMemoryLimit, ErrOutputTooLarge, ErrBadModule}
 

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"capline/internal/proto/ident"
+	"capline/internal/worker/tensorhost"
 )
 
 // Options are a machine's terms for a module.
@@ -22,6 +24,10 @@ type Options struct {
 	// DataPath, if set, names the module's data, whose DataBytes are apart from the limit. The file must not change.
 	DataPath  string
 	DataBytes int64
+	// Params are a reactor's standard input while it starts. They reach no disk.
+	Params []byte
+	// CodeCache, if set, is a folder of its own that keeps compiled modules from one run of the program to the next.
+	CodeCache string
 	// MayInterpret lets the module run where wazero has no compiler. The interpreter's stack is smaller, so it fails
 	// calls that other machines pass.
 	MayInterpret bool
@@ -68,6 +74,9 @@ func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit 
 // Interface is Command or Reactor.
 func (m *Module) Interface() int { return m.started.Interface }
 
+// UsesTensors reports whether the module imports the tensor operations.
+func (m *Module) UsesTensors() bool { return m.started.UsesTensors }
+
 // Call runs one operation on the items, and returns what the module printed. Nothing of one call reaches another.
 // Should that ever fail, no process serves two jobs. A worker may pass a zero job only for a call that has no items.
 func (m *Module) Call(ctx context.Context, job ident.Job, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
@@ -82,6 +91,9 @@ func (m *Module) Call(ctx context.Context, job ident.Job, limit time.Duration, o
 			return nil, m.blameMachine(ctx, err)
 		}
 		p.job = job
+		if m.UsesTensors() {
+			writeHeader(p.in, kindCores, coresOf(ctx))
+		}
 		return p.call(ctx, limit, operation, items)
 	}
 	output, err := call(m.pool.take(m, job), false)
@@ -102,12 +114,12 @@ func (m *Module) blameMachine(ctx context.Context, err error) error {
 
 // start returns a new process that is ready for calls, after telling ready what it learned.
 func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, ready func(s started, codeDir string)) (*process, error) {
-	dir, remove := m.code.layOut()
+	dir, remove := m.codeDir()
 	defer remove()
 	o := m.options
 	p, err := startProcess(ctx, settings{
 		MemoryLimit: o.MemoryLimit, DataPath: o.DataPath, DataBytes: o.DataBytes, MachineMemory: uint64(m.pool.Memory),
-		CodeDir: dir, MayInterpret: o.MayInterpret, MustInterpret: o.mustInterpret, OneCall: oneCall,
+		CodeDir: dir, MayInterpret: o.MayInterpret, MustInterpret: o.mustInterpret, OneCall: oneCall, Instructions: fastest().Name,
 	}, o.Stderr)
 	if err != nil {
 		return nil, err
@@ -123,7 +135,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	case errors.Is(err, ErrBroken) && p.diedOfItself():
 		err = fmt.Errorf("%w: the compiler ran out of it", ErrNoRoom)
 	case err == nil:
-		answer, err = p.ask(ctx, limit, func() error { return writeFrame(p.in, kindStart, nil) })
+		answer, err = p.ask(ctx, limit, func() error { return writeFrame(p.in, kindStart, o.Params) })
 	}
 	if err == nil && json.Unmarshal(answer, &s) != nil {
 		err = ErrBroken
@@ -140,11 +152,25 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	return p, nil
 }
 
+// codeDir returns the folder from which a new process takes the machine code, or where it leaves it.
+func (m *Module) codeDir() (dir string, remove func()) {
+	if dir := cachedCodeDir(m.options.CodeCache, m.wasm); dir != "" {
+		return dir, func() {}
+	}
+	return m.code.layOut()
+}
+
 // LeastOverhead is about what Go's runtime and the program take in each process.
 const LeastOverhead = 16 << 20
 
 // Overhead estimates a process's memory apart from its module's.
-func (m *Module) Overhead() int64 { return 2*m.code.size() + LeastOverhead }
+func (m *Module) Overhead() int64 {
+	overhead := 2*m.code.size() + LeastOverhead
+	if m.UsesTensors() {
+		overhead += tensorhost.ScratchBytes(runtime.NumCPU())
+	}
+	return overhead
+}
 
 // Bytes is what the Module itself holds.
 func (m *Module) Bytes() int64 { return int64(cap(m.wasm)) + m.code.size() }

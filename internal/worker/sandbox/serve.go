@@ -63,16 +63,16 @@ func (s server) serve() error {
 			return nil, err
 		}
 		// The module's time limit runs from this answer on, so the sandbox's own chores come before it.
-		garbage = newCollector(given.space())
+		garbage = newCollector(m.space())
 		return nil, m.confine()
 	}); err != nil {
 		return err
 	}
-	if err := s.answer(func([]byte) ([]byte, error) {
-		if err := m.start(); err != nil {
+	if err := s.answer(func(params []byte) ([]byte, error) {
+		if err := m.start(params); err != nil {
 			return nil, err
 		}
-		return json.Marshal(started{m.interfaceVersion(), int64(m.memory.size) - given.DataBytes, m.imageBytes()})
+		return json.Marshal(started{m.interfaceVersion(), int64(m.memory.size - m.data.inMemory), m.imageBytes(), m.tensors != nil})
 	}); err != nil {
 		return err
 	}
@@ -101,6 +101,10 @@ func (s server) serveCall(m *machine) error {
 	operation, size, err := readHeader(s.in)
 	if err != nil {
 		return err
+	}
+	if operation == kindCores {
+		m.useCores(size)
+		return nil
 	}
 	input := &io.LimitedReader{R: s.in, N: int64(size)}
 	output, failure := m.call(Operation(operation), input)
