@@ -25,8 +25,8 @@ func (d doubter) RoundTrip(r *http.Request) (*http.Response, error) {
 	if roots == nil && tagged && (r.Method == http.MethodGet || r.Method == http.MethodHead) {
 		return answer, nil // The body is a blob, which may hold anything.
 	}
-	body, err := io.ReadAll(io.LimitReader(answer.Body, maxDocument))
-	if _ = answer.Body.Close(); err != nil {
+	body, err := readAndClose(answer.Body)
+	if err != nil {
 		return nil, err
 	}
 	var document struct{ XMLName xml.Name }

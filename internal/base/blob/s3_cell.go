@@ -46,6 +46,8 @@ type tidiness struct {
 	gap, wait int
 }
 
+const codeContended = "ConditionalRequestConflict"
+
 // errContended is the store's word that another write was under way. It says nothing of the condition.
 var errContended = fmt.Errorf("%w, or is changing it", ErrChanged)
 
@@ -129,7 +131,7 @@ func (b bucket) swap(ctx context.Context, key, name string, old Version, value [
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == minio.PreconditionFailed || refusal.Code == minio.NoSuchKey:
 		return "", blobError(key, ErrChanged)
-	case refusal.Code == "ConditionalRequestConflict":
+	case refusal.Code == codeContended:
 		return "", blobError(key, errContended)
 	case refusal.Code == "SlowDown" || refusal.StatusCode == http.StatusTooManyRequests:
 		return "", fmt.Errorf("%w: %w", ErrThrottled, b.explain(key, err))

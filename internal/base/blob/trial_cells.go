@@ -160,7 +160,7 @@ func (t *cellTrial) race(ctx context.Context) (err error) {
 	}
 	var won [2]Version
 	t.locks, err = race("If-Match", ErrChanged, func(racer int) error {
-		version, err := t.store.Swap(ctx, t.key, t.version, []byte(rand.Text()))
+		version, err := t.store.Swap(unhedged(ctx), t.key, t.version, []byte(rand.Text()))
 		if err == nil {
 			won[racer] = version
 		}

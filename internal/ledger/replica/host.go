@@ -74,7 +74,7 @@ type Host struct {
 
 // hosted is a Group of any outcome type.
 type hosted interface {
-	tick(count int64, standing wire.Standing)
+	tick(count int64, standing wire.Standing) (storeAils bool)
 	leadsForAnother() bool
 	writeOverdue() bool
 	diskWait() time.Duration
@@ -115,7 +115,7 @@ func NewHost(config Config) (*Host, error) {
 func (h *Host) tickGroups() {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
-	wasSlow := false
+	wasSlow, storeAils := false, false
 	for count := int64(0); h.ctx.Err() == nil; count++ {
 		due := <-ticker.C
 		now, groups := time.Now(), h.openGroups()
@@ -135,14 +135,16 @@ func (h *Host) tickGroups() {
 		} else if h.config.Handicap != nil {
 			handicap = max(handicap, h.config.Handicap())
 		}
-		standing := wire.Standing{Handicap: handicap}
+		standing := wire.Standing{Handicap: handicap, StoreAils: storeAils}
 		for _, g := range groups {
 			if g.leadsForAnother() {
 				standing.Surplus++
 			}
 		}
+		storeAils = false
 		for _, g := range groups {
-			g.tick(count, standing)
+			ails := g.tick(count, standing)
+			storeAils = storeAils || ails
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 	markTimeout = 3 * time.Second
 )
 
-var errStoreHangs = errors.New("it is too slow to answer")
+var errStoreHangs = core.ErrMarkSlow
 
 // Marks says where a host's groups keep their marks. All hosts of a group must agree on it.
 type Marks struct {
@@ -78,10 +78,12 @@ func (c *markCell) call(work func(context.Context) storedMark) storedMark {
 	})
 	select {
 	case stored := <-done:
-		return stored
+		if stored.err == nil || ctx.Err() == nil {
+			return stored
+		}
 	case <-ctx.Done():
-		return storedMark{err: errStoreHangs}
 	}
+	return storedMark{err: errStoreHangs}
 }
 
 // awaitStoreCalls lets the writes that were left behind end before the host does. A hung mount must not keep it from closing.

@@ -16,7 +16,7 @@ import (
 // to show that it is there, or one byte to confirm a snapshot.
 const (
 	protocolMagic   = "CAPLRAFT"
-	protocolVersion = 4
+	protocolVersion = 5
 	greetingSize    = len(protocolMagic) + 2 + 2*4
 	maxMessageSize  = 2 * MaxCommand
 

@@ -15,7 +15,7 @@ func TestAGreetingNamesWhatIsWrong(t *testing.T) {
 	newer[len(protocolMagic)]++
 	for want, sent := range map[string][]byte{
 		"does not speak":  []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n"),
-		"version 5":       newer,
+		"version 6":       newer,
 		"expects node 3 ": greeting{from: 1, to: 3}.encode(),
 	} {
 		if _, err := readGreeting(bytes.NewReader(sent), 2); err == nil || !strings.Contains(err.Error(), want) {

@@ -215,6 +215,20 @@ func TestTheLeadGoesToANodeThatReachesTheStore(t *testing.T) {
 	}
 }
 
+func TestALeaderKeepsTheLeadWhileEveryNodesStoreIsAsSlow(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newFixture(Options{Seed: seed, Nodes: 3}, 3)
+		f.timeToConfirm(t)
+		leader := f.Leader()
+		f.Conditions.Store = 8 * time.Second
+		for range 300 {
+			if f.Run(100 * time.Millisecond); f.Leader() != leader {
+				t.Fatalf("seed %d: node %d gave up the lead", seed, leader)
+			}
+		}
+	}
+}
+
 func TestAnElectionFinishesOnAVerySlowStore(t *testing.T) {
 	for seed := range uint64(20) {
 		f := newFixture(Options{Seed: seed, Nodes: 3}, 3)

@@ -37,8 +37,12 @@ const (
 	// The mark is read now and then, so that a replica knows what it could do if it had to lead.
 	readMarkEvery, readMarkWithoutLeader = second, second / 4
 	retryMarkAfter                       = second / 10
-	// A leader makes way for one that may have a better line to the store after failures or a silence this long.
+	// A leader makes way for one that has a better line to the store after failures or a silence this long.
 	markFailsAfter, markHangsAfter = second, 3 * second
+	// If none has, it holds on for this much longer. The store then counts as down, which callers learn from a group with no leader.
+	holdOnFor = 7 * second
+	// A node's store ails for a time after a call has failed, or has taken ailsAfter.
+	ailsAfter, ailsFor = second, 10 * second
 	// After a failed write a replica lets the others campaign first, and for much longer is not handed the lead.
 	unwritableYields, unwritableUnfit = 2 * second, 60 * second
 	// answersWithin is the longest silence of a peer that may be handed the lead.

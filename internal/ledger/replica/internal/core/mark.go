@@ -24,6 +24,7 @@ type MarkStore interface {
 var (
 	ErrMarkMoved = errors.New("another replica has moved the mark")
 	ErrMarkLost  = errors.New("its mark in the blob store is missing or damaged")
+	ErrMarkSlow  = errors.New("it is too slow to answer")
 	errMarkStuck = errors.New("the store has not answered, or refuses the write's condition")
 )
 
@@ -60,10 +61,31 @@ type marks struct {
 	readErr, writeErr error
 	// unwritableAt is when a write last failed in a store that can be read. It may be zero.
 	unwritableAt ticks
+	ailsUntil    ticks
+}
+
+// StoreAils reports whether a call of this replica's to the store has lately failed, or been very slow.
+func (r *Replica[T]) StoreAils() bool { return r.now < r.marks.ailsUntil }
+
+// givesUpForStore reports whether a leader should stop waiting for its mark. An election would only add to the wait
+// if every peer's store were as slow.
+func (r *Replica[T]) givesUpForStore() bool {
+	m := &r.marks
+	if m.deadline == 0 || r.now < m.deadline {
+		return false
+	}
+	down := m.readErr != nil && !errors.Is(m.readErr, ErrMarkSlow) || r.now >= m.deadline+holdOnFor
+	return down || slices.ContainsFunc(r.active.Voters, func(voter wire.Member) bool {
+		return voter.Node != r.config.Node && r.heardLately(voter.Node) && !r.peer(voter.Node).StoreAils
+	})
 }
 
 func (r *Replica[T]) tickMark() {
-	if m := &r.marks; r.leads() && m.deadline != 0 && r.now >= m.deadline {
+	m := &r.marks
+	if err := cmp.Or(m.readErr, m.writeErr); err != nil && !errors.Is(err, ErrMarkLost) && r.now <= m.retryAt || m.busy && r.now-m.readAt >= ailsAfter {
+		m.ailsUntil = r.now + ailsFor
+	}
+	if r.leads() && r.givesUpForStore() {
 		r.config.Logger.Warn("giving up the lead, because the mark cannot be written", "error", cmp.Or(m.readErr, m.writeErr, errMarkStuck))
 		r.enterTerm(r.hard.Term + 1)
 		r.flush()

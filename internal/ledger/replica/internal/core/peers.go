@@ -160,9 +160,11 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 }
 
 func (r *Replica[T]) envelope(toBoot uint64) *wire.Message {
+	standing := r.succession.Standing
+	standing.StoreAils = standing.StoreAils || r.StoreAils()
 	return &wire.Message{
 		Group: r.config.Group, From: r.config.Node, FromBoot: r.boot, ToBoot: toBoot,
-		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Standing: r.succession.Standing,
+		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Standing: standing,
 		Fit: r.recovery.cleared && !r.retiring && r.storeWorks(unwritableUnfit) &&
 			r.applied >= r.snapshots.current.Index && r.log.WeightAfter(r.applied) < 2*nearBytes,
 	}

@@ -20,4 +20,6 @@ type Standing struct {
 	Handicap Handicap
 	// Surplus counts the groups that it leads in place of their preferred leaders.
 	Surplus uint16
+	// StoreAils says that a call of its to the store of marks has lately failed, or been very slow.
+	StoreAils bool
 }

@@ -58,6 +58,7 @@ const (
 	flagLost
 	flagReject
 	flagFencing
+	flagStoreAils
 	// standingUnit is the lowest of the handicap's three bits. The surplus is above them.
 	standingUnit
 )
@@ -75,7 +76,7 @@ func (m *Message) Bulk() bool { return m.Raft.GetType() == pb.MsgApp }
 // Append appends the encoding of m. A snapshot travels apart from its message.
 func (m *Message) Append(b []byte) []byte {
 	b = AppendUints(b, uint64(m.Group), m.FromBoot, m.ToBoot, m.Lineage, m.MembershipIndex)
-	flags := flagIf(m.Fit, flagFit) | (uint64(m.Handicap)+8*uint64(m.Surplus))*standingUnit
+	flags := flagIf(m.Fit, flagFit) | flagIf(m.StoreAils, flagStoreAils) | (uint64(m.Handicap)+8*uint64(m.Surplus))*standingUnit
 	if r := m.Report; r != nil {
 		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost) | flagIf(r.Fencing, flagFencing)
 		b = AppendUints(b, flags, r.Round, r.Answers, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
@@ -95,7 +96,7 @@ func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
 		FromBoot: d.Uint(), ToBoot: d.Uint(), Lineage: d.Uint(), MembershipIndex: d.Uint(),
 	}
 	flags := d.Uint()
-	m.Fit, m.Standing = flags&flagFit != 0, Standing{Handicap(flags / standingUnit % 8), uint16(flags / standingUnit / 8)}
+	m.Fit, m.Standing = flags&flagFit != 0, Standing{Handicap(flags / standingUnit % 8), uint16(flags / standingUnit / 8), flags&flagStoreAils != 0}
 	if flags&flagReport != 0 {
 		m.Report = &Report{
 			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0, Fencing: flags&flagFencing != 0,
