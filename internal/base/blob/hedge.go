@@ -37,7 +37,7 @@ func newHedge(next http.RoundTripper) *hedge {
 
 type unhedgedKey struct{}
 
-// unhedged is for a trial of how the store treats exactly the requests that are made.
+// unhedged is for a trial, which must know each request that is made, and for work that is not worth a repeat.
 func unhedged(ctx context.Context) context.Context {
 	return context.WithValue(ctx, unhedgedKey{}, true)
 }

@@ -170,7 +170,7 @@ func (b bucket) dropVersions(ctx context.Context, key string, old, present Versi
 
 // dropStrays has a share of the swap's time only, since the swap has succeeded and is awaited.
 func (b bucket) dropStrays(ctx context.Context, key string, present Version) error {
-	ctx, cancel := context.WithTimeout(ctx, strayTimeout)
+	ctx, cancel := context.WithTimeout(unhedged(ctx), strayTimeout)
 	defer cancel()
 	older := false
 	for object, err := range b.objects(ctx, key, true) {
