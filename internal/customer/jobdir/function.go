@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"capline/internal/proto/api"
@@ -13,7 +15,16 @@ import (
 )
 
 // modules is shared, so that a module is compiled once for its job's terms and its results.
-var modules = &function.Loader{MayInterpret: true}
+var modules = newLoader(nil)
+
+// newLoader keeps compiled modules for later commands, if the user has a folder for caches.
+func newLoader(stderr io.Writer) *function.Loader {
+	loader := &function.Loader{Stderr: stderr, MayInterpret: true}
+	if caches, err := os.UserCacheDir(); err == nil {
+		loader.CodeCache = filepath.Join(caches, "capline", "code")
+	}
+	return loader
+}
 
 // A Function is what a run computes: its terms, and the files that those pin. The built-in classifier has no files.
 // Every command, and every call of the client, loads a function that it was given through this type.
@@ -33,7 +44,7 @@ func (f Function) Pin(ctx context.Context, stderr io.Writer) (_ Function, progra
 	}
 	loader := modules
 	if stderr != nil {
-		loader = &function.Loader{Stderr: stderr, MayInterpret: true}
+		loader = newLoader(stderr)
 	}
 	f.Spec, program, err = loader.LoadNew(ctx, f.Spec, f.Module, f.Data)
 	if err != nil && !errors.Is(err, function.ErrSandbox) && ctx.Err() == nil {

@@ -35,7 +35,7 @@ func sampleRequest() *exchange.Request {
 
 func sampleReply() *exchange.Reply {
 	return &exchange.Reply{Seq: 300, Proof: exchange.Proof{9}, Advice: exchange.Advice{Prompt: true, Pace: exchange.Pace{Time: 900, Tasks: 7}}, Parts: []exchange.Part{
-		{Job: ident.Job{1}, Input: ident.Job{1}, Function: spec.Spec{Module: [32]byte{5}, MemoryMiB: 64, Seconds: 9, Format: spec.Current, ResultBytes: 300, SummaryBytes: 20}, Grants: []exchange.Grant{
+		{Job: ident.Job{1}, Input: ident.Job{1}, Function: spec.Spec{Module: [32]byte{5}, Needs: spec.Tensors, MemoryMiB: 64, Seconds: 9, Format: spec.Current, ResultBytes: 300, SummaryBytes: 20}, Grants: []exchange.Grant{
 			{Task: ident.GroupTask(7), Key: [32]byte{1}},
 			{Task: ident.CombineTask(1), Key: [32]byte{2}, Inputs: []exchange.Input{{Group: 3, Key: [32]byte{3}, Sealed: []byte("result")}}},
 		}},
@@ -79,8 +79,8 @@ func TestMessagesReadBackOnlyWhenWhole(t *testing.T) {
 func TestAbilitiesThatAShardDoesNotKnowAreSkipped(t *testing.T) {
 	for names, noModules := range map[string]bool{"\x02\x06avx512\x04wasi": false, "\x01\x06avx512": true} {
 		var read exchange.Request
-		data := bytes.Replace((&exchange.Request{Seq: 1}).Append(nil), []byte("\x01\x04wasi"), []byte(names), 1)
-		if err := read.Decode(data); err != nil || read.NoModules != noModules {
+		data := bytes.Replace((&exchange.Request{Seq: 1, Lacks: spec.AllAbilities}).Append(nil), []byte("\x01\x04wasi"), []byte(names), 1)
+		if err := read.Decode(data); err != nil || read.NoModules != noModules || read.Lacks != spec.AllAbilities {
 			t.Errorf("%q reads as %+v, %v", names, read, err)
 		}
 	}

@@ -53,6 +53,8 @@ type Spec struct {
 	// Large results have their records in the blob store. With Varies, the records' length is rounded, and not fixed.
 	Large  bool `json:"large,omitzero"`
 	Varies bool `json:"varies,omitzero"`
+	// Needs is what a machine must be able to do to run the module. The client sets it.
+	Needs Abilities `json:"needs,omitzero"`
 	// Data is the file that the module reads, if it has one.
 	Data Data `json:"data,omitzero"`
 }
@@ -82,6 +84,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a function's time limit is at most %d seconds, not %d", MaxSeconds, s.Seconds)
 	case s.Format > OneByOne:
 		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, OneByOne)
+	case s.Needs&^AllAbilities != 0:
+		return errors.New("the function needs an ability that this capline does not know: upgrade it")
 	case s.ResultBytes > MaxResultBytes:
 		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
 	case s.SummaryBytes > MaxSummaryBytes:

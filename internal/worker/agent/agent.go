@@ -27,6 +27,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/pki"
+	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/datacache"
 	"capline/internal/worker/fetcher"
@@ -75,12 +76,13 @@ type Config struct {
 	Hooks        Hooks
 
 	// For tests: haste halves the long waits so many times, jobRest and dataRest are the first rests from a job and from data,
-	// and the others stand in for pki.Client.Siblings and function.SandboxReady.
+	// and the others stand in for pki.Client.Siblings, function.SandboxReady and function.Lacking.
 	haste        uint
 	jobRest      time.Duration
 	dataRest     time.Duration
 	siblings     func(context.Context, string, net.Addr) []string
 	sandboxReady func(context.Context) error
+	lacking      func() (spec.Abilities, error)
 }
 
 // Hooks let a program watch an agent, or stand between it and its work. Any may be nil.
@@ -154,6 +156,7 @@ type Agent struct {
 	placers  []string
 	log      *slog.Logger
 	instance uint64
+	lacks    spec.Abilities
 	ran      atomic.Bool
 	saving   sync.Mutex
 
@@ -225,6 +228,9 @@ func New(identity Identity, config Config) (*Agent, error) {
 	if config.sandboxReady == nil {
 		config.sandboxReady = function.SandboxReady
 	}
+	if config.lacking == nil {
+		config.lacking = function.Lacking
+	}
 	if config.Data == nil {
 		config.Data = new(datacache.Cache)
 	}
@@ -232,6 +238,9 @@ func New(identity Identity, config Config) (*Agent, error) {
 		config.Loader = new(function.Loader)
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), instance: rand.Uint64()}
+	if a.lacks, err = config.lacking(); err != nil {
+		a.log.Warn("this machine will be given no jobs that run a model", "reason", err)
+	}
 	a.assemble()
 	a.stamps.latest, a.pace.carried = Stamps{}, identity.Pace
 	maps.Copy(a.stamps.latest, identity.Stamps)

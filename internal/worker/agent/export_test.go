@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 
+	"capline/internal/proto/spec"
 	"capline/internal/worker/fetcher"
 	"capline/internal/worker/runner"
 )
@@ -35,5 +36,11 @@ func Wary(config Config) Config {
 // SlowToRetry makes a machine's first wait between tries at data its longest.
 func SlowToRetry(config Config) Config {
 	config.dataRest = fetcher.LongestRest
+	return config
+}
+
+// Lacking replaces the test of the machine's abilities.
+func Lacking(config Config, lacks spec.Abilities, reason error) Config {
+	config.lacking = func() (spec.Abilities, error) { return lacks, reason }
 	return config
 }

@@ -11,8 +11,8 @@ import (
 	"capline/internal/worker/sandbox"
 )
 
-// SharesData tells that all calls of a module on this machine read one copy of its data in memory.
-const SharesData = sandbox.SharesData
+// SharesData reports whether all calls of a function on this machine read one copy of its data in memory.
+func SharesData(s spec.Spec) bool { return sandbox.SharesData || s.Needs&spec.Tensors != 0 }
 
 // A DataFile is a module's data on this machine. The zero value is none.
 type DataFile struct {

@@ -28,6 +28,8 @@ type Loader struct {
 	// MayInterpret runs modules even on a processor where they can fail unlike on others. It suits a customer, who
 	// must be able to read results anywhere, and never a volunteer.
 	MayInterpret bool
+	// CodeCache, if set, is a folder of its own in which modules stay compiled for later runs of the program.
+	CodeCache string
 
 	mu     sync.Mutex
 	pool   *sandbox.Pool
@@ -98,10 +100,11 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 // format that suits it, with this data, and the sizes that it leaves open as the module declares them.
 func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data DataFile) (spec.Spec, Program, error) {
 	s = s.WithDefaults()
-	s.Format, s.Data = spec.Current, data.Data
+	s.Format, s.Data, s.Needs = spec.Current, data.Data, 0
 	program, err := l.LoadWithData(ctx, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path)
 	if module, ok := program.(moduleProgram); ok {
 		module.spec = module.description.size(s)
+		module.spec.Needs = needsOf(module.module)
 		if module.description.Each {
 			module.spec.Format = spec.OneByOne
 		}
@@ -119,6 +122,7 @@ func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath st
 	}
 	options := sandbox.Options{
 		MemoryLimit: uint64(s.MemoryMiB) << 20, DataPath: dataPath, DataBytes: int64(s.Data.Bytes), MayInterpret: l.MayInterpret, Stderr: l.Stderr,
+		CodeCache: l.CodeCache,
 	}
 	module, err := l.pool.Open(ctx, wasm, options, timeLimit(s))
 	if err != nil {

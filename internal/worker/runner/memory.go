@@ -21,7 +21,7 @@ func (m *Runner) freeMemory() int64 {
 
 // sharedBytes is the size of a task's data, if all tasks that read it share one copy.
 func (t *Task) sharedBytes() int64 {
-	if !function.SharesData {
+	if !function.SharesData(t.Function) {
 		return 0
 	}
 	return int64(t.Function.Data.Bytes)

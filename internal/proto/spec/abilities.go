@@ -1,0 +1,16 @@
+package spec
+
+// Abilities is a set of what some machines can do and others cannot. A job is dealt only to a machine that has named
+// all those that it needs.
+type Abilities uint32
+
+// The abilities. Jobs are stored with these numbers, and machines send their names.
+const (
+	// Tensors is the operations of package tensor, with vector instructions that passed their test.
+	Tensors Abilities = 1 << iota
+
+	AllAbilities Abilities = 1<<iota - 1
+)
+
+// AbilityNames has the name of each, by its bit.
+var AbilityNames = [...]string{"capline_tensor_1"}
