@@ -176,6 +176,9 @@ func LoadedSize(archive *directory.Archive) int64 {
 	return loadedOverhead + loadedPerStored*archive.Bytes
 }
 
+// LargestLoadedIn returns the size of the largest archive whose LoadedSize is within some memory.
+func LargestLoadedIn(memory int64) int64 { return (memory - loadedOverhead) / loadedPerStored }
+
 // withinCapacity keeps the cache from holding an archive that is larger than its capacity, until done is called.
 // Such an archive takes the room that is kept for checking a new one.
 func (c *archiveCache) withinCapacity(ctx context.Context) (done func(), err error) {

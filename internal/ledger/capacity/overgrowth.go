@@ -64,7 +64,7 @@ func (r *Room) crowding(state *directory.State, shard ident.Shard, told map[iden
 	l := state.Layout()
 	promised, taken := r.promised(state, l), map[layout.NodeID]bool{}
 	// The oldest of all that are able comes first on each of its ledgers, so one always goes on.
-	for j := range state.AllJobs() {
+	for j := range state.LiveJobs() {
 		o := r.overgrown[j.Order.ID]
 		if !o.Able || now.Sub(o.heard) > overgrowthLasts {
 			continue

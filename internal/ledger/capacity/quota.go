@@ -32,20 +32,14 @@ func (u use) plus(other use, times int64) use {
 // useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
 func useOf(order *job.Order) use {
 	memory := order.Reservation()
-	return use{1, memory, uploaded(order) + memory + order.Terms.StoredRoom()}
-}
-
-func uploaded(order *job.Order) int64 {
-	if order.Rerun != nil {
-		return int64(order.HeaderBytes)
-	}
-	return int64(order.HeaderBytes + order.InputBytes)
+	return use{1, memory, order.UploadedBytes() + memory + order.Terms.StoredRoom()}
 }
 
 // An accounting is what every customer uses at one moment. It is valid only while its state does not change.
 type accounting struct {
 	state *directory.State
-	uses  map[uint32]use
+	// uses leaves out the jobs that have left the ledgers.
+	uses map[uint32]use
 	// wanting has the customers that divide shared between them.
 	wanting map[uint32]bool
 	shared  int64
@@ -53,14 +47,8 @@ type accounting struct {
 
 func (r *Room) accounting(state *directory.State, now time.Time) accounting {
 	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}}
-	for j := range state.AllJobs() {
-		u := use{stored: uploaded(&j.Order)}
-		if j.Place == directory.Live {
-			u = useOf(&j.Order)
-		} else if j.Archive != nil {
-			u.stored += j.Archive.Bytes + j.Archive.Results
-		}
-		a.uses[j.Customer] = a.uses[j.Customer].plus(u, 1)
+	for j := range state.LiveJobs() {
+		a.uses[j.Customer] = a.uses[j.Customer].plus(useOf(&j.Order), 1)
 	}
 	maps.DeleteFunc(r.crowdedOut, func(_ uint32, at time.Time) bool { return now.Sub(at) > wantingFor })
 	for customer := range r.crowdedOut {
@@ -79,6 +67,10 @@ func (r *Room) accounting(state *directory.State, now time.Time) accounting {
 	return a
 }
 
+func (a accounting) usedBy(customer uint32) use {
+	return a.uses[customer].plus(use{stored: a.state.StoredBy(customer)}, 1)
+}
+
 // quotaOf returns the most that a customer may use.
 func (a accounting) quotaOf(customer uint32) use {
 	sharers := int64(len(a.wanting))
@@ -90,7 +82,7 @@ func (a accounting) quotaOf(customer uint32) use {
 }
 
 func (a accounting) refusal(customer uint32, needed use) error {
-	used, quota := a.uses[customer], a.quotaOf(customer)
+	used, quota := a.usedBy(customer), a.quotaOf(customer)
 	switch after := used.plus(needed, 1); {
 	case after.stored > quota.stored:
 		return api.Errorf(api.Refused, "the job would store up to %s, and your other jobs have %s of your quota of %s: "+
@@ -142,7 +134,7 @@ func (r *Room) AddQuotas(d *dirlog.Log, customers []api.Account) {
 	d.Inspect(func(state *directory.State) {
 		a := r.accounting(state, time.Now())
 		for i := range customers {
-			used, quota := a.uses[customers[i].ID], a.quotaOf(customers[i].ID)
+			used, quota := a.usedBy(customers[i].ID), a.quotaOf(customers[i].ID)
 			customers[i].Memory, customers[i].Stored = &api.Usage{Used: used.memory, Quota: quota.memory}, &api.Usage{Used: used.stored, Quota: quota.stored}
 		}
 	})

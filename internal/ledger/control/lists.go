@@ -86,13 +86,9 @@ func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 }
 
 func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
-	lists := map[ident.Job]directory.List{}
-	for _, l := range state.ListsOf(customer) {
-		lists[l.Job] = l
-	}
-	for j := range state.AllJobs() {
-		if j.Customer == customer && j.Order.Rerun == nil {
-			l, listed := lists[j.Order.ID]
+	for j := range state.JobsBy(customer) {
+		if j.Order.Rerun == nil {
+			l, listed := state.ListOf(j.Order.ID)
 			uploads = append(uploads, api.Upload{Job: j.Order.ID, Listed: listed, Released: l.Released, Gone: j.Place.Gone()})
 		}
 	}

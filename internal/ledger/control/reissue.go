@@ -77,8 +77,8 @@ func awaitFenced(ctx context.Context, d *dirlog.Log, role directory.Role, name s
 	shards := map[ident.Shard]bool{}
 	d.Inspect(func(state *directory.State) {
 		ids, err := state.Find(role, []string{name}, math.MaxUint64)
-		for j := range state.AllJobs() {
-			if err == nil && j.Place == directory.Live && (&caller{role: role, id: ids[0], seen: math.MaxUint64}).sees(j) {
+		for j := range state.LiveJobs() {
+			if err == nil && (&caller{role: role, id: ids[0], seen: math.MaxUint64}).sees(j) {
 				shards[j.Shard] = true
 			}
 		}

@@ -225,6 +225,7 @@ func (s *State) addAccount(role Role, account Account) uint32 {
 
 func (s *State) putAccount(ref accountRef, account Account) {
 	s.accounts[ref.role][ref.id-1] = account
+	s.touchAccount(ref.role, ref.id)
 	s.byName[ref.role][account.Name], s.byHash[account.Hash] = ref.id, ref
 }
 

@@ -17,8 +17,8 @@ func (s *State) LastEnding() uint64 { return min(s.Latest, max(s.Barring, s.Reis
 // JobsOf lists a shard's jobs whose customers have a standing. The list is never nil.
 func (s *State) JobsOf(standing Standing, shard ident.Shard) []ident.Job {
 	jobs := []ident.Job{}
-	for i := range s.Bindings {
-		if j := &s.Bindings[i]; j.Place == Live && j.Shard == shard && s.Account(Customer, j.Customer).Standing == standing {
+	for j := range s.openJobs() {
+		if j.Shard == shard && s.Account(Customer, j.Customer).Standing == standing {
 			jobs = append(jobs, j.Order.ID)
 		}
 	}

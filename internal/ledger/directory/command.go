@@ -92,6 +92,9 @@ func (s *State) Do(c Command) Outcome {
 			return Outcome{Err: err}
 		}
 	}
+	if !c.namesItsRows() {
+		defer s.forgetTouches()
+	}
 	switch {
 	case c.Invite != nil:
 		return s.invite(c.Invite)

@@ -15,21 +15,15 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	update := feed.Update{From: from, To: s.Latest}
 	// An inherited standing keeps the version that set it, which the shard may have passed without hearing of it.
 	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
-	tell := func(e ident.Enrollment) { update.Enrollments = append(update.Enrollments, s.standingAt(int(e)-1)) }
-	if s.Barring <= from {
-		for _, e := range s.attendedAfter(from) {
-			tell(e)
+	barred := s.Barring > from
+	for i := range s.AccountsAfter(Owner, from) {
+		if a := &s.accounts[Owner][i]; barred && news(a.Changed) || a.Attended > from {
+			update.Enrollments = append(update.Enrollments, s.standingAt(i))
 		}
-	} else {
-		for i := range s.accounts[Owner] {
-			if a := &s.accounts[Owner][i]; news(a.Changed) || a.Attended > from {
-				tell(ident.Enrollment(i + 1))
-			}
-		}
-		for i := range s.machines {
-			if m := &s.machines[i]; news(m.Changed) {
-				update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active, Suspended: m.Standing == Suspended})
-			}
+	}
+	for i := range s.MachinesAfter(from) {
+		if m := &s.machines[i]; barred && news(m.Changed) {
+			update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active, Suspended: m.Standing == Suspended})
 		}
 	}
 	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
@@ -37,8 +31,8 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	if s.Pressing <= from {
 		return update
 	}
-	for i := range s.Bindings {
-		switch j := &s.Bindings[i]; {
+	for j := range s.JobsAfter(from) {
+		switch {
 		case j.Shard != shard:
 		case j.Dropped > from:
 			update.Drop = append(update.Drop, j.Order.ID)
@@ -78,11 +72,10 @@ func (s *State) Standings() []feed.Enrollment {
 func (s *State) Shares(shard ident.Shard) map[ident.Job]float64 {
 	weights, shares := map[uint32]float64{}, map[ident.Job]float64{}
 	var here []*Job
-	for i := range s.Bindings {
-		if j := &s.Bindings[i]; j.Place == Live {
-			if weights[j.Customer] += j.Order.Terms.Weight; j.Shard == shard {
-				here = append(here, j)
-			}
+	for j := range s.openJobs() {
+		weights[j.Customer] += j.Order.Terms.Weight
+		if j.Shard == shard {
+			here = append(here, j)
 		}
 	}
 	for _, j := range here {

@@ -80,6 +80,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 	}
 	if c.Last {
 		s.Lists = slices.DeleteFunc(slices.Clone(s.Lists), func(l List) bool { return slices.Contains(c.Unlisted, l.Job) })
+		s.indexLists()
 		if s.Begun {
 			s.reconcile()
 		}

@@ -52,16 +52,15 @@ func (s *State) inheritJob(fact *JobFact) {
 	switch {
 	case j.Place.Gone():
 	case fact.Place.Gone():
-		s.forget(j)
+		s.move(j, Deleting, nil)
 	case fact.Archive == nil, !s.supersedes(fact.Archive, j):
 	case !s.Begun && fact.Archive.Merges > len(s.MergeLog): // as earlier releases' logs ran
 	default:
 		if j.Archive == nil {
 			s.addResults(j, fact.Archive.Tally) // Only one that the register lacks has it.
 		}
-		s.move(j, Archived)
-		j.Archive, j.EndInDoubt = new(*fact.Archive), false
-		j.Archive.Tally = nil
+		s.move(j, Archived, fact.Archive.kept())
+		j.EndInDoubt = false
 	}
 }
 

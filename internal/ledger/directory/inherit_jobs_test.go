@@ -110,13 +110,12 @@ func TestAnUpdateHasExactlyThePresencesThatChanged(t *testing.T) {
 		do(t, s, Command{Presence: &SetPresence{Absent: some(), Seen: some(), Reachable: some()}})
 		from := s.Version() - min(s.Version(), r.Uint64N(60))
 		scanned := *s
-		scanned.Barring = from + 1 // which makes it look at every owner
-		if got, want := s.Update(1, from), scanned.Update(1, from); !reflect.DeepEqual(got, want) || len(s.attendances) > 2*owners {
-			t.Fatalf("with %d changes kept, the update is %+v and not %+v", len(s.attendances), got, want)
+		scanned.forgetTouches() // which makes it look at every owner
+		if got, want := s.Update(1, from), scanned.Update(1, from); !reflect.DeepEqual(got, want) {
+			t.Fatalf("the update is %+v and not %+v", got, want)
 		}
 		if r.IntN(50) == 0 {
-			s.attendances = nil
-			s.indexAttendances()
+			s.forgetTouches()
 		}
 	}
 }

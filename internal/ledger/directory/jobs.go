@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"iter"
 	"slices"
 
 	"capline/internal/proto/ident"
@@ -61,19 +60,6 @@ type Job struct {
 
 // Jobs returns every job ever bound, oldest first. They are valid until the next change, and read-only.
 func (s *State) Jobs() []Job { return s.Bindings }
-
-// AllJobs yields the Jobs, and then those that wait for the register. They are read-only.
-func (s *State) AllJobs() iter.Seq[*Job] {
-	return func(yield func(*Job) bool) {
-		for _, jobs := range [][]Job{s.Bindings, s.Unsaved} {
-			for i := range jobs {
-				if !yield(&jobs[i]) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // Knows reports whether an ID is taken, even by a job that waits for the register.
 func (s *State) Knows(id ident.Job) bool { return s.job(id) != nil || s.unsavedJob(id) != nil }
@@ -188,7 +174,12 @@ func (s *State) open(j Job) {
 }
 
 // note gives the register a job's new state to keep.
-func (s *State) note(j *Job, version uint64) { j.Noted, s.Noting = version, max(s.Noting, version) }
+func (s *State) note(j *Job, version uint64) {
+	j.Noted, s.Noting = version, max(s.Noting, version)
+	if at, bound := s.byJob[j.Order.ID]; bound {
+		s.touch(&s.recent.jobs, at)
+	}
+}
 
 // NextShard returns the shard that a job would go to now, or zero if none is ready.
 // That is the one with the fewest groups, which is what its memory and its work follow.
@@ -204,6 +195,7 @@ func (s *State) NextShard() (best ident.Shard) {
 func (s *State) addJob(j Job) *Job {
 	s.Bindings = append(s.Bindings, j)
 	s.indexJob(len(s.Bindings) - 1)
+	s.touch(&s.recent.jobs, len(s.Bindings)-1)
 	return s.job(j.Order.ID)
 }
 
@@ -215,13 +207,18 @@ func (s *State) countJob(j *Job) {
 }
 
 // move puts a job in another place, and tells its shard to drop it.
-func (s *State) move(j *Job, place Place) {
-	if j.Place == Live {
-		s.liveJobs--
-		s.shardLoad[j.Shard] -= uint64(j.Order.Terms.Groups)
-		j.Dropped, j.Order.WrappedSecret = s.nextPressingVersion(), nil
-	}
-	j.Place = place
+func (s *State) move(j *Job, place Place, archive *Archive) {
+	s.changeJob(j, func() {
+		if j.Place == Live {
+			s.liveJobs--
+			s.shardLoad[j.Shard] -= uint64(j.Order.Terms.Groups)
+			j.Dropped, j.Order.WrappedSecret = s.nextPressingVersion(), nil
+		}
+		if place.Gone() {
+			j.Order, j.Name, j.Credited = job.Order{ID: j.Order.ID, Rerun: j.Order.Rerun}, "", nil
+		}
+		j.Place, j.Archive = place, archive
+	})
 }
 
 // Archive records that an ended job is in the blob store, and that another ledger has read it there. The first such record stands.
@@ -241,18 +238,23 @@ type Archive struct {
 	Tally Tally `json:"tally,omitempty"`
 }
 
+// kept returns the part of the record that stays with its job.
+func (a Archive) kept() *Archive {
+	a.Tally = nil
+	return &a
+}
+
 func (s *State) archive(c *Archive) Outcome {
 	j := s.job(c.Job)
 	switch {
 	case j == nil:
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	case j.Place == Live:
-		s.move(j, Archived)
+		s.move(j, Archived, c.kept())
 		if s.addResults(j, c.Tally); s.Begun {
 			s.Tallied = j.Dropped
 		}
-		j.Archive = new(*c)
-		if j.Archive.Tally = nil; c.Work > 0 { // an earlier release's command must replay as it ran
+		if c.Work > 0 { // an earlier release's command must replay as it ran
 			s.note(j, j.Dropped)
 		}
 	case j.Archive == nil || j.Archive.Key != c.Key:
@@ -281,18 +283,14 @@ func (s *State) delete(c *Delete) Outcome {
 			return Outcome{Err: err}
 		}
 		j.Uploading = c.Uploading
-		if s.forget(j); c.Registered {
+		s.move(j, Deleting, nil)
+		if c.Registered {
 			s.note(j, s.nextVersion())
 		}
 	} else if c.Purged {
-		j.Place = Deleted
+		s.move(j, Deleted, nil)
 	}
 	return Outcome{Version: j.Dropped}
-}
-
-func (s *State) forget(j *Job) {
-	s.move(j, Deleting)
-	j.Order, j.Name, j.Archive, j.Credited = job.Order{ID: j.Order.ID, Rerun: j.Order.Rerun}, "", nil, nil
 }
 
 // Abandon deletes a job that was uploaded and never submitted. Taking its ID for good means that no

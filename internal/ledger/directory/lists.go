@@ -39,14 +39,19 @@ type Compared struct {
 // ErrOvertaken refuses an upload that has not been compared with every list.
 var ErrOvertaken = errors.New("overtaken")
 
-// ListsOf returns a customer's lists, oldest first.
-func (s *State) ListsOf(customer uint32) (lists []List) {
-	for _, l := range s.Lists {
-		if l.Customer == customer {
-			lists = append(lists, l)
-		}
+// ListOf finds a job's list.
+func (s *State) ListOf(job ident.Job) (List, bool) {
+	if l := s.list(job); l != nil {
+		return *l, true
 	}
-	return lists
+	return List{}, false
+}
+
+func (s *State) indexLists() {
+	s.byList = make(map[ident.Job]int, len(s.Lists))
+	for i, l := range s.Lists {
+		s.byList[l.Job] = i
+	}
 }
 
 // CustomerHash names a customer in every incarnation of the cluster, whatever its number or its present token.
@@ -60,7 +65,7 @@ func (s *State) InvitedAs(customer uint32) string {
 }
 
 func (s *State) list(job ident.Job) *List {
-	if i := slices.IndexFunc(s.Lists, func(l List) bool { return l.Job == job }); i >= 0 {
+	if i, listed := s.byList[job]; listed {
 		return &s.Lists[i]
 	}
 	return nil
@@ -88,6 +93,8 @@ func (s *State) ensureList(customer uint32, job ident.Job) *List {
 		return l
 	}
 	s.Noting = s.nextVersion()
+	s.byList[job] = len(s.Lists)
+	s.touch(&s.recent.lists, len(s.Lists))
 	s.Lists = append(s.Lists, List{Customer: customer, Job: job, Added: s.Noting, Noted: s.Noting})
 	return &s.Lists[len(s.Lists)-1]
 }
@@ -143,6 +150,7 @@ func (s *State) markReleased(l *List, runs int) {
 	if !l.Released {
 		s.Noting = s.nextVersion()
 		l.Released, l.Noted = true, s.Noting
+		s.touch(&s.recent.lists, s.byList[l.Job])
 	}
 }
 
@@ -171,8 +179,8 @@ func (s *State) Released(job ident.Job) bool {
 }
 
 func (s *State) listFacts(since uint64) (facts []Fact) {
-	for _, l := range s.Lists {
-		if l.Noted > since {
+	for i := range s.recent.lists.after(since, len(s.Lists)) {
+		if l := &s.Lists[i]; l.Noted > since {
 			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released, l.Runs}})
 		}
 	}

@@ -53,6 +53,7 @@ func (s *State) enroll(c *Enroll) Outcome {
 	id := s.addMachine(key)
 	if s.Begun && owner.Joined == 0 {
 		owner.Joined, s.Noting = s.Latest, s.Latest
+		s.touchAccount(Owner, uint32(c.Enrollment))
 	}
 	s.attend(c.Enrollment, roster.Reachable, 0)
 	return Outcome{Machine: id, New: true}
@@ -77,6 +78,7 @@ func (s *State) leave(c *Leave) Outcome {
 	if machine := &s.machines[id-1]; !machine.Standing.final() {
 		s.Barring = s.nextPressingVersion()
 		machine.Standing, machine.Changed = Left, s.Barring
+		s.touch(&s.recent.machines, int(id)-1)
 	}
 	return Outcome{Machine: id, Version: s.machines[id-1].Changed}
 }
@@ -132,7 +134,7 @@ func (s *State) attend(e ident.Enrollment, presence roster.Presence, nowMs uint6
 			owner.Joined, s.Noting = s.Attending, s.Attending
 		}
 		owner.Presence, owner.SinceMs, owner.Attended = presence, nowMs, s.Attending
-		s.noteAttendance(e)
+		s.touchAccount(Owner, uint32(e))
 	}
 }
 

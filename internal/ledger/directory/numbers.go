@@ -42,8 +42,8 @@ func (s *State) addOwnerAt(number uint32, account Account) (added bool) {
 // UnsavedOwners returns the accounts, up to a number, that the register lacks. It shares no memory with the state.
 func (s *State) UnsavedOwners(upTo ident.Enrollment) (facts []Fact) {
 	owners := s.accounts[Owner]
-	for i := range min(int(upTo), len(owners)) {
-		if a := &owners[i]; a.Made > s.Registered {
+	for i := range s.AccountsAfter(Owner, s.Registered) {
+		if a := &owners[i]; i < int(upTo) && a.Made > s.Registered {
 			facts = append(facts, a.fact(Owner, uint32(i+1)))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 func (s *State) FoundPlacers(placers []Invitee) {
 	s.accounts[Placer], s.PlacersKnown = nil, true
 	s.indexAccounts()
+	s.forgetTouches()
 	for _, placer := range placers {
 		s.addAccount(Placer, Account{Name: placer.Name, Hash: placer.Hash})
 	}

@@ -18,7 +18,7 @@ type Fact struct {
 	Job     *JobFact     `json:"job,omitempty"`
 	List    *ListFact    `json:"list,omitempty"`
 	Placers *PlacersFact `json:"placers,omitempty"`
-	// Results has every owner's count so far, by number.
+	// Results has the count so far, by number, of each owner for whom that has changed.
 	Results Tally `json:"results,omitempty"`
 }
 
@@ -76,7 +76,7 @@ type Ruling struct {
 // It shares no memory that later commands change.
 func (s *State) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
-		for i := range s.accounts[role] {
+		for i := range s.AccountsAfter(role, since) {
 			a := &s.accounts[role][i]
 			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued, a.Named, a.Joined) <= since {
 				continue
@@ -84,7 +84,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, a.fact(role, uint32(i+1)))
 		}
 	}
-	for i := range s.machines {
+	for i := range s.MachinesAfter(since) {
 		if m := &s.machines[i]; m.Changed > since {
 			facts = append(facts, Fact{Machine: &MachineFact{s.account(Owner, uint32(m.Enrollment)).first(), m.Key, Ruling{m.Standing, m.Changed}}})
 		}
@@ -105,7 +105,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 			facts = append(facts, Fact{Quota: fact})
 		}
 	}
-	for j := range s.AllJobs() {
+	for j := range s.JobsAfter(since) {
 		if since == 0 || j.Noted > since {
 			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive, s.provenance(j)}
 			fact.Order.WrappedSecret = nil
@@ -115,8 +115,8 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	if s.PlacersChanged > since {
 		facts = append(facts, Fact{Placers: &PlacersFact{s.Placement.AddedPlacers, s.PlacersChanged}})
 	}
-	if len(s.Results) > 0 && (since == 0 || s.Tallied > since) {
-		facts = append(facts, Fact{Results: TallyOf(s.Results)})
+	if totals := s.resultsAfter(since); len(totals) > 0 {
+		facts = append(facts, Fact{Results: totals})
 	}
 	return append(facts, s.listFacts(since)...)
 }

@@ -51,5 +51,6 @@ func (s *State) claim(id uint32, invitee Invitee) {
 	delete(s.byName[Customer], a.Name)
 	a.Name, a.Invited, a.Named = invitee.Name, a.invitedAs(), s.nextVersion()
 	s.byName[Customer][a.Name] = id
+	s.touchAccount(Customer, id)
 	s.setToken(accountRef{Customer, id}, invitee.Hash, a.Named)
 }

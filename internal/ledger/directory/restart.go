@@ -18,6 +18,7 @@ type Copy struct {
 // A job that its shard's copy lacks is Lost: it may have dealt since, so it must never open again.
 // What was decided after the backup comes later, by Inherit.
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
+	defer s.forgetTouches()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.RolledBack = 0
 	s.dropUnsavedReleases()
@@ -44,7 +45,7 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 			continue
 		}
 		if j.Copied = copies[j.Shard].Jobs[j.Order.ID]; j.Copied == 0 {
-			s.move(j, Lost)
+			s.move(j, Lost, nil)
 		}
 	}
 	s.nextPressingVersion()

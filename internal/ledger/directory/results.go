@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"capline/internal/base/codec"
@@ -13,7 +14,10 @@ import (
 type Tally []byte
 
 // TallyOf packs counts that are indexed by enrollment.
-func TallyOf(counts []uint64) (tally Tally) {
+func TallyOf(counts []uint64) Tally { return pack(slices.All(counts)) }
+
+// pack takes enrollments in order.
+func pack(counts iter.Seq2[int, uint64]) (tally Tally) {
 	last := 0
 	for e, count := range counts {
 		if count > 0 {
@@ -70,25 +74,37 @@ func (s *State) addResults(j *Job, tally Tally) {
 		}
 		credited, j.Credited = j.Credited.Tally.Raise(nil), nil
 	}
-	counts := tally.Raise(slices.Clone(credited))
-	for e, count := range credited {
-		counts[e] -= count
+	for e, count := range tally.All {
+		if int(e) < len(credited) {
+			count -= min(count, credited[e])
+		}
+		s.raiseResults(e, s.ResultsOf(ident.Enrollment(e))+count)
 	}
-	s.countResults(TallyOf(counts), func(had, more uint64) uint64 { return had + more })
 }
 
 // inheritResults takes the greater counts, since each life began with all that those before it had saved.
 func (s *State) inheritResults(totals Tally) {
-	s.countResults(totals, func(had, saved uint64) uint64 { return max(had, saved) })
+	for e, total := range totals.All {
+		s.raiseResults(e, total)
+	}
 }
 
-func (s *State) countResults(tally Tally, combine func(had, given uint64) uint64) {
-	for e, count := range tally.All {
-		if s.account(Owner, e) != nil {
-			s.Results = roster.Grow(s.Results, e)
-			s.Results[e] = combine(s.Results[e], count)
-		}
+func (s *State) raiseResults(e uint32, total uint64) {
+	if s.account(Owner, e) != nil && total > s.ResultsOf(ident.Enrollment(e)) {
+		s.Results = roster.Grow(s.Results, e)
+		s.Results[e] = total
+		s.touch(&s.recent.results, int(e))
 	}
+}
+
+// resultsAfter has at least the totals that changed after a version.
+func (s *State) resultsAfter(version uint64) Tally {
+	if version > 0 && s.Tallied <= version {
+		return nil
+	}
+	return pack(func(yield func(int, uint64) bool) {
+		s.recent.results.after(version, len(s.Results))(func(e int) bool { return yield(e, s.Results[e]) })
+	})
 }
 
 // ResultsOf is how many results an enrollment reported in the jobs that have been archived, even those since deleted.

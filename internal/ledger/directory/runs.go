@@ -57,13 +57,6 @@ func (s *State) provenance(j *Job) Provenance {
 	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j), j.ReadsForgotten, j.Credited}
 }
 
-func (s *State) indexJob(at int) {
-	order := &s.Bindings[at].Order
-	if s.byJob[order.ID] = at; order.Rerun != nil {
-		s.reruns[order.Rerun.Input] = append(s.reruns[order.Rerun.Input], at)
-	}
-}
-
 // checkRerun keeps an input's runs in one line, so that each inherits all that was given out before it.
 func (s *State) checkRerun(customer uint32, order *job.Order) error {
 	rerun := order.Rerun

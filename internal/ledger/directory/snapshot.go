@@ -169,12 +169,7 @@ func (s *State) index() {
 	for _, record := range s.MergeLog {
 		s.owners.Merge(record.Enrollments)
 	}
-	s.byJob, s.reruns, s.shardLoad = map[ident.Job]int{}, map[ident.Job][]int{}, map[ident.Shard]uint64{}
-	for i := range s.Bindings {
-		s.indexJob(i)
-	}
-	for j := range s.AllJobs() {
-		s.countJob(j)
-	}
-	s.indexAttendances()
+	s.indexJobs()
+	s.indexLists()
+	s.forgetTouches()
 }

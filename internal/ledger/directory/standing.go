@@ -43,6 +43,8 @@ type subject struct {
 	name     string
 	standing *Standing
 	changed  *uint64
+	table    *touchLog
+	row      int
 	// newlyMerged tells that its owner gained an enrollment after the operator's look.
 	newlyMerged bool
 }
@@ -85,6 +87,7 @@ func (s *State) setStanding(c *SetStanding) Outcome {
 	}
 	for _, sub := range changing {
 		*sub.standing, *sub.changed = c.Standing, version
+		s.touch(sub.table, sub.row)
 	}
 	return Outcome{Version: version}
 }
@@ -106,7 +109,7 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 		account := s.account(c.Role, id)
 		subjects = append(subjects, subject{
 			name: fmt.Sprintf("%s %q", c.Role, account.Name), standing: &account.Standing, changed: &account.Changed,
-			newlyMerged: newlyMerged[s.owners.Owner(ident.Enrollment(id))],
+			table: &s.recent.accounts[c.Role], row: int(id) - 1, newlyMerged: newlyMerged[s.owners.Owner(ident.Enrollment(id))],
 		})
 	}
 	for _, id := range c.Machines {
@@ -114,7 +117,9 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 			return nil, errorf(ErrNotFound, "there is no machine %d: check the number against the list of machines", id)
 		}
 		machine := &s.machines[id-1]
-		subjects = append(subjects, subject{name: fmt.Sprintf("machine %d", id), standing: &machine.Standing, changed: &machine.Changed})
+		subjects = append(subjects, subject{
+			name: fmt.Sprintf("machine %d", id), standing: &machine.Standing, changed: &machine.Changed, table: &s.recent.machines, row: int(id) - 1,
+		})
 	}
 	return subjects, nil
 }

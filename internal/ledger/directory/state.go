@@ -21,15 +21,13 @@ type State struct {
 	machines []Machine
 
 	// The rest is derived, and is not in a snapshot. byHash has each account's first token as well as its present one.
-	byHash      map[ident.Hash]accountRef
-	byName      [roleCount]map[string]uint32
-	byKey       map[machineKey]ident.Machine
-	byJob       map[ident.Job]int
-	reruns      map[ident.Job][]int
-	owners      roster.Roster
-	attendances []attendance
-	liveJobs    int
-	shardLoad   map[ident.Shard]uint64
+	byHash map[ident.Hash]accountRef
+	byName [roleCount]map[string]uint32
+	byKey  map[machineKey]ident.Machine
+	byList map[ident.Job]int
+	owners roster.Roster
+	recent recent
+	jobIndex
 }
 
 // A header is the small part of the state, which a snapshot holds as JSON.

@@ -51,8 +51,8 @@ type presence struct {
 	// firstMs is the date of its first scan, and recorded is set once the directory has one from this leader.
 	firstMs  uint64
 	recorded bool
-	// The bars are a copy of the directory's as of version barring, so that a heartbeat never waits for it.
-	barring        uint64
+	// The bars are a copy of the directory's as of version barred, so that a heartbeat never waits for it.
+	barred         uint64
 	enrollmentBars map[ident.Enrollment]exchange.Bar
 	machineBars    map[ident.Machine]exchange.Bar
 	placers        exchange.Placers
@@ -80,7 +80,12 @@ type sighting struct {
 	version   unique.Handle[string]
 }
 
-func newPresence(now time.Time) *presence { return &presence{start: now, tenure: rand.Uint32() | 1} }
+func newPresence(now time.Time) *presence {
+	return &presence{
+		start: now, tenure: rand.Uint32() | 1,
+		enrollmentBars: map[ident.Enrollment]exchange.Bar{}, machineBars: map[ident.Machine]exchange.Bar{},
+	}
+}
 
 func (p *presence) tickAt(now time.Time) tick { return tick(max(0, now.Sub(p.start))/tickLength) + 1 }
 
@@ -206,30 +211,29 @@ func (p *presence) follow(state *directory.State) {
 }
 
 func (p *presence) copyBars(state *directory.State) {
-	if state.LastBarring() == p.barring {
+	defer func() { p.barred = state.Version() }()
+	if state.LastBarring() <= p.barred {
 		return
-	}
-	enrollments, machines := map[ident.Enrollment]exchange.Bar{}, map[ident.Machine]exchange.Bar{}
-	for i, owner := range state.Accounts(directory.Owner) {
-		if owner.Standing != directory.Active {
-			enrollments[ident.Enrollment(i+1)] = barOf(owner.Standing)
-		}
-	}
-	for i, machine := range state.Machines() {
-		if machine.Standing != directory.Active {
-			machines[ident.Machine(i+1)] = barOf(machine.Standing)
-		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.barring, p.enrollmentBars, p.machineBars = state.LastBarring(), enrollments, machines
+	for i := range state.AccountsAfter(directory.Owner, p.barred) {
+		setBar(p.enrollmentBars, ident.Enrollment(i+1), state.Accounts(directory.Owner)[i].Standing)
+	}
+	for i := range state.MachinesAfter(p.barred) {
+		setBar(p.machineBars, ident.Machine(i+1), state.Machines()[i].Standing)
+	}
 }
 
-func barOf(standing directory.Standing) exchange.Bar {
-	if standing == directory.Suspended {
-		return exchange.Suspended
+func setBar[K comparable](bars map[K]exchange.Bar, of K, standing directory.Standing) {
+	switch standing {
+	case directory.Active:
+		delete(bars, of)
+	case directory.Suspended:
+		bars[of] = exchange.Suspended
+	default:
+		bars[of] = exchange.Revoked
 	}
-	return exchange.Revoked
 }
 
 // Run logs changes of presence for as long as this node leads the directory.

@@ -66,10 +66,8 @@ func (s *Sweeper) purgeDeleted(ctx context.Context, d *dirlog.Log) {
 	for {
 		var deleting []directory.Job
 		d.Inspect(func(state *directory.State) {
-			for j := range state.AllJobs() {
-				if j.Place == directory.Deleting {
-					deleting = append(deleting, *j)
-				}
+			for j := range state.DeletingJobs() {
+				deleting = append(deleting, *j)
 			}
 		})
 		for _, j := range deleting {

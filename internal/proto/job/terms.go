@@ -142,6 +142,14 @@ type Rerun struct {
 	Completes ident.Job `json:"completes,omitzero"`
 }
 
+// UploadedBytes is what the job's customer put in the blob store for it. A rerun has another job's input.
+func (o *Order) UploadedBytes() int64 {
+	if o.Rerun != nil {
+		return int64(o.HeaderBytes)
+	}
+	return int64(o.HeaderBytes + o.InputBytes)
+}
+
 // EarlierRuns counts the runs of the job's input before it.
 func (o *Order) EarlierRuns() uint32 {
 	if o.Rerun == nil {
