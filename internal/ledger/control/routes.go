@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"capline/internal/base/erase"
@@ -32,13 +31,9 @@ type handler struct {
 
 func handle[Q, R any](handlers map[string]handler, m api.Method[Q, R], cost cost, serve func(*caller, context.Context, Q) (R, error)) {
 	answer := func(c *caller, ctx context.Context, call api.Call) (any, error) {
-		body, err := call.Request()
-		if err != nil {
-			return nil, err
-		}
 		var request Q
-		if err := json.Unmarshal(body, &request); err != nil {
-			return nil, api.Errorf(api.Invalid, "the %s call is malformed: %.200s", m.Name, err)
+		if err := call.Decode(&request); err != nil {
+			return nil, err
 		}
 		return serve(c, ctx, request)
 	}

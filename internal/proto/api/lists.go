@@ -61,6 +61,8 @@ type ListPart struct {
 	StoredBy ident.Hash `json:"stored_by,omitzero"`
 }
 
+func (p *ListPart) bulk() *[]byte { return &p.Sealed }
+
 // Compared says which lists a new upload shares no document with: those of the ListIndex with Version, and those of Besides.
 type Compared struct {
 	Version uint64      `json:"version"`
