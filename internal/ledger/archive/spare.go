@@ -8,7 +8,6 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/pack"
 )
 
 // No job can be audited without its manifest, of which the customer keeps only the hash. A placer stored that, so no ledger
@@ -21,11 +20,7 @@ func SparePrefix(id ident.Job) string { return "archives/manifests/" + id.String
 func SpareKey(id ident.Job, hash ident.Hash) string { return SparePrefix(id) + "/" + hash.String() }
 
 // SaveSpareManifest comes before a job opens. The spare goes with the job's other blobs at the latest.
-func (s *Store) SaveSpareManifest(ctx context.Context, id ident.Job, hash ident.Hash) error {
-	manifest, err := pack.Manifests.Read(ctx, s.Blobs, id, hash)
-	if err != nil {
-		return err
-	}
+func (s *Store) SaveSpareManifest(ctx context.Context, id ident.Job, hash ident.Hash, manifest []byte) error {
 	return s.Blobs.Put(ctx, SpareKey(id, hash), bytes.NewReader(manifest), int64(len(manifest)))
 }
 

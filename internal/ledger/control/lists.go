@@ -17,6 +17,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/pack"
 )
 
 // sealingBytes is more than sealing adds to a part of a list.
@@ -63,8 +64,12 @@ func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string 
 func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 	index := api.ListIndex{Account: c.accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
 	c.directory.Inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
-	stored, addedBy, err := c.storedLists(ctx)
-	if index.AddedBy = addedBy; err != nil {
+	var stored map[ident.Job]ident.Hash
+	err := sideBySide(
+		func() (err error) { stored, index.AddedBy, err = c.storedLists(ctx); return err },
+		func() (err error) { index.Key, _, err = c.listKey(ctx); return err },
+	)
+	if err != nil {
 		return index, err
 	}
 	// An earlier incarnation may have opened any job whose list it stored, whatever this one has heard of that.
@@ -81,8 +86,7 @@ func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 			index.Uploads = append(index.Uploads, api.Upload{Job: id, Listed: true, StoredBy: stored[id], Gone: true})
 		}
 	}
-	index.Key, _, err = c.listKey(ctx)
-	return index, err
+	return index, nil
 }
 
 func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
@@ -204,6 +208,18 @@ func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error)
 	return io.ReadAll(io.LimitReader(stored, api.ListPartBytes+sealingBytes))
 }
 
+// checkListed refuses a job that brings documents, and whose list is not in the store.
+func (c *caller) checkListed(ctx context.Context, manifest *pack.Manifest) error {
+	if manifest.Rerun != nil {
+		return nil
+	}
+	_, err := c.Blobs.Stat(ctx, c.shelf().part(c.Vault.Incarnation(), manifest.Job, 0))
+	if errors.Is(err, blob.ErrNotFound) {
+		return api.Errorf(api.Invalid, "the job has no list of its documents, so it comes from an earlier version of capline: upgrade it, and submit again")
+	}
+	return err
+}
+
 // bindUpload binds a job that brings documents, whose list is in the store before any of their keys can leave.
 func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order) (err error) {
 	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Compared: (*directory.Compared)(request.Compared)}
@@ -214,11 +230,6 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 		}
 	})
 	if err != nil {
-		return err
-	}
-	if _, err := c.Blobs.Stat(ctx, c.shelf().part(c.Vault.Incarnation(), order.ID, 0)); errors.Is(err, blob.ErrNotFound) {
-		return api.Errorf(api.Invalid, "the job has no list of its documents, so it comes from an earlier version of capline: upgrade it, and submit again")
-	} else if err != nil {
 		return err
 	}
 	return c.admit(ctx, bind, keys.JobSecret(request.Secret))

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/dirlog"
@@ -25,17 +26,34 @@ func (s *Server) roomForManifest(ctx context.Context, id ident.Job, hash ident.H
 	return func() {}, nil
 }
 
-func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
-	give, err := s.roomForManifest(ctx, id, hash)
-	if err != nil {
-		return nil, err
+// A heldManifest counts against the room for manifests until giveRoom is called.
+type heldManifest struct {
+	*pack.Manifest
+	stored   []byte
+	giveRoom func()
+}
+
+func (s *Server) holdManifest(ctx context.Context, id ident.Job, hash ident.Hash) (m heldManifest, err error) {
+	if m.giveRoom, err = s.roomForManifest(ctx, id, hash); err != nil {
+		return m, err
 	}
-	defer give()
 	if err := s.manifestRoom.Acquire(ctx, 1); err != nil {
-		return nil, err
+		m.giveRoom()
+		return m, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
 	}
 	defer s.manifestRoom.Release(1)
-	return pack.LoadManifest(ctx, s.Blobs, id, hash)
+	if m.Manifest, m.stored, err = pack.ReadManifest(ctx, s.Blobs, id, hash); err != nil {
+		m.giveRoom()
+	}
+	return m, err
+}
+
+func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
+	m, err := s.holdManifest(ctx, id, hash)
+	if err == nil {
+		m.giveRoom()
+	}
+	return m.Manifest, err
 }
 
 // discardSpareManifest is for a job that was refused, and so counts against no quota. A repeat of the call saves the spare again.

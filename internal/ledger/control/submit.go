@@ -1,9 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"sync"
 
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
@@ -17,7 +18,7 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// maxManifests is how many submits have their manifests checked at once. Each may hold a manifest of 32 MiB, decoded.
+// maxManifests is how many submits have their manifests read at once. Each may hold a manifest of 32 MiB, decoded.
 const maxManifests = 8
 
 func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, error) {
@@ -113,50 +114,67 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	} else if err != nil {
 		return err
 	}
-	if err := c.sweeper.ClaimToOpen(ctx, id); err != nil {
-		return err
-	}
 	seed, _ := c.signer.Seed(request.Manifest)
 	order := job.Order{ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes()}
 	coming, reopen := c.headers.close(id)
 	defer reopen()
-	if order.HeaderBytes, err = c.headerBytes(ctx, id, coming); err != nil {
+	// Each of these waits for the store, and none needs another.
+	err = sideBySide(
+		func() error { return c.sweeper.ClaimToOpen(ctx, id) },
+		func() error { return c.Archives.SaveSpareManifest(ctx, id, request.Manifest, manifest.stored) },
+		func() error { return c.checkListed(ctx, manifest.Manifest) },
+		func() (err error) {
+			order.HeaderBytes, err = c.headerBytes(ctx, id, coming)
+			return err
+		},
+	)
+	manifest.giveRoom()
+	if err != nil {
 		return err
 	}
 	if manifest.Rerun != nil {
-		return c.bindRerun(ctx, request, manifest, order)
+		return c.bindRerun(ctx, request, manifest.Manifest, order)
 	}
 	return c.bindUpload(ctx, request, order)
 }
 
-func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
-	give, err := c.roomForManifest(ctx, id, hash)
+// sideBySide returns the error of the first step that has one, whichever failed first.
+func sideBySide(steps ...func() error) error {
+	failures := make([]error, len(steps))
+	var wg sync.WaitGroup
+	for i, step := range steps {
+		wg.Go(func() { failures[i] = step() })
+	}
+	wg.Wait()
+	return cmp.Or(failures...)
+}
+
+func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (heldManifest, error) {
+	manifest, err := c.holdManifest(ctx, id, hash)
 	if err != nil {
-		return nil, err
+		return manifest, err
 	}
-	defer give()
-	if err := c.manifestRoom.Acquire(ctx, 1); err != nil {
-		return nil, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
+	if err = c.checkManifest(ctx, manifest.Manifest); err != nil {
+		manifest.giveRoom()
 	}
-	defer c.manifestRoom.Release(1)
-	manifest, err := pack.LoadManifest(ctx, c.Blobs, id, hash)
-	if err != nil {
-		return nil, err
-	}
+	return manifest, err
+}
+
+func (c *caller) checkManifest(ctx context.Context, manifest *pack.Manifest) error {
 	if manifest.Incarnation != c.Vault.Incarnation() {
-		return nil, api.Errorf(api.Conflict, "the job was sealed before the cluster was restored from a backup, and may already have been read up to its cap")
+		return api.Errorf(api.Conflict, "the job was sealed before the cluster was restored from a backup, and may already have been read up to its cap")
 	}
 	if manifest.ListsHashes() || manifest.Terms.Function.Format < spec.Current {
-		return nil, api.Errorf(api.Invalid, "the job was sealed by an earlier version of capline: upgrade it, and submit the documents again")
+		return api.Errorf(api.Invalid, "the job was sealed by an earlier version of capline: upgrade it, and submit the documents again")
 	}
 	if reason := manifest.Terms.Refusal(); reason != "" {
-		return nil, api.Errorf(api.Refused, "%s", reason)
+		return api.Errorf(api.Refused, "%s", reason)
 	}
 	if err := manifest.CheckModule(ctx, c.Blobs); err != nil {
-		return nil, err
+		return err
 	}
 	if err := manifest.CheckData(ctx, c.Blobs); err != nil {
-		return nil, err
+		return err
 	}
-	return manifest, c.Archives.SaveSpareManifest(ctx, id, hash)
+	return nil
 }

@@ -77,20 +77,26 @@ var ErrInvalid = errors.New("the job's upload is incomplete or damaged")
 
 // LoadManifest reads and checks a job's manifest.
 func LoadManifest(ctx context.Context, store blob.Store, job ident.Job, hash ident.Hash) (*Manifest, error) {
+	manifest, _, err := ReadManifest(ctx, store, job, hash)
+	return manifest, err
+}
+
+// ReadManifest is LoadManifest, and also returns the bytes that were stored.
+func ReadManifest(ctx context.Context, store blob.Store, job ident.Job, hash ident.Hash) (*Manifest, []byte, error) {
 	data, err := Manifests.Read(ctx, store, job, hash)
 	if errors.Is(err, blob.ErrNotFound) {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	manifest, err := DecodeManifest(data, hash)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if manifest.Job != job {
-		return nil, fmt.Errorf("%w: the manifest belongs to job %s", ErrInvalid, manifest.Job)
+		return nil, nil, fmt.Errorf("%w: the manifest belongs to job %s", ErrInvalid, manifest.Job)
 	}
-	return manifest, nil
+	return manifest, data, nil
 }
 
 // CheckModule reports whether the store has the job's module, if it needs one.
