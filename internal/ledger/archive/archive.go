@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/clock"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/escrow"
@@ -29,6 +30,7 @@ type Config struct {
 	Blobs     blob.Store
 	Escrow    *escrow.Store
 	Mesh      *mesh.Mesh
+	Clock     *clock.Clock
 	Logger    *slog.Logger
 	Directory *dirlog.Host
 	Shards    *lead.Shards

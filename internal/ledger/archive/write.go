@@ -29,7 +29,7 @@ const (
 	// StorePatience is how long a transfer to or from the blob store may make no headway.
 	StorePatience = time.Minute
 	// archivesAtOnce is for each shard.
-	archivesAtOnce = 8
+	archivesAtOnce = 16
 	archiveRetry   = 5 * time.Second
 	// destroyAgainEvery is for the keys of jobs that wait for their archives.
 	destroyAgainEvery = 30 * time.Second
@@ -41,6 +41,8 @@ var recordRPC = rpc.Path[directory.Archive, bool]("/v1/control/record")
 func (s *Store) serveRecord(ctx context.Context, archive directory.Archive) (bool, error) {
 	d, err := s.Directory.Leading()
 	if err == nil {
+		now, _ := s.Clock.Now()
+		archive.AtMs = now.Latest.UnixMilli()
 		_, err = d.Commit(ctx, directory.Command{Archive: &archive}, nil)
 	}
 	return err == nil, err
@@ -52,45 +54,65 @@ func Prefix(id ident.Job) string { return "archives/" + id.String() }
 // RunShard destroys the keys of a shard's ended jobs and moves the jobs to the blob store, while this node leads it.
 // The two go side by side, so that neither waits for the other.
 func (s *Store) RunShard(ctx context.Context, sh lead.Shard, ended <-chan struct{}) {
-	archiver := &archiver{Store: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce), begun: lead.Chore{}}
+	archiver := &archiver{Store: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce), keySlots: semaphore.NewWeighted(archivesAtOnce)}
 	defer archiver.tasks.Wait()
-	again := time.NewTicker(destroyAgainEvery)
-	defer again.Stop()
-	for destroyed := (lead.Chore{}); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-again.C: // The store may have undone a deletion, and sweepKeys leaves a job alone until it is archived.
-			clear(destroyed)
-			continue
 		case <-ended:
 		}
-		ids, err := lead.JobsThat(ctx, sh, (*kernel.Job).Ended)
-		if err != nil {
-			continue
+		if ids, err := lead.JobsThat(ctx, sh, (*kernel.Job).Ended); err == nil { // Otherwise the signal comes again.
+			archiver.begin(ctx, ids)
 		}
-		archiver.begin(ctx, ids)
-		destroyed.DoEach(ctx, ids, s.destroyKey, s.Logger, "cannot destroy the key of an ended job, and will keep trying")
 	}
 }
 
 // An archiver writes a shard's archives side by side, so that one that is slow or fails holds up no other.
 type archiver struct {
 	*Store
-	shard lead.Shard
-	slots *semaphore.Weighted
-	begun lead.Chore
+	shard           lead.Shard
+	slots, keySlots *semaphore.Weighted
+	// begun has, for each ended job in the shard, a channel to close when it has left.
+	begun map[ident.Job]chan struct{}
 	tasks sync.WaitGroup
 }
 
 func (a *archiver) begin(ctx context.Context, ended []ident.Job) {
-	begun := lead.Chore{}
+	begun := map[ident.Job]chan struct{}{}
 	for _, id := range ended {
-		if begun[id] = true; !a.begun[id] {
+		left := a.begun[id]
+		if left == nil {
+			left = make(chan struct{})
+			a.tasks.Go(func() { a.keepKeyDestroyed(ctx, id, left) })
 			a.tasks.Go(func() { a.persist(ctx, id) })
 		}
+		begun[id] = left
+		delete(a.begun, id)
+	}
+	for _, left := range a.begun {
+		close(left)
 	}
 	a.begun = begun
+}
+
+// keepKeyDestroyed repeats itself until the job has left its shard, since the store may undo a deletion.
+// From then on the directory's sweep sees to the key.
+func (a *archiver) keepKeyDestroyed(ctx context.Context, id ident.Job, left <-chan struct{}) {
+	for a.keySlots.Acquire(ctx, 1) == nil {
+		pause, err := destroyAgainEvery, a.destroyKey(ctx, id)
+		a.keySlots.Release(1)
+		if err != nil && ctx.Err() == nil {
+			a.Logger.Warn("cannot destroy the key of an ended job, and will keep trying", "job", id, "error", err)
+			pause = lead.ChoreRetry
+		}
+		select {
+		case <-left:
+			return
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
 }
 
 // persist returns once a job is archived or has left its shard, or ctx has ended.
@@ -122,6 +144,7 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
 			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
+			archive.Readers = directory.ReadersOf(j.Exposures())
 			highest, archive.Results = HighestOwner(j), j.StoredBytes()
 		}
 	})

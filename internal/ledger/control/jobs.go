@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,9 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		ID: id, Name: bound.Name, Shard: bound.Shard, Manifest: bound.Order.Manifest,
 		Archived: bound.Place == directory.Archived, Status: found.Status, Rerun: bound.Order.Rerun,
 	}
+	if bound.Archive != nil {
+		status.ArchivedMs = bound.Archive.AtMs
+	}
 	if err == nil {
 		var all count
 		all, err = c.countAllRuns(ctx, &bound, query{}, found)
@@ -74,16 +78,15 @@ func namesOf(state *directory.State, enrollments []ident.Enrollment) map[ident.E
 	return names
 }
 
-// jobIDs lists the caller's jobs that match, oldest first.
-func (c *caller) jobIDs(match func(*directory.Job) bool) (ids []ident.Job) {
-	c.directory.Inspect(func(state *directory.State) {
-		for i, jobs := 0, state.Jobs(); i < len(jobs); i++ {
-			if j := &jobs[i]; c.sees(j) && match(j) {
-				ids = append(ids, j.Order.ID)
-			}
-		}
-	})
-	return ids
+// visibleJobs yields the jobs that the caller sees, oldest first.
+func (c *caller) visibleJobs(state *directory.State) iter.Seq[*directory.Job] {
+	jobs := state.AllJobs()
+	if c.role == directory.Customer {
+		jobs = state.JobsBy(c.id)
+	}
+	return func(yield func(*directory.Job) bool) {
+		jobs(func(j *directory.Job) bool { return j.AwaitsRegister() || !c.sees(j) || yield(j) })
+	}
 }
 
 // eachJob visits jobs side by side, and stops at the first error.
@@ -102,13 +105,24 @@ func eachJob[T any](ctx context.Context, ids []ident.Job, visit func(context.Con
 
 func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList, error) {
 	// Deleted jobs keep their places in the order, so a deletion between two pages skips nothing.
-	ids := c.jobIDs(func(*directory.Job) bool { return true })
-	if request.Skip < 0 || request.Skip > len(ids) {
-		return api.JobList{}, api.Errorf(api.Invalid, "there is no page of jobs at %d", request.Skip)
-	}
+	var ids []ident.Job
 	var list api.JobList
-	if ids = ids[request.Skip:]; len(ids) > api.MaxJobsPage {
-		ids, list.Next = ids[:api.MaxJobsPage], request.Skip+api.MaxJobsPage
+	skip := request.Skip
+	c.directory.Inspect(func(state *directory.State) {
+		for j := range c.visibleJobs(state) {
+			switch {
+			case skip > 0:
+				skip--
+			case len(ids) < api.MaxJobsPage:
+				ids = append(ids, j.Order.ID)
+			default:
+				list.Next = request.Skip + api.MaxJobsPage
+				return
+			}
+		}
+	})
+	if skip != 0 {
+		return api.JobList{}, api.Errorf(api.Invalid, "there is no page of jobs at %d", request.Skip)
 	}
 	// A job that cannot be read in time is listed with its problem, so that one dead shard does not hide the rest.
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)

@@ -44,7 +44,16 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 
 // preview works out what a merge would do to every job, the ended ones too.
 func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffect, error) {
-	ids := c.jobIDs(func(j *directory.Job) bool { return j.Place == directory.Live || j.Place == directory.Archived })
+	var ids []ident.Job
+	c.directory.Inspect(func(state *directory.State) {
+		union := state.Union(merge)
+		mayHaveRead := func(run directory.Job) bool { return state.MayHaveRead(&run, union) }
+		for j := range c.visibleJobs(state) {
+			if (j.Place == directory.Live || j.Place == directory.Archived) && slices.ContainsFunc(state.Runs(j.Order.Input()), mayHaveRead) {
+				ids = append(ids, j.Order.ID)
+			}
+		}
+	})
 	effects, err := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobEffect, error) {
 		bound, found, err := c.ask(ctx, id, query{Preview: merge})
 		effect := api.JobEffect{Job: id, Name: bound.Name, State: found.Status.State, MergeEffect: found.Effect}

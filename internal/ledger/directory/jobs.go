@@ -58,6 +58,9 @@ type Job struct {
 	Archive *Archive `json:"archive,omitempty"`
 }
 
+// AwaitsRegister reports whether the job is admitted, and does not exist for calls and shards yet.
+func (j *Job) AwaitsRegister() bool { return j.Bound == 0 && j.Place == Live }
+
 // Jobs returns every job ever bound, oldest first. They are valid until the next change, and read-only.
 func (s *State) Jobs() []Job { return s.Bindings }
 
@@ -234,6 +237,10 @@ type Archive struct {
 	Merges int         `json:"merges"`
 	// Work is the job's, and zero in earlier releases' records.
 	Work uint64 `json:"work,omitempty"`
+	// Readers tells which later merges cannot have changed Status.
+	Readers Readers `json:"readers,omitempty"`
+	// AtMs is when the directory's leader took the record, in Unix milliseconds.
+	AtMs int64 `json:"at_ms,omitempty"`
 	// Tally is added to the owners' results, and is not kept.
 	Tally Tally `json:"tally,omitempty"`
 }

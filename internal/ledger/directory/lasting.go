@@ -31,15 +31,6 @@ func (s *State) RegisterMerges(after uint64) (merges []roster.Merge) {
 // RegisterMergeCount counts all the RegisterMerges.
 func (s *State) RegisterMergeCount() int { return len(s.Retold) + len(s.MergeLog) - s.RetoldFor }
 
-// KeptStatusStands reports whether the status that was kept with a job's archive has every merge.
-// Another incarnation's count of merges is of another list, and shows nothing.
-func (s *State) KeptStatusStands(j *Job) bool {
-	if j.Archive == nil || j.Archive.Status == nil {
-		return false
-	}
-	return len(s.MergeLog) == 0 || j.Dropped > s.Inherited && j.Archive.Merges == len(s.MergeLog)
-}
-
 // LastInheriting returns the version that a shard must have applied to know all that came before the last restore.
 func (s *State) LastInheriting() uint64 { return s.Inherited }
 

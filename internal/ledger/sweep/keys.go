@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/custody"
@@ -15,7 +17,10 @@ import (
 	"capline/internal/proto/ident"
 )
 
-const sweepKeysEvery = 5 * time.Second
+const (
+	sweepKeysEvery = 5 * time.Second
+	keysAtOnce     = 8
+)
 
 // destroyEveryKey is for a deleted job, which may be from before a restore.
 func (s *Sweeper) destroyEveryKey(ctx context.Context, id ident.Job) error {
@@ -44,18 +49,25 @@ func (s *Sweeper) sweepKeysOnce(ctx context.Context, d *dirlog.Log) error {
 	if len(keyed) > 0 {
 		err = errors.Join(err, s.Vault.AnswerChallenge(ctx))
 	}
+	var destroying errgroup.Group
+	destroying.SetLimit(keysAtOnce)
 	for id, names := range keyed {
-		var j directory.Job
-		var bound bool
-		if d.Inspect(func(state *directory.State) { j, bound = state.Job(id) }); bound {
-			if j.Place != directory.Live {
-				err = errors.Join(err, s.Vault.DestroyKey(ctx, id))
-			}
-		} else if !s.isKeying(id) {
-			err = errors.Join(err, s.destroyUnlessBound(ctx, d, id, names))
-		}
+		destroying.Go(func() error { return s.sweepKeysOf(ctx, d, id, names) })
 	}
-	return err
+	return errors.Join(err, destroying.Wait())
+}
+
+func (s *Sweeper) sweepKeysOf(ctx context.Context, d *dirlog.Log, id ident.Job, names []custody.KeyName) error {
+	var j directory.Job
+	var bound bool
+	d.Inspect(func(state *directory.State) { j, bound = state.Job(id) })
+	switch {
+	case bound && j.Place != directory.Live:
+		return s.Vault.DestroyKey(ctx, id)
+	case !bound && !s.isKeying(id):
+		return s.destroyUnlessBound(ctx, d, id, names)
+	}
+	return nil
 }
 
 // destroyUnlessBound is for keys whose submits have made their proposals, or never will. drain follows those.

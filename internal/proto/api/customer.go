@@ -128,6 +128,8 @@ type JobStatus struct {
 	Shard    ident.Shard `json:"shard"`
 	Manifest ident.Hash  `json:"manifest"`
 	Archived bool        `json:"archived,omitempty"`
+	// ArchivedMs is when all of an ended job's results could first be read, in Unix milliseconds. Earlier releases' archives lack it.
+	ArchivedMs int64 `json:"archived_ms,omitempty"`
 	job.Status
 	// Rerun is set if the job runs an earlier one's documents.
 	Rerun *job.Rerun `json:"rerun,omitempty"`
