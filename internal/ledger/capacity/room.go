@@ -57,6 +57,8 @@ type Room struct {
 	Config
 	// overfull names the ledgers that lack the memory for their shards, while this node leads.
 	overfull atomic.Pointer[[]string]
+	// polled has when each shard's leader last asked for news.
+	polled sync.Map
 
 	mu sync.Mutex
 	// memory is by node, as this leader has heard it, and recorded as the directory has it.
@@ -66,6 +68,8 @@ type Room struct {
 	hosting map[layout.NodeID][]ident.Shard
 	// binding sums, by customer, the admitted jobs that the directory may not show yet.
 	binding map[uint32]use
+	// bound has the shard that each of those goes to.
+	bound map[*job.Order]ident.Shard
 	// crowdedOut has when each customer was last refused for want of room that others had taken.
 	crowdedOut map[uint32]time.Time
 	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
@@ -77,7 +81,7 @@ type Room struct {
 // New returns a Room that has heard from no other ledger.
 func New(config Config) *Room {
 	return &Room{
-		Config: config, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{},
+		Config: config, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{}, bound: map[*job.Order]ident.Shard{},
 		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, overgrown: map[ident.Job]Overgrowth{},
 	}
 }
@@ -97,13 +101,15 @@ func (l load) plusJob(bytes int64) load { return l.plus(load{bytes, bytes}) }
 
 func (l load) peak() int64 { return l.sum + l.largest }
 
-// Admit runs bind if the ledgers have room for a job and its customer's quota allows it, and keeps that room until bind has settled.
-func (r *Room) Admit(ctx context.Context, d *dirlog.Log, order *job.Order, bind func(context.Context) error) error {
+// Admit runs bind with a shard that has room for a job, if its customer's quota allows it, and keeps that room until bind has settled.
+func (r *Room) Admit(ctx context.Context, d *dirlog.Log, order *job.Order, bind func(context.Context, ident.Shard) error) error {
+	var shard ident.Shard
 	for {
 		var admitted bool
 		var refusal error
 		r.mu.Lock()
 		d.Inspect(func(state *directory.State) { admitted, refusal = r.reserve(state, order, time.Now()) })
+		shard = r.bound[order]
 		r.mu.Unlock()
 		if refusal != nil {
 			return refusal
@@ -117,18 +123,20 @@ func (r *Room) Admit(ctx context.Context, d *dirlog.Log, order *job.Order, bind 
 	// The entry commits even if the caller hangs up.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bindTimeout)
 	defer cancel()
-	return bind(ctx)
+	return bind(ctx, shard)
 }
 
 // reserve neither admits nor refuses while the answer depends on how other submits settle.
 // A submit that was overtaken by its own repeat must not be refused, since its job is running.
-func (r *Room) reserve(state *directory.State, order *job.Order, now time.Time) (admitted bool, refusal error) {
+func (r *Room) reserve(state *directory.State, order *job.Order, now time.Time) (admitted bool, _ error) {
 	if r.recorded = state.LedgersMemory(); !state.Knows(order.ID) {
-		if refusal = r.refusal(state, order, now); refusal != nil && len(r.binding) > 0 {
+		shard, refusal := r.judge(state, order, now)
+		if refusal != nil && len(r.binding) > 0 {
 			return false, nil
 		} else if refusal != nil {
 			return false, refusal
 		}
+		r.bound[order] = shard
 	}
 	r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), 1)
 	return true, nil
@@ -137,33 +145,32 @@ func (r *Room) reserve(state *directory.State, order *job.Order, now time.Time) 
 func (r *Room) settle(order *job.Order) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	delete(r.bound, order)
 	if r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), -1); r.binding[order.Customer].jobs == 0 {
 		delete(r.binding, order.Customer)
 	}
 }
 
-// refusal counts each job that is being bound on every ledger, since it has no shard yet.
-func (r *Room) refusal(state *directory.State, order *job.Order, now time.Time) error {
-	needed, promised, binding := useOf(order), r.promised(state, state.Layout()), r.bindingMemory()
-	var shortage error
-	next := state.Layout().Groups[state.NextShard()]
-	for _, node := range state.Layout().Nodes {
-		taken, limit := promised[node.ID].plusJob(binding), r.limitOf(node.ID)
-		switch {
-		case binding == 0 && !r.holds(node.ID, next):
-		case 2*needed.memory > limit:
-			return tooLarge(order, limit)
-		case taken.plusJob(needed.memory).peak() > limit:
-			shortage = noRoom(needed.memory, taken, limit)
-		}
+// judge returns a job's shard, or the most lasting reason why it has none.
+func (r *Room) judge(state *directory.State, order *job.Order, now time.Time) (ident.Shard, error) {
+	needed, seats := useOf(order), r.seats(state, order, now)
+	if largest := slices.MaxFunc(seats, func(a, b seat) int { return cmp.Compare(a.smallest, b.smallest) }); 2*needed.memory > largest.smallest {
+		return 0, tooLarge(order, largest.smallest)
 	}
 	if err := r.accounting(state, now).refusal(order.Customer, needed); err != nil {
-		return err
+		return 0, err
 	}
-	if shortage != nil && binding == 0 {
-		r.crowdedOut[order.Customer] = now
+	switch best := slices.MinFunc(seats, seat.compare); {
+	case best.full:
+		if len(r.binding) == 0 {
+			r.crowdedOut[order.Customer] = now
+		}
+		return 0, noRoom(needed.memory, best.taken, best.limit)
+	case best.silent && slices.ContainsFunc(seats, func(s seat) bool { return !s.silent }):
+		return 0, api.Errorf(api.Unavailable, "the shards that have room for the job do not answer")
+	default:
+		return best.shard, nil
 	}
-	return shortage
 }
 
 func (r *Room) bindingMemory() (bytes int64) {

@@ -70,7 +70,7 @@ func (m *market) submit(customer uint32, jobs int, groups uint32) (int, string) 
 		} else if !admitted {
 			m.t.Fatalf("a lone submit has to wait: %v", refusal)
 		}
-		m.do(directory.Command{Bind: &directory.Bind{Customer: customer, Order: *order}})
+		m.do(directory.Command{Bind: &directory.Bind{Customer: customer, Order: *order, Shard: m.bound[order]}})
 		m.settle(order)
 	}
 	return jobs, ""

@@ -53,6 +53,7 @@ func (f *Feed) servePoll(ctx context.Context, poll poll) (update feed.Update, er
 			return update, err
 		}
 	}
+	f.Room.NotePoll(poll.Shard, time.Now())
 	f.backlogs.post(poll.Shard, poll.Backlog, time.Now())
 	progress := directory.Command{Progress: &poll.Progress}
 	if v := d.View(); !v.Followers.Has(poll.Shard, min(poll.Version, v.Pressing)) {

@@ -1,0 +1,87 @@
+package capacity
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
+)
+
+// silentAfter is how long a shard counts as healthy after a poll. One that works polls twice a second.
+const silentAfter = 2 * time.Second
+
+// NotePoll records that a shard has a leader, which reaches the directory.
+func (r *Room) NotePoll(shard ident.Shard, now time.Time) { r.polled.Store(shard, now) }
+
+// A seat is how well a shard would suit a job.
+type seat struct {
+	shard ident.Shard
+	// full tells that one of its ledgers lacks the memory, and brimming that the shard cannot number more groups.
+	full, brimming, silent bool
+	// taken and limit are of the ledger that the job would fill furthest, and smallest is the least limit of any.
+	taken           load
+	limit, smallest int64
+	fill            float64
+	// led counts the groups of all shards that have its leader, and groups its own.
+	led, groups uint64
+}
+
+// compare puts the better seat first.
+func (s seat) compare(other seat) int {
+	return cmp.Or(
+		falseFirst(s.full, other.full), falseFirst(s.brimming, other.brimming), falseFirst(s.silent, other.silent),
+		cmp.Compare(s.fill, other.fill), cmp.Compare(s.led, other.led), cmp.Compare(s.groups, other.groups),
+	)
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// seats weighs every shard that is ready, with the jobs that are on their way to it.
+func (r *Room) seats(state *directory.State, order *job.Order, now time.Time) (seats []seat) {
+	l, needed := state.Layout(), order.Reservation()
+	promised, coming, led := r.promised(state, l), map[ident.Shard]uint64{}, map[layout.NodeID]uint64{}
+	for other, shard := range r.bound {
+		coming[shard] += uint64(other.Terms.Groups)
+		for _, node := range r.holders(l, shard) {
+			promised[node] = promised[node].plusJob(other.Reservation())
+		}
+	}
+	for _, shard := range l.ReadyShards() {
+		led[l.Groups[shard].Members[0]] += state.ShardLoad(shard) + coming[shard]
+	}
+	for _, shard := range l.ReadyShards() {
+		s := seat{shard: shard, smallest: math.MaxInt64, led: led[l.Groups[shard].Members[0]], groups: state.ShardLoad(shard) + coming[shard]}
+		polled, heard := r.polled.Load(shard)
+		s.silent, s.brimming = !heard || now.Sub(polled.(time.Time)) > silentAfter, s.groups+uint64(order.Terms.Groups) > directory.MaxShardGroups
+		for _, node := range r.holders(l, shard) {
+			limit := r.limitOf(node)
+			if fill := float64(promised[node].plusJob(needed).peak()) / float64(limit); fill > s.fill {
+				s.taken, s.limit, s.fill, s.full = promised[node], limit, fill, fill > 1
+			}
+			s.smallest = min(s.smallest, limit)
+		}
+		seats = append(seats, s)
+	}
+	return seats
+}
+
+func (r *Room) holders(l layout.Layout, shard ident.Shard) (nodes []layout.NodeID) {
+	for _, node := range l.Nodes {
+		if r.holds(node.ID, l.Groups[shard]) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
