@@ -16,7 +16,9 @@ const (
 	// sharedPercent of the room for jobs is divided among the customers that want it. The rest lets a newcomer start at once.
 	sharedPercent = 90
 	// wantingFor is how long a customer that was crowded out keeps its share, so that room which comes free is left for it.
-	wantingFor    = time.Hour
+	wantingFor = time.Hour
+	// burstWithin is how long after a customer's last new ticket its jobs that are not bound may be a burst that is still opening.
+	burstWithin   = 30 * time.Second
 	defaultStored = 4 << 40
 	// maxUnsubmitted bounds what a customer stores outside its quota: the header and module of each job that is not bound.
 	maxUnsubmitted = 1000
@@ -40,13 +42,15 @@ type accounting struct {
 	state *directory.State
 	// uses leaves out the jobs that have left the ledgers.
 	uses map[uint32]use
-	// wanting has the customers that divide shared between them.
-	wanting map[uint32]bool
-	shared  int64
+	// wanting has the customers that divide shared between them, and taken is what they use.
+	wanting       map[uint32]bool
+	shared, taken use
+	crowdedOut    map[uint32]time.Time
 }
 
 func (r *Room) accounting(state *directory.State, now time.Time) accounting {
-	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}}
+	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}, crowdedOut: r.crowdedOut}
+	a.shared.jobs = directory.MaxLiveJobs / 100 * sharedPercent
 	for j := range state.LiveJobs() {
 		a.uses[j.Customer] = a.uses[j.Customer].plus(useOf(&j.Order), 1)
 	}
@@ -55,13 +59,11 @@ func (r *Room) accounting(state *directory.State, now time.Time) accounting {
 		a.wanting[customer] = true
 	}
 	for customer, u := range a.uses {
-		if u.jobs > 0 {
-			a.wanting[customer] = true
-		}
+		a.wanting[customer], a.taken = true, a.taken.plus(u, 1)
 	}
 	for _, node := range state.Layout().Nodes {
 		if !node.Leaving {
-			a.shared += r.limitOf(node.ID) / int64(state.Layout().Replicas) / 100 * sharedPercent
+			a.shared.memory += r.limitOf(node.ID) / int64(state.Layout().Replicas) / 100 * sharedPercent
 		}
 	}
 	return a
@@ -71,14 +73,22 @@ func (a accounting) usedBy(customer uint32) use {
 	return a.uses[customer].plus(use{stored: a.state.StoredBy(customer)}, 1)
 }
 
-// quotaOf returns the most that a customer may use.
+// quotaOf returns the most that a customer may use. By default that is an equal share, or all that the others leave if that is more.
+// A burst then waits its turn in the shards, which divide the fleet by customer, and not by job.
 func (a accounting) quotaOf(customer uint32) use {
 	sharers := int64(len(a.wanting))
 	if !a.wanting[customer] {
 		sharers++
 	}
+	share := use{jobs: max(1, a.shared.jobs/sharers), memory: a.shared.memory / sharers}
+	left := a.shared.plus(a.taken, -1).plus(a.uses[customer], 1)
+	for other := range a.crowdedOut {
+		if owed := share.plus(a.uses[other], -1); other != customer {
+			left = left.plus(use{jobs: max(0, owed.jobs), memory: max(0, owed.memory)}, -1)
+		}
+	}
 	set := a.state.Quota(customer)
-	return use{max(1, directory.MaxLiveJobs/100*sharedPercent/sharers), cmp.Or(set.Memory, a.shared/sharers), cmp.Or(set.Stored, defaultStored)}
+	return use{max(share.jobs, left.jobs), cmp.Or(set.Memory, max(share.memory, left.memory)), cmp.Or(set.Stored, defaultStored)}
 }
 
 func (a accounting) refusal(customer uint32, needed use) error {
@@ -91,7 +101,7 @@ func (a accounting) refusal(customer uint32, needed use) error {
 		return api.Errorf(api.Refused, "your quota has no room for the job now: it needs %s of the ledgers' memory, and your running jobs have %s of your %s. "+
 			"Submit again when jobs have ended, or ask the operator to raise the quota", size(needed.memory), size(used.memory), size(quota.memory))
 	case after.jobs > quota.jobs:
-		return api.Errorf(api.Refused, "you have %d jobs running, which is your share of the cluster's %d: submit again when some have ended", used.jobs, directory.MaxLiveJobs)
+		return api.Errorf(api.Refused, "the cluster's %d places for jobs are nearly full, and your %d are your share: submit again when some have ended", directory.MaxLiveJobs, used.jobs)
 	}
 	return nil
 }
@@ -100,7 +110,7 @@ func (a accounting) refusal(customer uint32, needed use) error {
 func (r *Room) AllowTicket(d *dirlog.Log, customer uint32, id ident.Job) (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	d.Inspect(func(state *directory.State) { err = r.ticket(state, customer, id) })
+	d.Inspect(func(state *directory.State) { err = r.ticket(state, customer, id, time.Now()) })
 	return err
 }
 
@@ -111,7 +121,7 @@ func (r *Room) ForgetTicket(customer uint32, id ident.Job) {
 	delete(r.ticketed[customer], id)
 }
 
-func (r *Room) ticket(state *directory.State, customer uint32, id ident.Job) error {
+func (r *Room) ticket(state *directory.State, customer uint32, id ident.Job, now time.Time) error {
 	if r.ticketed[customer] == nil {
 		r.ticketed[customer] = map[ident.Job]bool{}
 	}
@@ -119,11 +129,18 @@ func (r *Room) ticket(state *directory.State, customer uint32, id ident.Job) err
 	if jobs[id] || state.Knows(id) {
 		return nil
 	}
-	if maps.DeleteFunc(jobs, func(id ident.Job, _ bool) bool { return state.Knows(id) }); len(jobs) >= maxUnsubmitted {
-		return api.Errorf(api.Refused, "you have begun %d jobs that were never admitted, which is the limit: "+
+	if len(jobs) >= maxUnsubmitted {
+		maps.DeleteFunc(jobs, func(id ident.Job, _ bool) bool { return state.Knows(id) })
+	}
+	if len(jobs) >= maxUnsubmitted {
+		code := api.Refused
+		if now.Sub(r.lastTicket[customer]) < burstWithin {
+			code = api.Unavailable // The client waits, and asks again.
+		}
+		return api.Errorf(code, "you have begun %d jobs that were never admitted, which is the limit: "+
 			"carry on with some of those, or wait for the cluster to remove them after a week", len(jobs))
 	}
-	jobs[id] = true
+	jobs[id], r.lastTicket[customer] = true, now
 	return nil
 }
 

@@ -73,7 +73,8 @@ type Room struct {
 	// crowdedOut has when each customer was last refused for want of room that others had taken.
 	crowdedOut map[uint32]time.Time
 	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
-	ticketed map[uint32]map[ident.Job]bool
+	ticketed   map[uint32]map[ident.Job]bool
+	lastTicket map[uint32]time.Time
 	// overgrown has the live jobs that take more than they reserved.
 	overgrown map[ident.Job]Overgrowth
 }
@@ -82,7 +83,7 @@ type Room struct {
 func New(config Config) *Room {
 	return &Room{
 		Config: config, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{}, bound: map[*job.Order]ident.Shard{},
-		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, overgrown: map[ident.Job]Overgrowth{},
+		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, lastTicket: map[uint32]time.Time{}, overgrown: map[ident.Job]Overgrowth{},
 	}
 }
 
@@ -157,14 +158,18 @@ func (r *Room) judge(state *directory.State, order *job.Order, now time.Time) (i
 	if largest := slices.MaxFunc(seats, func(a, b seat) int { return cmp.Compare(a.smallest, b.smallest) }); 2*needed.memory > largest.smallest {
 		return 0, tooLarge(order, largest.smallest)
 	}
-	if err := r.accounting(state, now).refusal(order.Customer, needed); err != nil {
+	accounts := r.accounting(state, now)
+	if err := accounts.refusal(order.Customer, needed); err != nil {
 		return 0, err
 	}
-	switch best := slices.MinFunc(seats, seat.compare); {
+	best, noPlace := slices.MinFunc(seats, seat.compare), accounts.taken.jobs >= directory.MaxLiveJobs
+	if (best.full || noPlace) && len(r.binding) == 0 {
+		r.crowdedOut[order.Customer] = now
+	}
+	switch {
+	case noPlace:
+		return 0, api.Errorf(api.Refused, "the cluster is running %d jobs and has room for no more: submit again when one has ended", accounts.taken.jobs)
 	case best.full:
-		if len(r.binding) == 0 {
-			r.crowdedOut[order.Customer] = now
-		}
 		return 0, noRoom(needed.memory, best.taken, best.limit)
 	case best.silent && slices.ContainsFunc(seats, func(s seat) bool { return !s.silent }):
 		return 0, api.Errorf(api.Unavailable, "the shards that have room for the job do not answer")
@@ -187,12 +192,15 @@ func (r *Room) holds(node layout.NodeID, group layout.Group) bool {
 // promised returns, for each node, what its jobs have reserved under a layout and on the way there.
 func (r *Room) promised(state *directory.State, l layout.Layout) map[layout.NodeID]load {
 	shards, archived := map[ident.Shard]load{}, map[ident.Shard]int64{}
-	for j := range state.AllJobs() {
-		if j.Place == directory.Live {
-			shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation() + r.overgrown[j.Order.ID].Bytes)
-		} else if j.Archive != nil {
-			archived[j.Shard] = max(archived[j.Shard], min(j.Order.Reservation(), archive.LoadedSize(j.Archive)))
-		}
+	for j := range state.LiveJobs() {
+		shards[j.Shard] = shards[j.Shard].plusJob(j.Order.Reservation() + r.overgrown[j.Order.ID].Bytes)
+	}
+	least := r.Memory
+	for _, node := range l.Nodes {
+		least = min(least, r.memoryOf(node.ID))
+	}
+	for j := range state.ArchivedOver(archive.LargestLoadedIn(ForArchives(least))) {
+		archived[j.Shard] = max(archived[j.Shard], min(j.Order.Reservation(), archive.LoadedSize(j.Archive)))
 	}
 	nodes := map[layout.NodeID]load{}
 	for _, group := range l.Groups {

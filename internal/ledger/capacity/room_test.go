@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -183,7 +184,7 @@ func TestStoredBytesCountUntilAJobIsDeleted(t *testing.T) {
 func TestACustomerCannotGatherTicketsWithoutBound(t *testing.T) {
 	m := newMarket(t, 3, usableOf(8))
 	ticket := func(customer uint32, n int) error {
-		return m.ticket(m.state, customer, ident.Job{byte(n), byte(n >> 8), 1})
+		return m.ticket(m.state, customer, ident.Job{byte(n), byte(n >> 8), 1}, m.now)
 	}
 	for n := range maxUnsubmitted {
 		if err := ticket(1, n); err != nil {
@@ -192,6 +193,11 @@ func TestACustomerCannotGatherTicketsWithoutBound(t *testing.T) {
 	}
 	if ticket(1, maxUnsubmitted) == nil || ticket(1, 7) != nil || ticket(2, maxUnsubmitted+1) != nil {
 		t.Error("the limit does not bind exactly one customer's new jobs")
+	}
+	inBurst := ticket(1, maxUnsubmitted)
+	m.now = m.now.Add(burstWithin)
+	if later := ticket(1, maxUnsubmitted); api.CodeOf(inBurst) != api.Unavailable || api.CodeOf(later) != api.Refused {
+		t.Errorf("one more gets %q during the burst, and %q after it", api.CodeOf(inBurst), api.CodeOf(later))
 	}
 	if m.expect(1, 1, 1000, 1, ""); ticket(1, maxUnsubmitted) != nil {
 		t.Error("a job that is admitted still counts")
@@ -207,5 +213,26 @@ func TestRoomIsKeptForReadingTheLargestArchive(t *testing.T) {
 	small, _ := m.submit(1, 100, 600_000)
 	if used := large.Reservation() + int64(small)*m.order(1, 600_000).Reservation(); used > m.Memory/100*(admitPercent+archivesPercent) {
 		t.Errorf("%d jobs and the archive take %d%% of the memory", small, used*100/m.Memory)
+	}
+}
+
+func TestABurstIsRefusedOnlyWhenTheClusterIsNearlyFull(t *testing.T) {
+	const customers, groups = 600, 400
+	for _, gib := range []int64{2, 256} { // Memory runs out first, or places do.
+		m := newMarket(t, 3, usableOf(gib))
+		for c := range uint32(customers) {
+			invitee := directory.Invitee{Name: fmt.Sprint(c), Hash: ident.Hash{9, byte(c), byte(c >> 8)}}
+			m.do(directory.Command{Invite: &directory.Invite{Role: directory.Customer, Invitees: []directory.Invitee{invitee}}})
+			m.expect(3+c, 1, groups, 1, "")
+		}
+		room := min(directory.MaxLiveJobs, int(m.limitOf(1)/m.order(1, groups).Reservation()))
+		for len(m.state.Jobs()) < room*85/100 { // Weighing each of these would only take time.
+			m.do(directory.Command{Bind: &directory.Bind{Customer: 1, Order: *m.order(1, groups)}})
+		}
+		_, why := m.submit(1, room, groups)
+		if full := 100 * float64(len(m.state.Jobs())) / float64(room); full < sharedPercent-1 || full > sharedPercent+1 {
+			t.Errorf("with %d GiB the burst was refused at %.0f%%: %s", gib, full, why)
+		}
+		m.expect(2, 1, groups, 1, "")
 	}
 }

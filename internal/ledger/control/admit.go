@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 )
 
@@ -16,7 +17,8 @@ func (c *caller) admit(ctx context.Context, bind directory.Bind, secret keys.Job
 	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
 	c.directory.Inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
 	var outcome directory.Outcome
-	err := c.Room.Admit(ctx, c.directory, order, func(ctx context.Context) (err error) {
+	err := c.Room.Admit(ctx, c.directory, order, func(ctx context.Context, shard ident.Shard) (err error) {
+		bind.Shard = shard
 		checkTenure, done := c.sweeper.NoteKeying(ctx, c.directory, order.ID)
 		defer done()
 		order.WrappedSecret, err = c.Vault.Wrap(ctx, secret, input...)

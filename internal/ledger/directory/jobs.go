@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"capline/internal/proto/ident"
@@ -89,11 +90,13 @@ func (s *State) job(id ident.Job) *Job {
 	return nil
 }
 
-// Bind gives a new job to the shard with the most room.
+// Bind gives a new job to a shard.
 type Bind struct {
 	Customer uint32    `json:"customer"`
 	Name     string    `json:"name,omitempty"`
 	Order    job.Order `json:"order"`
+	// Shard is the leader's choice. Earlier releases' commands lack it, and their jobs go to NextShard.
+	Shard ident.Shard `json:"shard,omitempty"`
 	// Registered keeps the job from its shard, and from calls, until the register has it. Earlier releases' commands lack it.
 	Registered bool `json:"registered,omitempty"`
 	// Listed tells that the blob store has the list of the job's documents. Compared is nil if they may have been sent before.
@@ -148,7 +151,10 @@ func (s *State) bind(c *Bind) Outcome {
 	if err := s.CheckCompared(c.Customer, c.Compared); err != nil {
 		return Outcome{Err: err}
 	}
-	shard := s.NextShard()
+	if c.Shard != 0 && !slices.Contains(s.Placement.ReadyShards(), c.Shard) {
+		return refuse(ErrInvalid, "shard %d is not ready for jobs", c.Shard)
+	}
+	shard := cmp.Or(c.Shard, s.NextShard())
 	if shard == 0 || s.liveJobs >= MaxLiveJobs {
 		return refuse(ErrConflict, "the cluster is running %d jobs and has room for no more: submit again when one has ended", s.liveJobs)
 	}
@@ -194,6 +200,9 @@ func (s *State) NextShard() (best ident.Shard) {
 	}
 	return best
 }
+
+// ShardLoad counts the groups of a shard's live jobs.
+func (s *State) ShardLoad(shard ident.Shard) uint64 { return s.shardLoad[shard] }
 
 func (s *State) addJob(j Job) *Job {
 	s.Bindings = append(s.Bindings, j)

@@ -14,7 +14,7 @@ import (
 const (
 	// With bitsPerReader, at most a quarter of the other owners pass for readers, and a sixteenth of their pairs.
 	bitsPerReader = 4
-	// Between these sizes, a fleet that has no more owners than the sketch has bits is told exactly.
+	// The most bytes tell a fleet of 65,000 owners exactly.
 	leastReadersBytes, mostReadersBytes = 32, 8 << 10
 )
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
 	"capline/internal/kernel"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/lead"
@@ -41,12 +42,20 @@ func (f *Feed) feedCharges(ctx context.Context, sh lead.Shard, waiting <-chan st
 		ids, _ := lead.JobsThat(ctx, sh, awaitsCharges) // The signal comes again.
 		// A rerun deals nothing until it has its charges, and those are whole only if no shard has lost a later run.
 		mustered := sync.OnceValue(func() error { return f.awaitMusters(ctx) })
-		lead.Chore{}.DoEach(ctx, ids, func(ctx context.Context, id ident.Job) error {
-			if err := mustered(); err != nil {
-				return err
+		var failed bool
+		for _, id := range ids {
+			err := mustered()
+			if err == nil {
+				err = f.feed(ctx, sh, id)
 			}
-			return f.feed(ctx, sh, id)
-		}, f.Logger, "cannot give a rerun the charges of its earlier runs, and will keep trying")
+			if err != nil && ctx.Err() == nil {
+				f.Logger.Warn("cannot give a rerun the charges of its earlier runs, and will keep trying", "job", id, "error", err)
+				failed = true
+			}
+		}
+		if failed {
+			sleep.For(ctx, lead.ChoreRetry)
+		}
 	}
 }
 

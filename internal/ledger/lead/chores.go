@@ -3,8 +3,6 @@ package lead
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -31,28 +29,6 @@ func JobsThat(ctx context.Context, sh Shard, match func(*kernel.Job) bool) ([]id
 
 // ChoreRetry is the pause after a chore has failed.
 const ChoreRetry = 5 * time.Second
-
-// A Chore is something to do once for each ended job. It holds the jobs that it is done for, until their shard drops them.
-type Chore map[ident.Job]bool
-
-// DoEach does the chore for those of the jobs that it is not done for. It logs each failure, and then rests.
-func (done Chore) DoEach(ctx context.Context, ended []ident.Job, do func(context.Context, ident.Job) error, log *slog.Logger, failure string) {
-	maps.DeleteFunc(done, func(id ident.Job, _ bool) bool { return !slices.Contains(ended, id) })
-	var failed bool
-	for _, id := range ended {
-		if done[id] || ctx.Err() != nil {
-			continue
-		}
-		err := do(ctx, id)
-		if done[id] = err == nil; err != nil && ctx.Err() == nil {
-			log.Warn(failure, "job", id, "error", err)
-			failed = true
-		}
-	}
-	if failed {
-		sleep.For(ctx, ChoreRetry)
-	}
-}
 
 // The pause after a sweep is sweepDuty times as long as it took, within these bounds, which spares a large store.
 const (
