@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"capline/internal/base/must"
 	"capline/internal/proto/exchange"
@@ -27,11 +28,11 @@ type Job struct {
 	// Rank is that of its data.
 	Rank wire.Rank
 
-	cluster  *Cluster
-	keys     *keys.Job
-	manifest ident.Hash
-	groups   uint32
-	document func(group uint32) []byte
+	cluster   *Cluster
+	keys      *keys.Job
+	manifest  ident.Hash
+	groups    uint32
+	documents func(group uint32) [][]byte
 
 	hasData bool
 	dealt   uint32
@@ -52,8 +53,13 @@ func Noise(seed uint32, size int) []byte {
 
 // UploadDocuments is Upload for a test that chooses each group's document.
 func (c *Cluster) UploadDocuments(groups uint32, module []byte, document func(group uint32) []byte) *Job {
+	return c.UploadGroups(groups, module, func(group uint32) [][]byte { return [][]byte{document(group)} })
+}
+
+// UploadGroups is UploadDocuments for groups of any number of documents.
+func (c *Cluster) UploadGroups(groups uint32, module []byte, documents func(group uint32) [][]byte) *Job {
 	secret := keys.NewJobSecret()
-	j := &Job{ID: secret.ID(), Held: 4, cluster: c, keys: secret.Keys(), groups: groups, document: document}
+	j := &Job{ID: secret.ID(), Held: 4, cluster: c, keys: secret.Keys(), groups: groups, documents: documents}
 	j.reports = map[ident.Task]exchange.Report{}
 	if module != nil {
 		j.Function = function.ModuleSpec(module)
@@ -62,7 +68,7 @@ func (c *Cluster) UploadDocuments(groups uint32, module []byte, document func(gr
 	j.Function.Format = spec.Current
 	terms := job.Terms{Groups: groups, Documents: uint64(groups), Cap: groups, Checks: 1, Weight: 1, Function: j.Function}
 	manifest := pack.Manifest{Job: j.ID, Terms: terms}
-	perPack := uint32(max(1, 4<<20/(len(document(0))+200)))
+	perPack := uint32(max(1, 4<<20/(len(slices.Concat(documents(0)...))+200)))
 	for first := uint32(0); first < groups; first += perPack {
 		count := min(perPack, groups-first)
 		data := pack.Build(nil, j.ID, first, count, func(dst []byte, group uint32) []byte {
@@ -92,7 +98,7 @@ func (j *Job) AddData(content []byte) {
 func (j *Job) MistakeSecret() { j.keys = keys.NewJobSecret().Keys() }
 
 // Documents returns a group's plaintext.
-func (j *Job) Documents(group uint32) [][]byte { return [][]byte{j.document(group)} }
+func (j *Job) Documents(group uint32) [][]byte { return j.documents(group) }
 
 // Dealt is how many groups have been drawn. A task that is sent again does not count twice.
 func (j *Job) Dealt() int {

@@ -29,6 +29,7 @@ type machine struct {
 	class     scenario.OwnerClass
 	reserve   bool
 	recruited atomic.Bool
+	disk      fleet.Disk
 
 	mu       sync.Mutex
 	identity agent.Identity
@@ -77,8 +78,9 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	}
 	if err == nil {
 		var running *agent.Agent
-		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Save: m.save, Hooks: agent.Hooks{
+		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Save: m.save, Saved: frailDisk{&m.disk, w}, Hooks: agent.Hooks{
 			WrapConn: link.New(link.Shape{}).Carry, Granted: m.takeKeys, Unread: m.missKeys, Reporting: m.recordReports, Attempt: m.attempt,
+			Each: func(id ident.Job) bool { return w.job(id).Pace.Each }, Piece: m.piece,
 			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },
 		}}))
 		err = running.Run(ctx)
@@ -135,7 +137,7 @@ func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, ru
 		j.mistreated.CompareAndSwap(false, does)
 		return does
 	}
-	if mistreats(m.class.Abandon) || !sleep.For(ctx, time.Duration(float64(j.Pace.Of(task))/m.Speed)) {
+	if mistreats(m.class.Abandon) || !j.Pace.InPieces(task) && !m.spend(ctx, j.Pace.Of(task)) {
 		return nil, exchange.NoFailure, false
 	}
 	if mistreats(m.class.Fail) {
@@ -151,6 +153,17 @@ func (m *machine) attempt(ctx context.Context, id ident.Job, task ident.Task, ru
 		return fleet.SharedLie(result, j.Pace.Dice.Stream(uint64(task))), failure, true
 	}
 	return fleet.OwnLie(len(result), uint64(m.Index)), failure, true
+}
+
+func (m *machine) spend(ctx context.Context, work time.Duration) bool {
+	return sleep.For(ctx, time.Duration(float64(work)/m.Speed))
+}
+
+func (m *machine) piece(ctx context.Context, id ident.Job, task ident.Task, docs [][]byte, place int, run func()) {
+	if m.spend(ctx, m.world.job(id).Pace.OfPiece(task, docs, place)) {
+		m.world.count("pieces computed", 1)
+		run()
+	}
 }
 
 func (m *machine) takeKeys(asked time.Time, id ident.Job, grants []exchange.Grant) {

@@ -58,6 +58,7 @@ const (
 	streamRestores
 	streamOverload
 	streamRollback
+	streamPieces
 )
 
 var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}
@@ -80,10 +81,12 @@ func newPlan(seed uint64) plan {
 	size := pick(dice, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{3, 3}, [2]int{4, 3}, [2]int{5, 5})
 	p.frail = size[1] / 2
 	p.file = &scenario.File{Seed: int64(seed), Cluster: scenario.Cluster{Ledgers: size[0], Replicas: size[1], Placers: 2}, Fleet: drawFleet(dice)}
+	pieces := p.dice(streamPieces)
 	for _, name := range []string{"first", "second", "third"}[:1+dice.IntN(3)] {
 		class := scenario.NewJobClass(name, scenario.Range{Low: 16, High: 90})
 		class.Cap, class.Combine, class.Checks = pick(dice, 0.25, 0.4, 0.6, 1), dice.IntN(4) > 0, pick[uint32](dice, 1, 1, 1, 2)
 		class.WorkMs = scenario.Range{Low: 50, High: pick[float64](dice, 100, 600, 1500)}
+		class.Each = pieces.IntN(2) == 0
 		p.file.Jobs = append(p.file.Jobs, class)
 	}
 	overload := p.dice(streamOverload).IntN(20) == 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -16,8 +17,11 @@ import (
 type bench struct {
 	*Runner
 	connected bool
+	dataPath  string
 	workedAt  loop.Moment
-	wasm      []byte
+	// dataChanged is set while its data is not what it was.
+	dataChanged atomic.Bool
+	wasm        []byte
 }
 
 func newBench(ctx context.Context, config Config) *bench {
@@ -37,5 +41,5 @@ func (b *bench) Recheck(spec.Data)                     {}
 func (b *bench) Module(context.Context, ident.Job, spec.Hash) ([]byte, error) { return b.wasm, nil }
 
 func (b *bench) Data(context.Context, ident.Job, spec.Data) (string, func() bool, error) {
-	return "", nil, function.ErrNoRoom
+	return b.dataPath, func() bool { return !b.dataChanged.Load() }, nil
 }
