@@ -64,8 +64,21 @@ func (w *world) addMachines() {
 	}
 }
 
-// run ends as a crash would. Its connections outlive it, so that keys on their way are still recorded.
+// run starts the agent again whenever its disk has crashed it.
 func (m *machine) run(ctx context.Context, h *host) error {
+	for {
+		life, crash := context.WithCancel(ctx)
+		err := m.runOnce(life, h, crash)
+		crashed := life.Err() != nil && ctx.Err() == nil
+		crash()
+		if !crashed {
+			return err
+		}
+	}
+}
+
+// runOnce ends as a crash would. Its connections outlive it, so that keys on their way are still recorded.
+func (m *machine) runOnce(ctx context.Context, h *host, crash func()) error {
 	w, line := m.world, &process{network: m.world.network, host: h}
 	identity, err := m.enroll(ctx, line)
 	if w.rolledBack.Load() && client.CodeOf(err) == client.RolledBack { // it came too late to enroll
@@ -78,7 +91,7 @@ func (m *machine) run(ctx context.Context, h *host) error {
 	}
 	if err == nil {
 		var running *agent.Agent
-		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Save: m.save, Saved: frailDisk{&m.disk, w}, Hooks: agent.Hooks{
+		running = must.Get(agent.New(identity, agent.Config{Cores: m.Cores, Loader: &w.loader, Dial: line.dial, Save: m.save, Saved: frailDisk{&m.disk, w, crash}, Hooks: agent.Hooks{
 			WrapConn: link.New(link.Shape{}).Carry, Granted: m.takeKeys, Unread: m.missKeys, Reporting: m.recordReports, Attempt: m.attempt,
 			Each: func(id ident.Job) bool { return w.job(id).Pace.Each }, Piece: m.piece,
 			Sent: func(_ string, request wire.Request) { m.repeat(ctx, running, request) },

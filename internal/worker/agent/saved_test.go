@@ -105,8 +105,15 @@ func TestWorkOnATaskThatClosedMeanwhileIsDeletedAtTheNextStart(t *testing.T) {
 	c.Await("a document is saved", func() bool { return len(must.Get(folder.Tasks())) == 1 })
 	first.Stop()
 	c.Ledger.Cancel(job)
-	c.AddMachine(1, s.config(0, 1, folder))
-	awaitEmpty(c, folder)
+	// After an outage a placer hears of the shards one by one.
+	unheard := saved.Task{Shard: 9}
+	must.Get(0, folder.Write(unheard, 0, nil, false))
+	second := c.AddMachine(1, s.config(0, 1, folder))
+	c.Await("the cancelled task's work is deleted", func() bool { return len(must.Get(folder.Tasks())) < 2 })
+	second.Stop()
+	if left := must.Get(folder.Tasks()); !slices.Equal(left, []saved.Task{unheard}) {
+		t.Errorf("it has kept %v, and not just the work for a shard that has yet to answer", left)
+	}
 }
 
 func TestTheDiskShowsNoDocumentRecordOrKeyNorARecordsLength(t *testing.T) {
@@ -127,7 +134,7 @@ func TestTheDiskShowsNoDocumentRecordOrKeyNorARecordsLength(t *testing.T) {
 	c.Await("four documents are finished", func() bool { return s.held.Load() == 1 })
 	m.Stop()
 	files, lengths := must.Get(filepath.Glob(filepath.Join(string(folder), "*", "*"))), map[int]bool{}
-	written := must.Get(json.Marshal(m.Agent.Identity()))
+	written := must.Get(json.Marshal(m.Identity()))
 	for _, path := range files {
 		content := must.Get(os.ReadFile(path))
 		written, lengths[len(content)] = slices.Concat(written, []byte(path), content), true

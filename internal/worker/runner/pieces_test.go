@@ -21,12 +21,8 @@ import (
 	"capline/internal/worker/loop"
 )
 
-// The compressor's channels are shared, so they must be made outside any test's bubble.
-func init() {
-	s := newSample(500)
-	_, _, err := s.keys.Group(0).OpenIf(nil, s.record, func(int) bool { return true })
-	must.Get(0, err)
-}
+// The compressor's channel is shared, so it must be made outside any test's bubble.
+func init() { newSample(500) }
 
 // A sample is a job with one group, as its customer has it.
 type sample struct {
@@ -39,11 +35,15 @@ type sample struct {
 }
 
 // newSample has a document of each length. The built-in gives neighbours different labels.
+// The rest is noise, since a pooled decompressor cannot pass from one bubble to another.
 func newSample(lengths ...int) sample {
-	words := []string{"privileged attorney ", "invoice payment ", "contract agreement ", "patent "}
+	words := []string{"attorney ", "invoice ", "contract ", "patent ", "salary ", "family "}
 	var docs [][]byte
 	for i, length := range lengths {
-		docs = append(docs, bytes.Repeat([]byte(words[i%len(words)]), length)[:length])
+		doc := make([]byte, length)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(doc)
+		copy(doc, words[i])
+		docs = append(docs, doc)
 	}
 	secret := keys.NewJobSecret()
 	return sample{id: secret.ID(), input: secret.ID(), keys: secret.Keys(), function: spec.Spec{Cost: 2, Format: spec.Current}, machine: 1}.with(docs)

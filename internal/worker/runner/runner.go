@@ -91,7 +91,7 @@ type Runner struct {
 	paces        []jobPace
 
 	// leftovers has the saved work of earlier processes, until its task is granted again.
-	leftovers []exchange.Name
+	leftovers []saved.Task
 	diskFails atomic.Bool
 
 	// withRecords lists the tasks that have memory for a record, the latest last.

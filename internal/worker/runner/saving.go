@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/worker/saved"
 )
@@ -37,20 +37,22 @@ func (m *Runner) Recover() {
 	m.leftovers = tasks
 }
 
-// HasLeftovers reports that some saved work has no task in this process.
-func (m *Runner) HasLeftovers() bool { return len(m.leftovers) > 0 }
-
-// DropLeftovers deletes that work. It follows the shards' lists of all that the machine holds.
-func (m *Runner) DropLeftovers() {
-	for _, name := range m.leftovers {
-		m.deleteSaved(name)
-	}
-	m.leftovers = nil
+// DropLeftovers deletes the work of earlier processes that no task has taken up, at the shards where the machine is known to hold no more.
+func (m *Runner) DropLeftovers(known func(ident.Shard) bool) {
+	m.leftovers = slices.DeleteFunc(m.leftovers, func(task saved.Task) bool {
+		if !known(task.Shard) {
+			return false
+		}
+		m.deleteSaved(task)
+		return true
+	})
 }
 
+func (t *Task) savedName() saved.Task { return saved.Task{Shard: t.Shard, Name: t.Name()} }
+
 func (m *Runner) findSaved(t *Task) {
-	t.hasSaved = slices.Contains(m.leftovers, t.Name())
-	m.leftovers = without(m.leftovers, t.Name())
+	t.hasSaved = slices.Contains(m.leftovers, t.savedName())
+	m.leftovers = without(m.leftovers, t.savedName())
 }
 
 // Close follows the end of the machine's hold on a task. A run that is still stopping may yet write, so the last to end deletes.
@@ -58,12 +60,12 @@ func (m *Runner) Close(t *Task) {
 	t.closed = true
 	if t.hasSaved && !slices.ContainsFunc(m.runs, func(r *run) bool { return r.task == t }) {
 		t.hasSaved = false
-		m.deleteSaved(t.Name())
+		m.deleteSaved(t.savedName())
 	}
 }
 
 // deleteSaved leaves what it cannot delete to the next start.
-func (m *Runner) deleteSaved(name exchange.Name) {
+func (m *Runner) deleteSaved(name saved.Task) {
 	m.loop.Go(func() {
 		if err := m.config.Saved.Delete(name); err != nil {
 			m.noteDisk(err)
@@ -92,7 +94,7 @@ func (r *run) readSaved() (found []saved.Piece) {
 	if !r.resumes {
 		return nil
 	}
-	entries, err := r.runner.config.Saved.Read(r.task.Name())
+	entries, err := r.runner.config.Saved.Read(r.task.savedName())
 	r.runner.noteDisk(err)
 	key := r.savedKey()
 	for _, entry := range entries {
@@ -126,5 +128,5 @@ func (r *run) save(b batch) {
 	if first.Place != saved.Result {
 		resultBytes = t.Function.ResultSize(len(b.pieces))
 	}
-	m.noteDisk(m.config.Saved.Write(t.Name(), first.Place, saved.Seal(r.savedKey(), b.pieces, resultBytes), b.took >= syncAfter))
+	m.noteDisk(m.config.Saved.Write(t.savedName(), first.Place, saved.Seal(r.savedKey(), b.pieces, resultBytes), b.took >= syncAfter))
 }

@@ -104,7 +104,7 @@ type fullDisk struct {
 	writes, syncs int
 }
 
-func (d *fullDisk) Write(_ exchange.Name, _ int, _ []byte, durable bool) error {
+func (d *fullDisk) Write(_ saved.Task, _ int, _ []byte, durable bool) error {
 	if d.writes++; durable {
 		d.syncs++
 	}

@@ -20,6 +20,7 @@ type Task struct {
 	exchange.Grant
 	Job, Input ident.Job
 	Function   spec.Spec
+	Shard      ident.Shard
 	Machine    ident.Machine
 	Holder     Holder
 	// Prompt tasks belong to a job that is near its end.

@@ -10,19 +10,26 @@ import (
 
 	"capline/internal/base/codec"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/spec"
 )
 
+// A Task names a task, and the shard that can say whether the machine still holds it.
+type Task struct {
+	Shard ident.Shard
+	exchange.Name
+}
+
 // A Store holds numbered entries for each task. It is safe for concurrent use.
 type Store interface {
 	// Tasks lists those that have entries.
-	Tasks() ([]exchange.Name, error)
+	Tasks() ([]Task, error)
 	// Read returns the entries that it can, also beside an error.
-	Read(task exchange.Name) ([][]byte, error)
+	Read(task Task) ([][]byte, error)
 	// Write replaces an entry. It outlasts the process, and if durable a loss of power too.
-	Write(task exchange.Name, number int, entry []byte, durable bool) error
-	Delete(task exchange.Name) error
+	Write(task Task, number int, entry []byte, durable bool) error
+	Delete(task Task) error
 }
 
 // Result is the Place of a task's whole result.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"capline/internal/proto/exchange"
+	"capline/internal/worker/saved"
 )
 
 // A Disk stands for a machine's folder of saved work, and outlasts its agents. It implements saved.Store.
@@ -14,13 +14,13 @@ type Disk struct {
 }
 
 type savedFile struct {
-	task   exchange.Name
+	task   saved.Task
 	number int
 	entry  []byte
 }
 
 // Tasks lists those that have entries.
-func (d *Disk) Tasks() (tasks []exchange.Name, _ error) {
+func (d *Disk) Tasks() (tasks []saved.Task, _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, f := range d.files {
@@ -32,7 +32,7 @@ func (d *Disk) Tasks() (tasks []exchange.Name, _ error) {
 }
 
 // Read returns a task's entries.
-func (d *Disk) Read(task exchange.Name) (entries [][]byte, _ error) {
+func (d *Disk) Read(task saved.Task) (entries [][]byte, _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, f := range d.files {
@@ -44,7 +44,7 @@ func (d *Disk) Read(task exchange.Name) (entries [][]byte, _ error) {
 }
 
 // Write replaces an entry.
-func (d *Disk) Write(task exchange.Name, number int, entry []byte, _ bool) error {
+func (d *Disk) Write(task saved.Task, number int, entry []byte, _ bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.files = slices.DeleteFunc(d.files, func(f savedFile) bool { return f.task == task && f.number == number })
@@ -53,7 +53,7 @@ func (d *Disk) Write(task exchange.Name, number int, entry []byte, _ bool) error
 }
 
 // Delete deletes a task's entries.
-func (d *Disk) Delete(task exchange.Name) error {
+func (d *Disk) Delete(task saved.Task) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.files = slices.DeleteFunc(d.files, func(f savedFile) bool { return f.task == task })
