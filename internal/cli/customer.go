@@ -82,9 +82,5 @@ func (a *app) openJob(id client.JobID) (*jobdir.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	local, err := jobdir.OpenJob(filepath.Join(root, id.String()))
-	if err == nil && local.ID() != id {
-		return nil, exitErrorf(exitFailed, "%s holds the secret of %s: give the folder its own name back", local.Dir(), local)
-	}
-	return local, err
+	return jobdir.OpenUnder(root, id)
 }

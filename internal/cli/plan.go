@@ -11,6 +11,7 @@ import (
 	"capline/internal/cli/profile"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
+	"capline/internal/customer/submit"
 	"capline/internal/proto/job"
 )
 
@@ -24,8 +25,8 @@ type planReport struct {
 	SmallestCapMargin int `json:"smallest_cap_merge_margin,omitempty"`
 	advised           jobtext.Cap
 	// Exposure is the most that the cap lets one owner read, if there is an input.
-	Exposure *exposure `json:"exposure,omitempty"`
-	Repeats  repeats   `json:"repeats,omitzero"`
+	Exposure *exposure      `json:"exposure,omitempty"`
+	Repeats  submit.Repeats `json:"repeats,omitzero"`
 	// AllRuns weighs the runs that were asked about together.
 	AllRuns *job.RunsPlan `json:"all_runs,omitempty"`
 }
@@ -48,26 +49,27 @@ func (a *app) planCommand() *cobra.Command {
 			if (len(args) == 1) == cmd.Flags().Changed("groups") {
 				return usageErrorf("give either a PATH or --groups")
 			}
-			options, err := flags.terms.jobOptions(cmd.Context(), &flags.input)
+			shape, err := flags.shape(cmd.Context())
 			if err != nil {
 				return err
 			}
-			var arranged *arrangement
+			var arranged *submit.Arrangement
 			if len(args) == 1 {
 				in, err := a.scan(cmd.Context(), args[0], flags.input)
 				if err != nil {
 					return err
 				}
 				defer func() { _ = in.Close() }() // It was only read.
-				if arranged, err = a.arrange(cmd.Context(), in, make([]sent.Fate, in.Documents), flags, options); err != nil {
-					return err
+				n := &narrator{app: a, in: in}
+				if arranged, err = shape.Arrange(cmd.Context(), in, make([]sent.Fate, in.Documents), n.tellArranging); err != nil {
+					return n.explain(cmd.Context(), err)
 				}
-				groups = arranged.sent.Groups
+				groups = arranged.Sent.Groups
 			}
 			if !cmd.Flags().Changed("owners") {
-				return a.plan(cmd.Context(), options, groups, arranged, int(runs), nil)
+				return a.plan(cmd.Context(), shape.Options, groups, arranged, int(runs), nil)
 			}
-			return a.plan(cmd.Context(), options, groups, arranged, int(runs), &owners)
+			return a.plan(cmd.Context(), shape.Options, groups, arranged, int(runs), &owners)
 		},
 	}
 	cmd.Flags().IntVar(&groups, "groups", 0, "plan for this many groups, in place of a PATH")
@@ -78,20 +80,24 @@ func (a *app) planCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) plan(ctx context.Context, options jobdir.Options, groups int, arranged *arrangement, runs int, owners *int) error {
+func (a *app) plan(ctx context.Context, options jobdir.Options, groups int, arranged *submit.Arrangement, runs int, owners *int) error {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return err
+	}
+	var bytes int64
+	if arranged != nil {
+		bytes = arranged.Bytes()
 	}
 	var plan client.Plan
 	if owners != nil {
 		plan = terms.Plan(max(0, *owners))
 	} else if c, err := a.connect(profile.Customer, profile.Operator); err != nil {
 		return err
-	} else if plan, err = c.PlanSized(ctx, groups, arranged.bytes(), options); err != nil {
+	} else if plan, err = c.PlanSized(ctx, groups, bytes, options); err != nil {
 		return err
 	}
-	report := newPlanReport(terms, plan, arranged)
+	report := newPlanReport(ctx, terms, plan, arranged)
 	if plan.Refusal == "" {
 		report.AllRuns = new(terms.PlanRuns(runs, plan.Owners))
 	}
@@ -109,20 +115,12 @@ func (a *app) plan(ctx context.Context, options jobdir.Options, groups int, arra
 	return nil
 }
 
-// bytes is the size of the documents to send, or zero if there is no input.
-func (r *arrangement) bytes() int64 {
-	if r == nil {
-		return 0
-	}
-	return jobdir.SizesOf(r.sent).Most(uint32(r.sent.Groups)).Bytes
-}
-
 // newPlanReport takes nil for a plan that has no input.
-func newPlanReport(terms client.Terms, plan client.Plan, arranged *arrangement) planReport {
+func newPlanReport(ctx context.Context, terms client.Terms, plan client.Plan, arranged *submit.Arrangement) planReport {
 	r := planReport{Terms: terms, Plan: plan, advised: jobtext.SmallestCapOfGroups(terms, plan)}
 	if arranged != nil {
-		r.Exposure, r.Repeats = worstExposure(jobdir.SizesOf(arranged.sent), terms.Cap), arranged.repeats
-		r.advised = arranged.smallestCap(terms, plan)
+		r.Exposure, r.Repeats = worstExposure(jobdir.SizesOf(arranged.Sent), terms.Cap), arranged.Repeats
+		r.advised = smallestCap(ctx, arranged, terms, plan)
 	}
 	r.SmallestCap = share(r.advised.Share)
 	if r.advised.NoMargin {

@@ -11,6 +11,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/customer/intake"
+	"capline/internal/customer/submit"
 	"capline/internal/lab/knownbugs"
 )
 
@@ -99,7 +100,7 @@ func TestCopiesOfATextShareAGroupOrAreCounted(t *testing.T) {
 		}
 		return "", fmt.Sprint("note ", row)
 	})
-	for flags, want := range map[string]repeats{"--cap 50%": {1, 10}, "--cap 2%": {2, 10}, "--cap 50% --docs-per-group 2": {2, 20}} {
+	for flags, want := range map[string]submit.Repeats{"--cap 50%": {Texts: 1, MostGroups: 10}, "--cap 2%": {Texts: 2, MostGroups: 10}, "--cap 50% --docs-per-group 2": {Texts: 2, MostGroups: 20}} {
 		if report, _ := planOf(t, append([]string{input, "--owners", "1000"}, strings.Fields(flags)...)...); report.Repeats != want || report.Exposure.Whole.Documents != 1000 {
 			t.Errorf("with %s the repeats are %+v, of %+v", flags, report.Repeats, report.Exposure.Whole)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"capline/client"
 	"capline/internal/base/words"
 	"capline/internal/customer/jobdir"
+	"capline/internal/customer/submit"
 )
 
 // A share is a flag that reads "0.5%", or "0.005".
@@ -89,4 +91,47 @@ func (f termsFlags) jobOptions(ctx context.Context, input *inputFlags) (jobdir.O
 	options.Function, options.Module, options.Data = chosen.Spec, chosen.Module, chosen.Data
 	_, err = options.Terms(1)
 	return options, err
+}
+
+// A treatment is the flag for a [submit.Treatment].
+type treatment submit.Treatment
+
+func (t *treatment) String() string { return string(*t) }
+func (*treatment) Type() string     { return "choice" }
+
+func (t *treatment) Set(text string) error {
+	if !slices.Contains([]submit.Treatment{submit.SplitLarge, submit.KeepLarge, submit.AcceptLarge}, submit.Treatment(text)) {
+		return errors.New("it must be split, local or accept")
+	}
+	*t = treatment(text)
+	return nil
+}
+
+// jobFlags say what a job is made of and how it is run. The commands plan and submit share them.
+type jobFlags struct {
+	input inputFlags
+	terms termsFlags
+	large submit.Treatment
+	// sendCopiesOf has the IDs of kept documents whose texts are no secret.
+	sendCopiesOf []string
+	// groupSizeGiven reports whether the user chose the size of groups.
+	groupSizeGiven func() bool
+}
+
+func (f *jobFlags) addTo(cmd *cobra.Command) {
+	f.input.addTo(cmd)
+	f.terms.addTo(cmd)
+	cmd.Flags().Var((*treatment)(&f.large), "large-families", "for a family that alone is over the cap's share of the documents: split, local (run it on this machine) or accept")
+	cmd.Flags().StringArrayVar(&f.sendCopiesOf, "send-copies-of", nil, "send the copies of the kept document with this `ID`, such as a placeholder; may be repeated")
+	f.input.options.SplitOversized = true // arrange refuses such a family with the other large ones.
+	f.groupSizeGiven = func() bool { return cmd.Flags().Changed("docs-per-group") }
+}
+
+// shape is as termsFlags.jobOptions.
+func (f *jobFlags) shape(ctx context.Context) (submit.Shape, error) {
+	options, err := f.terms.jobOptions(ctx, &f.input)
+	return submit.Shape{
+		Options: options, DocsPerGroup: f.input.options.DocsPerGroup, NoFamilies: f.input.options.NoFamilies,
+		HasChosenSize: f.groupSizeGiven(), Large: f.large, SendCopiesOf: f.sendCopiesOf,
+	}, err
 }

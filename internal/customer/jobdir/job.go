@@ -166,6 +166,15 @@ func OpenJob(dir string) (*Job, error) {
 	return j, nil
 }
 
+// OpenUnder reads the folder that is named for a job.
+func OpenUnder(root string, id ident.Job) (*Job, error) {
+	j, err := OpenJob(filepath.Join(root, id.String()))
+	if err == nil && j.id != id {
+		return nil, fmt.Errorf("%s holds the secret of %s: give the folder its own name back", j.dir, j)
+	}
+	return j, err
+}
+
 func damagedFile(path string) error {
 	return api.Errorf(api.Damaged, "%s is damaged: restore the job's folder from a backup", path)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"capline/internal/customer/intake"
@@ -25,7 +24,7 @@ func ListKept(ctx context.Context, root string, book *sent.Book) error {
 	}
 	for _, id := range jobs {
 		var groups [][]string
-		if j, err := OpenJob(filepath.Join(root, id.String())); err == nil && j.id == id {
+		if j, err := OpenUnder(root, id); err == nil {
 			groups, _ = j.KeptIDs() // A damaged folder stops the submits that need it, and no login.
 		}
 		if len(groups) > 0 {

@@ -155,21 +155,22 @@ func (k *opening) compare(ctx context.Context) error {
 		l, found, _ := k.book.Find(id) // Review reports the damage.
 		return k.clear[id] || allowed.FreshBudget && found && l.KnowsKept() && l.Kept == 0
 	}
-	known := map[ident.Job]int{}
-	var withheld error
-	err := k.book.Review(ctx, k.index, allowed, isClear, func(m sent.Match) error {
-		if m.Known > 0 && !allowed.FreshBudget {
-			known[m.Job] = m.Known
-		} else if len(m.Withheld) > 0 {
-			withheld = api.Errorf(api.Refused, "these documents were not sent, since job %s kept some of them from volunteers: JobOptions.SendKept sends them", m.Job)
+	// A job that is not clear ends the opening here.
+	h, err := review(ctx, k.book, k.index, allowed, isClear, func(m sent.Match) { k.clear[m.Job] = true })
+	if err != nil {
+		return err
+	}
+	if Decide(Wish{FreshBudget: allowed.FreshBudget}, h).Verdict != Send {
+		known := map[ident.Job]int{}
+		for _, j := range h.Jobs {
+			known[j.Job] = j.Known
 		}
-		k.clear[m.Job] = true // Otherwise the opening ends here.
-		return nil
-	})
-	if err == nil && len(known) > 0 {
 		return &AlreadySent{known}
 	}
-	return cmp.Or(err, withheld)
+	for id := range h.withheld {
+		return api.Errorf(api.Refused, "these documents were not sent, since job %s kept some of them from volunteers: JobOptions.SendKept sends them", id)
+	}
+	return nil
 }
 
 // besideOthers compares the job with the others that its client is opening, so that they need not open one at a time.

@@ -1,4 +1,4 @@
-package cli
+package submit
 
 import (
 	"fmt"
@@ -26,7 +26,7 @@ func TestNewMembersOfAFamilyThatNoGroupHoldsAreSentOnlyIfItMayBeSplit(t *testing
 		t.Fatal(err)
 	}
 	defer func() { _ = in.Close() }()
-	for large, want := range map[treatment]sent.Fate{refuseLarge: sent.Keep, keepLarge: sent.Keep, splitLarge: sent.Send} {
+	for large, want := range map[Treatment]sent.Fate{RefuseLarge: sent.Keep, KeepLarge: sent.Keep, SplitLarge: sent.Send} {
 		fates := append(slices.Repeat([]sent.Fate{sent.Leave}, known), sent.Send)
 		if beside := keepFamiliesWhole(in, fates, large); fates[known] != want || beside[0] {
 			t.Errorf("with %q the new member's fate is %v, and the others run again: %v", large, fates[known], beside[0])

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"capline/internal/base/words"
+	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/submit"
+)
+
+// A narrator puts into words what becomes of one input, and gathers what the report has of that.
+type narrator struct {
+	*app
+	in       *intake.Input
+	report   submitReport
+	progress *progressLine
+	// isSaved tells that the same command would carry on with this job.
+	isSaved bool
+}
+
+func (n *narrator) showf(format string, args ...any) {
+	if n.progress == nil {
+		n.progress = n.progressLine()
+	}
+	n.progress.showf(format, args...)
+}
+
+func (n *narrator) endProgress() {
+	if n.progress != nil {
+		n.progress.clear()
+		n.progress = nil
+	}
+}
+
+func (n *narrator) tell(ctx context.Context, event submit.Event) {
+	switch e := event.(type) {
+	case submit.MadeKey:
+		n.notef("This profile now has the key to your record of sent documents. Colleagues need it to submit: `capline login --share` prints a login for them.")
+	case submit.Unread:
+		n.notef("Job %s had %s of these documents, and no owner was given one.", words.ShortID(e.Job), words.Number(e.Documents))
+	case submit.Decided:
+		n.noteDecision(e)
+	case submit.KeptBefore:
+		n.notef("Keeping on this machine %s.", keptText(e))
+	case submit.Planned:
+		plan := newPlanReport(ctx, e.Terms, e.Plan, e.Arrangement)
+		n.report.Exposure, n.report.Repeats = plan.Exposure, e.Repeats
+		n.notef("The cap is %s, which hold at most %s.", capText(e.Terms), plan.Exposure)
+		n.notePage(plan.printVerdict)
+	case submit.Mended:
+		n.notef("The folder of job %s now has all its documents' IDs. Back it up again.", words.ShortID(e.Job))
+	case submit.CarryingOn:
+		n.report.Resumed = true
+		n.notef("Carrying on the interrupted upload of %s.", e.Job)
+	case submit.Saved:
+		n.isSaved = true
+		n.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", e.Job.Dir())
+	case submit.RunningHere:
+		n.showf("Running on this machine: %s", words.Count(int(e), "group"))
+	case submit.RanHere:
+		n.endProgress()
+		n.notef("Ran %s on this machine.", words.Count(int(e), "group"))
+	case submit.FailedHere:
+		n.notef("The function failed on %s that ran on this machine.", words.Count(int(e), "document"))
+	case jobdir.Progress:
+		n.showf("Sealing and uploading %s  %s", bar(e.Groups, e.TotalGroups), humanize.Bytes(uint64(e.Bytes)))
+	default:
+		n.tellArranging(e)
+	}
+}
+
+func (n *narrator) tellArranging(event submit.Event) {
+	switch e := event.(type) {
+	case submit.KeptWithFamily:
+		n.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(int(e), "new document"))
+	case submit.KeptCopies:
+		n.notef("Keeping on this machine %s as well, for a text that they or their families share with a kept family:%s\n"+
+			"If one is no secret, such as a placeholder, --send-copies-of with that document's ID sends its copies.", words.Count(e.Documents, "document"), n.listOriginals(e))
+	case submit.LargeFamilies:
+		if e.Treatment == submit.SplitLarge {
+			n.notef("Splitting among several groups:\n%s", n.listFamilies(e))
+		} else {
+			n.notef("Keeping on this machine:\n%s", n.listFamilies(e))
+		}
+	case submit.ShrunkForResults:
+		n.notef("A group's result has room for %s of this function, so groups are that small.", words.Count(int(e), "record"))
+	case submit.ShrunkForCap:
+		n.notef("That is too few groups for the cap, so each has one family or at most %s.", words.Count(int(e), "document"))
+	case submit.Arranged:
+		if e.Sent.Groups != e.Whole.Groups || e.Sent.Documents != e.Whole.Documents {
+			n.notef("The job has %s in %s.", words.Count(e.Sent.Documents, "document"), words.Count(e.Sent.Groups, "group"))
+		}
+		if e.Repeats.Texts > 0 {
+			n.notef("Repeated: %s, in up to %s each. Every such group has readers of its own, and counts toward the cap by itself.",
+				words.Count(e.Repeats.Texts, "text"), words.Count(e.Repeats.MostGroups, "group"))
+		}
+	}
+}
+
+// explain gives a refusal its words and its advice.
+func (n *narrator) explain(ctx context.Context, err error) error {
+	refusal, isRefusal := errors.AsType[*submit.Refusal](err)
+	if !isRefusal {
+		return err
+	}
+	switch e := refusal.Cause.(type) {
+	case submit.Decided:
+		if e.IsRepeat {
+			return exitErrorf(exitHeld, "%s\nThis command made that job. With another --name, or once the job is deleted, it sends them on a further budget", whyNotSent(e, n.in))
+		}
+		return exitErrorf(exitHeld, "%s", whyNotSent(e, n.in))
+	case submit.KeptBefore:
+		return exitErrorf(exitHeld, "nothing was sent: the input has %s, and --large-families local keeps them on this machine", keptText(e))
+	case submit.MayHaveKept:
+		return exitErrorf(exitHeld, "nothing was sent, since job %s may have kept some of these documents, or their families, on this machine, and its folder does not tell: %v\n"+
+			"Restore the folder from a backup, repeat that job's submit, or delete the job. --send-kept %[1]s sends them regardless", words.ShortID(e.Job), e.Problem)
+	case submit.LargeFamilies:
+		return n.refuseFamilies(e)
+	case submit.NothingLeft:
+		return exitErrorf(exitHeld, "that leaves no document to send: %s", tryHere(n.in))
+	case submit.Planned:
+		if advised := smallestCap(ctx, e.Arrangement, e.Terms, e.Plan); advised.Share > 0 {
+			return exitErrorf(exitHeld, "the job is refused: %s. With the owners who are online, the smallest cap that works is %s", e.Plan.Refusal, advised)
+		}
+		return exitErrorf(exitHeld, "the job is refused: %s", e.Plan.Refusal)
+	}
+	return err
+}
+
+func keptText(e submit.KeptBefore) string {
+	flags := make([]string, len(e.Jobs))
+	for i, id := range e.Jobs {
+		flags[i] = "--send-kept " + words.ShortID(id)
+	}
+	return fmt.Sprintf("%s that an earlier job kept, or whose family it kept. %s sends them", words.Count(e.Documents, "document"), strings.Join(flags, " "))
+}
+
+// shownLines bounds a list of families or documents. Their names are read again, and an input that has changed is reported when it is sent.
+const shownLines = 10
+
+func (n *narrator) listOriginals(e submit.KeptCopies) (lines string) {
+	for _, row := range e.Originals[:min(len(e.Originals), shownLines)] {
+		if id, _, _ := n.in.Names(row); e.Copies(row) > 0 {
+			lines += fmt.Sprintf("\n  that of document %q, in %s more", id, words.Number(e.Copies(row)))
+		}
+	}
+	return lines
+}
+
+func (n *narrator) listFamilies(e submit.LargeFamilies) string {
+	var lines []string
+	for _, f := range e.Families[:min(len(e.Families), shownLines)] {
+		id, name, _ := n.in.Names(f.Rows[0])
+		lines = append(lines, fmt.Sprintf("  family %q, from document %q: %s (%s of the job), %s",
+			name, id, words.Count(len(f.Rows), "document"), words.Percent(len(f.Rows), e.Documents), humanize.Bytes(uint64(f.Bytes))))
+	}
+	if len(e.Families) > shownLines {
+		lines = append(lines, "  and "+words.Number(len(e.Families)-shownLines)+" more")
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (n *narrator) refuseFamilies(e submit.LargeFamilies) error {
+	problem := fmt.Sprintf("whoever draws one of these families reads more than the cap of %s of the documents", e.Cap)
+	accept := "\n  --large-families accept  sends each whole, and accepts that exposure"
+	if slices.ContainsFunc(e.Families, func(f intake.Family) bool { return !f.FitsAGroup }) {
+		problem, accept = "these families are too large to send whole", ""
+	} else if e.LacksRoom {
+		problem = "a result has no room for the records that the function declares for one of these families"
+		accept = "\n  --large-families accept  sends each whole, if they are a small part of the job, and leaves what does not fit to `capline finish`"
+	}
+	return exitErrorf(exitHeld, `the job is refused: %s:
+%s
+Check that the family column is the right one, or choose:
+  --large-families split   spreads their documents over ordinary groups
+  --large-families local   runs them on this machine, and adds their rows to the results%s`, problem, n.listFamilies(e), accept)
+}

@@ -1,0 +1,99 @@
+package submit
+
+import (
+	"fmt"
+
+	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// An Event is something that a submit has found or done: one of the types below, or the [jobdir.Progress] of its upload.
+type Event any
+
+// Ignore takes the events that nobody is to be told of.
+func Ignore(Event) {}
+
+// A Refusal is the error of a submit that sent nothing. The command gives its cause words, and adds the advice.
+type Refusal struct{ Cause Event }
+
+func (r *Refusal) Error() string { return fmt.Sprintf("nothing was sent (%T)", r.Cause) }
+func (r *Refusal) Unwrap() error { return api.Errorf(api.Refused, "%s", r.Error()) }
+
+// What the record says of the documents.
+type (
+	// MadeKey tells that the account got its key from this profile.
+	MadeKey struct{}
+	// Unread is a job that had some Documents, and ended before any owner was given one.
+	Unread struct {
+		Job       ident.Job
+		Documents int
+	}
+	// Decided is also the cause of a Refusal, if that is its verdict.
+	Decided struct {
+		Decision
+		*History
+	}
+	// KeptBefore counts the documents that stay here because Jobs kept them or their families.
+	// It causes a Refusal if the request may have been meant to send them.
+	KeptBefore struct {
+		Documents int
+		Jobs      []ident.Job
+	}
+	// MayHaveKept causes a Refusal, since the folder of a Job does not tell what that kept.
+	MayHaveKept struct {
+		Job     ident.Job
+		Problem error
+	}
+)
+
+// How the documents are arranged.
+type (
+	// KeptWithFamily counts the new documents that stay here because a text of their family is known.
+	KeptWithFamily int
+	// KeptCopies counts the Documents that stay here for a text that they or their families share with a kept family.
+	// Originals are the rows that have those texts, the most copied first, and Copies counts each one's.
+	KeptCopies struct {
+		Documents int
+		Originals []uint32
+		Copies    func(row uint32) int
+	}
+	// LargeFamilies are over the Cap's share of so many Documents, or a result LacksRoom for them.
+	// They cause a Refusal unless their Treatment is to split or to keep them.
+	LargeFamilies struct {
+		Families  []intake.Family
+		Documents int
+		Cap       jobdir.Share
+		LacksRoom bool
+		Treatment Treatment
+	}
+	// ShrunkForResults and ShrunkForCap are the size to which groups were cut, and why.
+	ShrunkForResults int
+	ShrunkForCap     int
+	// NothingLeft causes a Refusal, since a job needs a document to send.
+	NothingLeft struct{}
+	// Arranged ends an arrangement.
+	Arranged struct{ *Arrangement }
+	// Planned has the cluster's word on the job, before a secret is made. It causes a Refusal if the Plan has one.
+	Planned struct {
+		*Arrangement
+		Terms job.Terms
+		Plan  job.Plan
+	}
+)
+
+// What becomes of the job.
+type (
+	// Mended tells that a job's folder is whole again.
+	Mended struct{ Job ident.Job }
+	// CarryingOn tells that an interrupted submit made the job.
+	CarryingOn struct{ Job *jobdir.Job }
+	// Saved tells that from here on the same request carries on with this job.
+	Saved struct{ Job *jobdir.Job }
+	// RunningHere counts the kept groups that have been run so far, RanHere all of them, and FailedHere the documents that got no label.
+	RunningHere int
+	RanHere     int
+	FailedHere  int
+)

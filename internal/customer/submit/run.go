@@ -1,0 +1,251 @@
+package submit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+
+	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
+	"capline/internal/customer/sent"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+// A Request is what the command asks for, besides its documents.
+type Request struct {
+	Shape
+	// Root is the folder of the profile's jobs.
+	Root string
+	// OnlyNew leaves out the documents that were sent before.
+	OnlyNew bool
+	// SendKept chooses, among all jobs that have lists, those whose kept documents may be sent.
+	SendKept func(jobs []ident.Job) ([]ident.Job, error)
+}
+
+// An Outcome is the job that has a submit's documents. Even a Refusal may come with one.
+type Outcome struct {
+	Status api.JobStatus
+	// Job is nil if this machine lacks its folder.
+	Job *jobdir.Job
+	// Sent documents went to the cluster, Kept ones ran on this machine, and Left ones have their rows in other jobs.
+	Sent, Kept, Left int
+	// Unsent counts those that a job which is carried on leaves to another, which has since ended unread.
+	Unsent int
+	// Existing tells that this submit had nothing to do for the job.
+	Existing bool
+}
+
+// A submission is one call of Run.
+type submission struct {
+	Request
+	engine  *Engine
+	emit    func(Event)
+	scanned *intake.Input
+	book    *sent.Book
+	index   *sent.Index
+	// compared has the jobs whose lists the survey has been through.
+	compared []ident.Job
+	// keptFamilies has the names of the large families that earlier jobs kept. doubt says why it may lack some,
+	// and stops only a new job, since a repeat may be what mends the folder.
+	keptFamilies map[string][]ident.Job
+	doubt        error
+
+	arranged *Arrangement
+	outcome  Outcome
+}
+
+// Run finds the job that has a scanned input, or makes one, and uploads what that lacks. It is safe to repeat.
+// Of two that run at once with the same documents, the cluster opens one. emit is never called concurrently.
+func (e *Engine) Run(ctx context.Context, scanned *intake.Input, request Request, emit func(Event)) (Outcome, error) {
+	// The heap is large buffers without pointers, so collecting early costs little and saves a third of the memory.
+	defer debug.SetGCPercent(debug.SetGCPercent(40))
+	// The index doubles a large input's heap, and its list then takes its place. So until the job opens, little garbage may wait beside them.
+	if scanned.Documents >= 1_000_000 {
+		debug.SetGCPercent(3)
+		debug.FreeOSMemory()
+	}
+	s := &submission{Request: request, engine: e, emit: emit, scanned: scanned, keptFamilies: map[string][]ident.Job{}}
+	if err := s.prepare(ctx); err != nil || s.outcome.Existing {
+		return s.outcome, err
+	}
+	s.index = nil // Its memory is needed for the upload.
+	debug.FreeOSMemory()
+	local := s.outcome.Job
+	emit(Saved{local})
+	err := s.upload(ctx, local)
+	if code := api.CodeOf(err); ctx.Err() == nil && (code == api.Refused || code == api.Invalid) && !local.Offered() && !s.book.Has(local.ID()) {
+		err = errors.Join(err, local.Discard())
+	}
+	return s.outcome, err
+}
+
+// prepare acts on the decision, as far as a folder that is ready for its upload.
+func (s *submission) prepare(ctx context.Context) error {
+	w, err := s.wish()
+	if err != nil {
+		return err
+	}
+	if s.book, err = s.engine.OpenBook(ctx, s.Root); err != nil {
+		return err
+	}
+	s.index = sent.NewIndex(sent.SourceOf(s.scanned))
+	h, err := s.survey(ctx, w)
+	if err != nil {
+		return err
+	}
+	d := Decided{Decide(w, h), h}
+	switch d.Verdict {
+	case Send, SendNew:
+		s.emit(d)
+		return s.begin(ctx, w, d)
+	case CarryOn:
+		s.outcome.Job, s.outcome.Unsent = d.Job.Folder.job, h.Count(sent.New)
+		s.emit(CarryingOn{s.outcome.Job})
+		return s.adopt(ctx)
+	}
+	return s.sendNothing(d)
+}
+
+// sendNothing names the job that has all of the documents, if the cluster has one.
+func (s *submission) sendNothing(d Decided) error {
+	if d.IsRepeat {
+		if err := d.Job.Folder.job.Claim(); err != nil {
+			return err
+		}
+	}
+	if j := d.Job; j != nil && j.Status != nil && d.Verdict != MayBeRepeat {
+		s.outcome = Outcome{Status: *j.Status, Sent: j.Documents, Existing: true}
+		if j.Folder != nil {
+			s.outcome.Job = j.Folder.job
+		}
+	}
+	if d.Verdict != Exists {
+		return &Refusal{d}
+	}
+	s.emit(d)
+	return nil
+}
+
+// begin arranges a new job, and fixes what the record will say of it.
+func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
+	fates := make([]sent.Fate, s.scanned.Documents)
+	if d.Verdict == SendNew {
+		fates = d.fatesOfNew()
+	}
+	if err := s.withhold(ctx, d.withheld, fates); err != nil {
+		return err
+	}
+	if s.arranged, err = s.Arrange(ctx, s.scanned, fates, s.emit); err != nil {
+		return err
+	}
+	if err := s.adopt(ctx); err != nil {
+		return err
+	}
+	list, err := s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, Fates: fates})
+	// It was interrupted just as it opened, in a profile that cannot fetch lists. Without its own it would not be found again.
+	if err == nil && s.book.Listed()[list.Job] && !s.book.Has(list.Job) {
+		err = s.book.Add(list)
+	}
+	return err
+}
+
+// adopt stops a job that would be refused before a secret is made for it. It then finds or makes the folder, unless the outcome has one.
+func (s *submission) adopt(ctx context.Context) error {
+	terms, err := s.Options.Terms(s.arranged.Sent.Groups)
+	if err != nil {
+		return err
+	}
+	plan, err := api.Plan.Call(ctx, s.engine.caller, api.PlanRequest{Terms: terms, InputBytes: uint64(s.arranged.Bytes())})
+	if err != nil {
+		return err
+	} else if plan.Refusal != "" {
+		return &Refusal{Planned{s.arranged, terms, plan}}
+	}
+	s.emit(Planned{s.arranged, terms, plan})
+	in, o := s.arranged.input(ctx), &s.outcome
+	if o.Job == nil {
+		if o.Job, err = s.findOrMakeJob(ctx, in); err != nil {
+			return err
+		}
+	}
+	o.Sent, o.Kept, o.Left = s.arranged.Sent.Documents, count(s.arranged.fates, sent.Keep), count(s.arranged.fates, sent.Leave)
+	return s.furnish(ctx, o.Job, in)
+}
+
+// findOrMakeJob passes over a folder whose job has ended unread, since its documents are to be sent again.
+func (s *submission) findOrMakeJob(ctx context.Context, in jobdir.Input) (*jobdir.Job, error) {
+	for {
+		local, err := jobdir.FindUnsubmitted(s.Root, in, s.Options)
+		if err != nil {
+			return nil, err
+		} else if local == nil {
+			return jobdir.NewJob(s.Root, in, s.Options)
+		}
+		released, err := s.book.Release(ctx, local.ID())
+		if released {
+			err = local.Retire()
+		} else if err == nil {
+			s.emit(CarryingOn{local})
+			return local, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// furnish must come before the input is settled. Its claim comes before any change to what showed the job to be unfinished.
+func (s *submission) furnish(ctx context.Context, local *jobdir.Job, in jobdir.Input) error {
+	if s.Options.FreshBudget {
+		if err := local.Claim(); err != nil {
+			return err
+		}
+	}
+	if err := local.Furnish(ctx, in, s.Options); err != nil {
+		return err
+	}
+	return errors.Join(local.NoteReading(s.scanned), local.SaveOrigin(s.scanned))
+}
+
+// runKept labels the documents that are not sent.
+func (s *submission) runKept(ctx context.Context, local *jobdir.Job, arranged *Arrangement) error {
+	lacking, err := results.TallyKept(local)
+	if err != nil || lacking.Missing == 0 {
+		return err
+	}
+	finder := arranged.kept.Finder()
+	groups, err := results.NewReader(s.engine.caller, s.engine.tried).FinishKept(ctx, local, results.FinishOptions{
+		Documents: func(_ uint32, ids []string) ([]intake.Document, error) { return finder.Find(ctx, ids) },
+		Progress:  func(groups int) { s.emit(RunningHere(groups)) },
+	})
+	if err != nil {
+		return fmt.Errorf("running on this machine: %w", err)
+	}
+	s.emit(RanHere(groups))
+	if lacking, err = results.TallyKept(local); lacking.Failed > 0 {
+		s.emit(FailedHere(lacking.Failed))
+	}
+	return err
+}
+
+// upload runs what is kept first, so that a job that is open has all of those rows.
+func (s *submission) upload(ctx context.Context, local *jobdir.Job) (err error) {
+	if err := s.runKept(ctx, local, s.arranged); err != nil {
+		return err
+	}
+	opened := sync.OnceFunc(func() { // The documents' digests are needed no more.
+		s.scanned.Settle()
+		debug.SetGCPercent(40)
+	})
+	in := s.arranged.input(ctx)
+	in.Scanned.Clear = s.compared
+	s.outcome.Status, err = s.engine.Submit(ctx, local, in, func(p jobdir.Progress) {
+		opened()
+		s.emit(p)
+	})
+	return err
+}
