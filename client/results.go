@@ -20,6 +20,9 @@ type (
 	// A SealedResult is a settled task as the ledger keeps it, and a Result is one with its opened bytes.
 	SealedResult = results.SealedResult
 	Result       = results.Result
+	// A Cursor marks how far a job's rows have been read, and News is where a read of new rows has ended.
+	Cursor = results.Cursor
+	News   = results.News
 	// FinishOptions say how to finish a job on this machine. Only Documents is required.
 	FinishOptions = results.FinishOptions
 )
@@ -49,6 +52,16 @@ func (c *Client) Fields(ctx context.Context, j *Job) ([]string, error) {
 // It may be used while the job runs, but leaves out the documents that an unfinished upload has not come to.
 func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
 	return c.reader.Labels(ctx, j.folder())
+}
+
+// Start is the cursor before any job's first row.
+const Start = results.Start
+
+// Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did.
+// From [Start] to the end of the job that gives each such row once. It gives none that was made on this machine or by
+// another run, and none again whose state a merge has changed. After an error, read from the same cursor again.
+func (c *Client) Since(ctx context.Context, j *Job, after Cursor, visit func(Label) error) (News, error) {
+	return c.reader.Since(ctx, j.folder(), after, visit)
 }
 
 // Summary sums up a job, which may still be running. It always agrees with the labels, since it is made from them.
@@ -117,9 +130,19 @@ func (c *Client) JoinTexts(ctx context.Context, jobs []*Job, texts []string) (st
 // blob store has the job's archive, or fail with the code [Unavailable], since a restore would lose them until then.
 func WithPartial(ctx context.Context) context.Context { return results.WithPartial(ctx) }
 
-// Open returns the plaintext of one task's sealed result. The task is named as the cluster knows it.
+// Open returns the plaintext of one task's sealed result. The task is named as the cluster knows it. For a large result use [Job.OpenResult].
 func (j *Job) Open(task Task, sealed []byte) ([]byte, error) {
-	return results.Open(j.folder(), task, sealed)
+	return j.OpenResult(SealedResult{Task: task, Sealed: sealed})
+}
+
+// OpenResult returns the plaintext of one of [Client.SealedResults]. A large one must have had [Client.FetchRecords].
+func (j *Job) OpenResult(result SealedResult) ([]byte, error) {
+	return results.Open(j.folder(), result)
+}
+
+// FetchRecords gives each large result among these its Records, which it has checked against the digest that owners agreed on.
+func (c *Client) FetchRecords(ctx context.Context, id JobID, sealed []SealedResult) error {
+	return c.reader.FetchRecords(ctx, id, sealed)
 }
 
 // TallyKept counts over the groups that the job kept. It needs no cluster.

@@ -36,21 +36,23 @@ func TestGroupsHaveRoomForTheirRecordsOrAreNotSent(t *testing.T) {
 	p.addWorkers("o", 2)
 	submit := func(name string, familySize int, flags ...string) []string {
 		rows := "id,family,text\n"
-		for i := range 24 {
+		for i := range 65 {
 			rows += fmt.Sprintf("%s%d,f%d,%[1]s %[2]d %[4]s\n", name, i, i/familySize, strings.Repeat("y", 5000))
 		}
 		return append([]string{"submit", fileOf(t, "in.csv", rows), "--cap", "100%", "--no-combine", "--wait"}, flags...)
 	}
-	p.exits(2, "room for 3 records", submit("a", 1, "--function", module, "--docs-per-group", "4")...)
-	p.exits(6, "no room for the records", submit("a", 4, "--function", module)...)
-	for _, command := range [][]string{submit("a", 1, "--function", module), submit("b", 4, "--function", module, "--large-families", "split")} {
-		if rows := p.ok("results", p.ok(command...)); strings.Count(rows, strings.Repeat("y", 5000)) != 24 {
+	longest := []string{"--function", module, "--result-bytes", "1048576"}
+	p.exits(6, "no room for the records", submit("a", 65, longest...)...)
+	for _, command := range [][]string{submit("a", 65, "--function", module), submit("b", 65, append(longest, "--large-families", "split")...)} {
+		if rows := p.ok("results", p.ok(command...)); strings.Count(rows, strings.Repeat("y", 5000)) != 65 {
 			t.Errorf("%q left documents without records", command[2:])
 		}
 	}
-	p.exits(2, "room for 3 records", "rerun", p.ok(submit("c", 1)...), "--function", module)
-	p.ok("try", submit("d", 1)[1], "--function", module)
-	p.ok("try", submit("d", 4)[1], "--function", module, "--large-families", "split")
+	first := p.ok(submit("c", 65)...)
+	must(t, os.Remove(filepath.Join(p.home, "jobs", first, "sample"))) // so that no trial shows that the records fit
+	p.exits(2, "room for 64 records", append([]string{"rerun", first}, longest...)...)
+	p.ok("try", submit("d", 65)[1], "--function", module)
+	p.ok(append([]string{"try", submit("d", 65)[1], "--large-families", "split"}, longest...)...)
 }
 
 func TestEveryWayToRunAnotherModuleTriesIt(t *testing.T) {

@@ -2,6 +2,7 @@
 package terminal
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -47,7 +48,15 @@ func WriteJSON(w io.Writer, value any) error {
 	if err != nil {
 		return err
 	}
-	line := make([]byte, 0, len(data)+1)
+	_, err = w.Write(append(AppendJSON(nil, data), '\n'))
+	return err
+}
+
+// AppendJSON appends compact JSON, escaped as WriteJSON would.
+func AppendJSON(line, compact []byte) []byte {
+	var escaped bytes.Buffer
+	json.HTMLEscape(&escaped, compact)
+	data := escaped.Bytes()
 	for len(data) > 0 {
 		r, size := utf8.DecodeRune(data)
 		if r >= unicode.MaxASCII && Steers(r) {
@@ -57,8 +66,7 @@ func WriteJSON(w io.Writer, value any) error {
 		}
 		data = data[size:]
 	}
-	_, err = w.Write(append(line, '\n'))
-	return err
+	return line
 }
 
 // Is reports whether a stream is a person's terminal.

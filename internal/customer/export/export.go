@@ -56,6 +56,8 @@ type Report struct {
 	// Unsound is the first job that has a row with a problem.
 	Unsound ident.Job
 	File    string `json:"file,omitempty"`
+	// News is set if the rows are only those after a cursor.
+	*results.News
 }
 
 type failedDocument struct {

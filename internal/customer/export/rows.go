@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"encoding/json"
@@ -103,8 +104,11 @@ func (l rowLayout) writer(out *bufio.Writer, f Format, s *Sheet) (rowWriter, err
 		return nil, api.Errorf(api.Invalid, "the ID's heading %v, or name another with --id-heading", err)
 	}
 	if f == JSONLines {
+		var line []byte
 		return func(label results.Label, extras []string) error {
-			return terminal.WriteJSON(out, jsonRow{l, label, extras})
+			line = jsonRow{l, label, extras}.append(line[:0])
+			_, err := out.Write(line)
+			return err
 		}, nil
 	}
 	table := csv.NewWriter(out) // It adopts the buffer, and has none of its own.
@@ -129,7 +133,7 @@ func (l rowLayout) writer(out *bufio.Writer, f Format, s *Sheet) (rowWriter, err
 		clear(cells)
 		cells[0], cells[1], cells[2] = idCell(label.ID), cell(label.Label), problemOf(label)
 		for i, field := range label.Fields {
-			if cells[3+i] = field.Text(); field.Value[0] == '"' { // A number or a boolean is no formula.
+			if cells[3+i] = field.Text(); bytes.IndexByte(field.Value, '"') >= 0 { // Only a string can be a formula, also within an array.
 				cells[3+i] = cell(cells[3+i])
 			}
 		}
@@ -151,25 +155,27 @@ type jsonRow struct {
 	texts []string
 }
 
-func (r jsonRow) MarshalJSON() ([]byte, error) {
-	row := []byte{'{'}
-	add := func(name string, value []byte) {
-		row = append(append(append(append(row, JsonText(name)...), ':'), value...), ',')
-	}
+func (r jsonRow) append(row []byte) []byte {
+	row = append(row, '{')
+	named := func(name string) []byte { return append(terminal.AppendJSON(row, JsonText(name)), ':') }
+	add := func(name string, value []byte) { row = append(terminal.AppendJSON(named(name), value), ',') }
 	add(r.idName, JsonText(r.label.ID))
 	add("label", JsonText(r.label.Label))
 	add("problem", JsonText(problemOf(r.label))) // A dataframe takes its columns, and their types, from the first rows.
 	for i, name := range r.fields {
-		if i < len(r.label.Fields) {
-			add(name, r.label.Fields[i].Value)
-		} else {
+		switch {
+		case i >= len(r.label.Fields):
 			add(name, []byte("null"))
+		case r.label.Fields[i].Vector != nil: // This machine wrote its text, which is only numbers.
+			row = append(append(named(name), r.label.Fields[i].Value...), ',')
+		default:
+			add(name, r.label.Fields[i].Value)
 		}
 	}
 	for i, e := range r.extras {
 		add(e.name, JsonText(r.texts[i]))
 	}
-	return append(row[:len(row)-1], '}'), nil
+	return append(row[:len(row)-1], '}', '\n')
 }
 
 func JsonText(text string) []byte {

@@ -25,7 +25,11 @@ func (j *Job) ClusterGroups() []uint32 {
 
 // InInputOrder collects entries that come under the cluster's numbers, to be read by their places in the input.
 func (j *Job) InInputOrder(each func(put func(number uint32, entry []byte) error) error) (*reorder, error) {
-	ordered, err := newReorder("", j.record.Terms.Groups)
+	dir := ""
+	if j.record.Terms.Function.Large { // The system's temporary folder is often in memory.
+		dir = j.Path()
+	}
+	ordered, err := newReorder(dir, j.record.Terms.Groups)
 	if err != nil {
 		return nil, err
 	}

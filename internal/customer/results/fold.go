@@ -3,6 +3,7 @@ package results
 import (
 	"context"
 
+	"capline/internal/proto/exchange"
 	"capline/internal/worker/function"
 )
 
@@ -33,6 +34,42 @@ func foldOfRecords(program function.Program) *fold[function.Record] {
 		}
 		return size
 	}}
+}
+
+// foldOfOutcomes sums up groups' own results, and reads none again that it need not.
+func foldOfOutcomes(program function.Program) *fold[outcome] {
+	const outcomeBytes, recordBytes = 160, 64
+	size := func(o outcome) int { return outcomeBytes + len(o.combined) + recordBytes*len(o.records) }
+	return &fold[outcome]{size: size, sum: func(ctx context.Context, outcomes []outcome) (function.Summary, error) {
+		records, counts := foldOfRecords(program), map[string]uint64{}
+		var results [][]byte
+		for _, o := range outcomes {
+			switch {
+			case program.SumsUpRecords():
+				records.add(ctx, o.records...)
+			case program.HasOwnCombine():
+				results = append(results, o.combined)
+			default:
+				countLabels(counts, o.records)
+			}
+		}
+		switch {
+		case program.SumsUpRecords():
+			total := records.total(ctx, program)
+			return total, records.err
+		case program.HasOwnCombine():
+			return program.Summarize(ctx, results)
+		}
+		return function.Summary{Counts: counts}, nil
+	}}
+}
+
+func countLabels(counts map[string]uint64, records []function.Record) {
+	for _, record := range records {
+		if record.Failure == exchange.NoFailure {
+			counts[record.Label]++
+		}
+	}
 }
 
 func (f *fold[T]) add(ctx context.Context, items ...T) {

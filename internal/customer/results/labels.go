@@ -105,7 +105,7 @@ func inRowOrder(j *jobdir.Job, visit func(Label) error) (func(outcome) error, er
 		case sent:
 			order = roll.NewOrder[*outcome](groups, sent, len(groups))
 		}
-		o.IDs, o.combined = slices.Clone(o.IDs), nil
+		o.IDs, o.combined, o.records = slices.Clone(o.IDs), nil, nil
 		return order.Add(number, &o, func(o *outcome, i int) error {
 			if i >= len(o.IDs) || o.rows[i].state == elsewhere { // It has no ID until the upload has come to it.
 				return nil

@@ -21,8 +21,9 @@ type outcome struct {
 	jobdir.Group
 	// rows has one for each document. A group that has neither IDs nor a result has one in all.
 	rows []row
-	// combined is the job's own sound result, which is what its combines were given.
+	// combined is the job's own sound result, which is what its combines were given, and records are that result's.
 	combined []byte
+	records  []function.Record
 }
 
 // A row is what is known of one document.
@@ -114,7 +115,7 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 	if err != nil {
 		return err
 	}
-	next, stop := iter.Pull2(rd.Results(ctx, j, ident.GroupTask(0)))
+	next, stop := iter.Pull2(rd.opened(ctx, j, ident.GroupTask(0), program))
 	defer stop()
 	result, resultErr, more := next() // That fetches them all, which must come before the folder is read.
 	if err := j.AwaitSaving(ctx, began); err != nil {
@@ -138,13 +139,7 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 		addLocal(local, &o, j.ID())
 		return visit(o)
 	}
-	unchecked := map[uint32]bool{}
-	for _, task := range status.Dependent {
-		if !task.IsCombine() {
-			unchecked[j.InputGroup(task.Index())] = true
-		}
-	}
-	own := &maker{run: j.ID(), module: ident.Hash(j.Record().Terms.Function.Module), data: ident.Hash(j.Record().Terms.Function.Data.SHA256)}
+	unchecked, own := uncheckedPlaces(j, status.Dependent), makerOf(j)
 	numbers := sync.OnceValue(j.ClusterGroups)
 	for g, err := range groups {
 		if err := cmp.Or(err, resultErr); err != nil {
@@ -156,7 +151,7 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 		}
 		var o outcome
 		if settled {
-			o = judge(g, program, result, unchecked[g.Place], own)
+			o = judge(g, result, unchecked[g.Place], own)
 			result, resultErr, more = next()
 		} else {
 			o = without(g, exchange.NoFailure)
@@ -173,21 +168,34 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 	return nil
 }
 
-func judge(g jobdir.Group, program function.Program, result Result, unchecked bool, by *maker) outcome {
+func uncheckedPlaces(j *jobdir.Job, dependent []ident.Task) map[uint32]bool {
+	unchecked := map[uint32]bool{}
+	for _, task := range dependent {
+		if !task.IsCombine() {
+			unchecked[j.InputGroup(task.Index())] = true
+		}
+	}
+	return unchecked
+}
+
+func makerOf(j *jobdir.Job) *maker {
+	return &maker{run: j.ID(), module: ident.Hash(j.Record().Terms.Function.Module), data: ident.Hash(j.Record().Terms.Function.Data.SHA256)}
+}
+
+func judge(g jobdir.Group, result Result, unchecked bool, by *maker) outcome {
 	if result.Failure != exchange.NoFailure {
 		return without(g, result.Failure)
 	}
-	records, err := program.Records(result.Plain)
-	state := Accepted
+	records, state := result.records, Accepted
 	switch {
-	case err != nil || len(records) == 0 || g.IDs != nil && len(records) != len(g.IDs):
+	case len(records) == 0 || g.IDs != nil && len(records) != len(g.IDs):
 		return without(g, exchange.BadOutput)
 	case result.Disputed:
 		state = Disputed
 	case unchecked:
 		state = Unchecked
 	}
-	o := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain}
+	o := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain, records: records}
 	for i, record := range records {
 		o.rows[i] = rowOf(record, state, by)
 	}

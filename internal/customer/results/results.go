@@ -5,9 +5,6 @@ package results
 import (
 	"context"
 	"iter"
-	"runtime"
-	"slices"
-	"sync"
 
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
@@ -15,6 +12,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
+	"capline/internal/worker/function"
 )
 
 // A Reader reads jobs' results under one customer's token.
@@ -39,6 +37,9 @@ type Result struct {
 	Plain []byte
 	// Dealt is the task as the cluster knows it.
 	Dealt ident.Task
+
+	// records are Plain's, if they were asked for and it has any.
+	records []function.Record
 }
 
 // SealedResults yields the tasks of from's kind that are settled by now, in order, and stops after an error.
@@ -50,13 +51,20 @@ func (rd *Reader) SealedResults(ctx context.Context, id ident.Job, from ident.Ta
 
 // Results is SealedResults with each result opened, and with the groups numbered and ordered as in the input.
 func (rd *Reader) Results(ctx context.Context, j *jobdir.Job, from ident.Task) iter.Seq2[Result, error] {
+	return rd.opened(ctx, j, from, nil)
+}
+
+// opened is Results, and also splits each result into its records if it is given the job's program.
+func (rd *Reader) opened(ctx context.Context, j *jobdir.Job, from ident.Task, program function.Program) iter.Seq2[Result, error] {
 	return flatten(ctx, ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
 		pages := rd.pages(ctx, j.ID(), from)
-		if !from.IsCombine() {
+		if !from.IsCombine() && j.Terms().Function.Large {
+			pages = rd.largeGroupPages(ctx, j, from.Index())
+		} else if !from.IsCombine() {
 			pages = rd.groupPages(ctx, j, from.Index())
 		}
 		for page, err := range pages {
-			if !yield(openAll(j, page), err) {
+			if !yield(openAll(j, page, program), err) {
 				return
 			}
 		}
@@ -69,8 +77,8 @@ func (rd *Reader) groupPages(ctx context.Context, j *jobdir.Job, from uint32) it
 		ordered, err := j.InInputOrder(func(put func(uint32, []byte) error) error {
 			var entry []byte
 			for result, err := range rd.SealedResults(ctx, j.ID(), ident.GroupTask(0)) {
-				if err == nil && (result.Task.IsCombine() || result.Task.Index() >= j.Record().Terms.Groups) {
-					err = api.Errorf(api.Damaged, "the cluster lists a result for task %s, which is none of the job's groups", result.Task)
+				if err == nil {
+					err = checkIsGroup(j, result.Task)
 				}
 				if err == nil {
 					entry = result.Append(entry[:0])
@@ -105,6 +113,13 @@ func (rd *Reader) groupPages(ctx context.Context, j *jobdir.Job, from uint32) it
 	}
 }
 
+func checkIsGroup(j *jobdir.Job, task ident.Task) error {
+	if task.IsCombine() || task.Index() >= j.Record().Terms.Groups {
+		return api.Errorf(api.Damaged, "the cluster lists a result for task %s, which is none of the job's groups", task)
+	}
+	return nil
+}
+
 func appendPage(page []SealedResult, encoded []byte) ([]SealedResult, error) {
 	err := job.ReadResults(encoded, func(result SealedResult) error {
 		page = append(page, result)
@@ -121,11 +136,13 @@ func WithPartial(ctx context.Context) context.Context {
 	return context.WithValue(ctx, partialKey{}, true)
 }
 
+func isPartial(ctx context.Context) bool { return ctx.Value(partialKey{}) != nil }
+
 // pages yields the results a page at a time, in a slice that it reuses.
 func (rd *Reader) pages(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[[]SealedResult, error] {
 	fetched := ahead(ctx, func(ctx context.Context, yield func([]byte, error) bool) {
 		for next, more := from, true; more; {
-			reply, err := api.Results.Call(ctx, rd.caller, api.ResultsRequest{Job: id, From: next, Partial: ctx.Value(partialKey{}) != nil})
+			reply, err := api.Results.Call(ctx, rd.caller, api.ResultsRequest{Job: id, From: next, Partial: isPartial(ctx)})
 			if !yield(reply.Page, err) || err != nil {
 				return
 			}
@@ -162,13 +179,19 @@ func flatten[T any](ctx context.Context, pages iter.Seq2[[]T, error]) iter.Seq2[
 	}
 }
 
-// Open returns the plaintext of one task's sealed result. The task is named as the cluster knows it.
-func Open(j *jobdir.Job, task ident.Task, sealed []byte) ([]byte, error) {
-	return open(j, j.Keys(), task, sealed)
+// Open returns the plaintext of a result as the cluster lists it. A large one must have had [Reader.FetchRecords].
+func Open(j *jobdir.Job, result SealedResult) ([]byte, error) {
+	return open(j, j.Keys(), result.Task, &result)
 }
 
-func open(j *jobdir.Job, jobKeys *keys.Job, task ident.Task, sealed []byte) ([]byte, error) {
-	plain, err := jobKeys.Result(task).Open(j.ID(), task, sealed)
+func open(j *jobdir.Job, jobKeys *keys.Job, task ident.Task, result *SealedResult) (plain []byte, err error) {
+	if key := jobKeys.Result(task); !result.IsLarge() {
+		plain, err = key.Open(j.ID(), task, result.Sealed)
+	} else if plain, err = key.OpenRecords(j.ID(), task, result.Records); err == nil {
+		var summary []byte
+		summary, err = key.Open(j.ID(), task, exchange.Stub(result.Sealed).Summary())
+		plain = append(plain, summary...)
+	}
 	if err != nil {
 		return nil, api.Errorf(api.Damaged, "the result of task %s does not open with the job's secret", task)
 	}
@@ -176,8 +199,8 @@ func open(j *jobdir.Job, jobKeys *keys.Job, task ident.Task, sealed []byte) ([]b
 }
 
 // openAll opens a page on all cores. Owners who collude can agree on bytes that do not open. That spoils
-// their one task, which is then given as failed, and not the rest of the job.
-func openAll(j *jobdir.Job, page []SealedResult) []Result {
+// their one task, which is then given as failed, and not the rest of the job. program may be nil.
+func openAll(j *jobdir.Job, page []SealedResult, program function.Program) []Result {
 	opened := make([]Result, len(page))
 	for i, sealed := range page {
 		opened[i] = Result{SealedResult: sealed, Dealt: sealed.Task}
@@ -188,20 +211,24 @@ func openAll(j *jobdir.Job, page []SealedResult) []Result {
 			sealed.Inputs[k] = j.InputGroup(number)
 		}
 	}
-	var workers sync.WaitGroup
-	for share := range slices.Chunk(opened, 256+len(opened)/runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			jobKeys := j.Keys()
-			for i := range share {
-				if result := &share[i]; result.Failure == exchange.NoFailure {
-					var err error
-					if result.Plain, err = open(j, jobKeys, result.Dealt, result.Sealed); err != nil {
-						result.Failure = exchange.BadOutput
-					}
-				}
-			}
-		})
+	leastShare := 256
+	if j.Terms().Function.Large {
+		leastShare = 1
 	}
-	workers.Wait()
+	onAllCores(opened, leastShare, func(share []Result) {
+		jobKeys := j.Keys()
+		for i := range share {
+			result := &share[i]
+			if result.Failure != exchange.NoFailure {
+				continue
+			}
+			var err error
+			if result.Plain, err = open(j, jobKeys, result.Dealt, &result.SealedResult); err != nil {
+				result.Failure = exchange.BadOutput
+			} else if program != nil {
+				result.records, _ = program.Records(result.Plain) // One with none is judged as bad output.
+			}
+		}
+	})
 	return opened
 }

@@ -50,12 +50,7 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 	if err != nil {
 		return Summary{}, err
 	}
-	claimed, covered, shown := foldOfBytes(program.Fold), foldOfBytes(program.Summarize), foldOfRecords(program)
-	if program.SumsUpRecords() {
-		covered.sum = func(ctx context.Context, results [][]byte) (function.Summary, error) {
-			return sumUpResults(ctx, program, results)
-		}
-	}
+	claimed, covered, shown := foldOfBytes(program.Fold), foldOfOutcomes(program), foldOfRecords(program)
 	isCovered, err := rd.foldCombines(ctx, j, program, claimed)
 	if err != nil {
 		return Summary{}, err
@@ -73,7 +68,7 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 		if int(o.Place) < len(isCovered) && isCovered[o.Place] {
 			summary.Combined++
 			if o.combined != nil {
-				covered.add(ctx, o.combined)
+				covered.add(ctx, outcome{combined: o.combined, records: o.records})
 			}
 		}
 		for _, r := range o.rows {
@@ -102,19 +97,6 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 // isThisMachinesFault is false if the function failed, which forged input can make it do, and must not cost the labels.
 func isThisMachinesFault(err error) bool {
 	return function.FailureOf(err) == exchange.Disowned || errors.Is(err, function.ErrNoRoom)
-}
-
-func sumUpResults(ctx context.Context, program function.Program, results [][]byte) (function.Summary, error) {
-	all := foldOfRecords(program)
-	for _, result := range results {
-		records, err := program.Records(result)
-		if err != nil {
-			return function.Summary{}, err
-		}
-		all.add(ctx, records...)
-	}
-	total := all.total(ctx, program)
-	return total, all.err
 }
 
 // JoinTexts adds up the Text of each job's Summary, which needs them to have one module. A single job's is unchanged.

@@ -203,7 +203,7 @@ func (e *Engine) checkFunction(ctx context.Context, input *jobdir.Job, run jobdi
 	if o.Documents > uint64(room)*uint64(terms.Groups) {
 		return api.Errorf(api.Invalid, "a group's result holds %d KiB, which is room for %d records of the %d bytes that the function declares, "+
 			"and this job's groups have %.1f documents on average: make the records shorter, or the groups smaller",
-			spec.MaxResult>>10, room, terms.Function.ResultBytes, float64(o.Documents)/float64(terms.Groups))
+			terms.Function.MaxResult()>>10, room, terms.Function.ResultBytes, float64(o.Documents)/float64(terms.Groups))
 	}
 	return nil
 }

@@ -74,6 +74,9 @@ func (r *run) play(ctx context.Context) error {
 			continue
 		}
 		meter.finish(&r.summary)
+		if given, peak := r.cast.Cluster.LedgerMiB, r.summary.Ledgers.PeakMiB; given > 0 && peak > given {
+			r.broke("a ledger took %d MiB of memory, and was given %d", peak, given)
+		}
 		r.stopClock(end, waiting)
 		return nil
 	}

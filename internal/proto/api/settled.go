@@ -56,6 +56,9 @@ type Extent struct {
 	Length uint32       `json:"length"`
 }
 
+// End is the location that follows the extent.
+func (e Extent) End() job.Location { return e.At.Segment().At(e.At.Offset() + e.Length) }
+
 // A SegmentsRequest asks for some extents of a job's segments.
 type SegmentsRequest struct {
 	Job     ident.Job `json:"job"`

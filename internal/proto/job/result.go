@@ -11,8 +11,9 @@ type Result struct {
 	Task    ident.Task
 	Sealed  []byte
 	Failure exchange.Failure
-	// Location is set for a large result, of which Sealed is only the exchange.Stub.
+	// Location is set for a large result, of which Sealed is only the exchange.Stub. Its sealed Records are in no page, and are fetched from there.
 	Location Location
+	Records  []byte
 	// Disputed results were accepted, and then not confirmed by independent owners after a merge.
 	Disputed bool
 	// Inputs are the groups under a combine.

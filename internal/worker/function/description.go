@@ -64,6 +64,8 @@ func parseDescription(output []byte, abi int) (description, error) {
 // format 0, and no more: a label for each document, or UndeclaredRoom if it has a summary too.
 func (d description) size(s spec.Spec) spec.Spec {
 	s.ResultBytes = cmp.Or(s.ResultBytes, d.ResultBytes)
+	s.Large = len(d.Fields) > 0 && s.ResultBytes > spec.MaxLabelBytes
+	s.Varies = s.Large && d.Varies
 	if s.SummaryBytes = cmp.Or(s.SummaryBytes, d.SummaryBytes); !d.Combine {
 		s.SummaryBytes = 0
 	} else if s.ResultBytes == 0 && s.SummaryBytes == 0 {

@@ -55,8 +55,9 @@ func TestAJobOfAnEarlierFormatStillRunsWholeGroups(t *testing.T) {
 
 func TestTheLongestRecordsFitInJustTheRoomThatIsStated(t *testing.T) {
 	t.Parallel()
-	for _, size := range []uint32{256, 2043, 2044, 4089, 4090, 5200, 8182, 8183, spec.MaxResultBytes} {
+	for _, size := range []uint32{256, 2043, 2044, 4089, 4090, 5200, 8182, 8183, 8192} {
 		p := alone(t, func(s *spec.Spec) { s.ResultBytes = size })
+		p.spec.Large = false // as in a job of an earlier release
 		var docs [][]byte
 		for i := range MostDocuments(p) + 2 {
 			docs = append(docs, fmt.Appendf(nil, "%03d%s", i, strings.Repeat("x", int(size)-len(`["1","000"]`))))

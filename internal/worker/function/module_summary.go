@@ -44,10 +44,10 @@ func (s Summary) encode() []byte {
 	return encoded
 }
 
-// partialOf returns what a large result ends with.
+// partialOf returns what a large result ends with. That is only a mark if every document failed.
 func (p moduleProgram) partialOf(result moduleResult) []byte {
 	if !result.hasLines() {
-		return noPartial(p.spec.SummarySize())
+		return pad([]byte{markFaulty}, p.spec.SummarySize())
 	}
 	summary := Summary{Text: string(result.summary), Counts: map[string]uint64{}}
 	for _, e := range result.entries {
@@ -60,9 +60,11 @@ func (p moduleProgram) partialOf(result moduleResult) []byte {
 
 // foldEnds sums up large results, which may have come without their records.
 func (p moduleProgram) foldEnds(ctx context.Context, results [][]byte) (Summary, error) {
-	partials := make([][]byte, len(results))
-	for i, result := range results {
-		partials[i] = result[max(0, len(result)-p.spec.SummarySize()):]
+	var partials [][]byte
+	for _, result := range results {
+		if partial := result[max(0, len(result)-p.spec.SummarySize()):]; !bytes.HasPrefix(partial, []byte{markFaulty}) {
+			partials = append(partials, partial)
+		}
 	}
 	return p.Fold(ctx, partials)
 }

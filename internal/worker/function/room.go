@@ -15,9 +15,9 @@ func longestLine(program Program) uint32 {
 }
 
 // MostDocuments is the size of the largest group that should be sent. A result stores equal lines once, so a group past
-// RoomFor often fits. But lines that may be longer than any label seldom repeat.
+// RoomFor often fits. But lines that may be longer than any label seldom repeat. Those that vary are mostly far shorter than declared.
 func MostDocuments(program Program) int {
-	if longestLine(program) <= spec.MaxLabelBytes {
+	if module, _ := program.(moduleProgram); module.spec.Varies || longestLine(program) <= spec.MaxLabelBytes {
 		return spec.MaxGroupDocs
 	}
 	return RoomFor(program)

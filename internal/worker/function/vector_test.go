@@ -6,15 +6,15 @@ import (
 	"testing"
 )
 
-var embedder = description{Fields: []string{"tags", "embedding"}, Vectors: []string{"embedding"}}
+var tagger = description{Fields: []string{"tags", "embedding"}, Vectors: []string{"embedding"}}
 
 func TestAVectorIsStoredAsItsBytesAndShownAsNumbers(t *testing.T) {
 	const line = `["ok",["a", 2],"AACAP83MzL2VvzMz"]`
-	stored := must(embedder.store(line))
+	stored := must(tagger.store(line))
 	if want := len(`["ok",["a",2],3]`) + 1 + 3*4; len(stored) != want {
 		t.Errorf("it takes %d bytes, not %d", len(stored), want)
 	}
-	record := must(embedder.read(stored))
+	record := must(tagger.read(stored))
 	tags, embedding := record.Fields[0], record.Fields[1]
 	if tags.Text() != `["a",2]` || embedding.Text() != "[1,-0.1,4.1850928e-08]" || !slices.Equal(embedding.Vector[:2], []float32{1, -0.1}) {
 		t.Errorf("got %s and %s", tags.Text(), embedding.Text())
@@ -23,7 +23,7 @@ func TestAVectorIsStoredAsItsBytesAndShownAsNumbers(t *testing.T) {
 		t.Errorf("summarize would be given %s", got)
 	}
 	for value, want := range map[string]string{`null`: "null", `""`: "[]"} {
-		if got := must(embedder.read(must(embedder.store(`["ok",1,` + value + `]`)))).Fields[1].Value; string(got) != want {
+		if got := must(tagger.read(must(tagger.store(`["ok",1,` + value + `]`)))).Fields[1].Value; string(got) != want {
 			t.Errorf("%s is shown as %s", value, got)
 		}
 	}
@@ -31,12 +31,12 @@ func TestAVectorIsStoredAsItsBytesAndShownAsNumbers(t *testing.T) {
 
 func TestABadVectorIsRefused(t *testing.T) {
 	for _, value := range []string{`"AADAfw=="`, `"AACAfw=="`, `"AACA"`, `"not base64"`, `[0,0,0,0]`, `3`} {
-		if _, err := embedder.store(`["ok",1,` + value + `]`); !errors.Is(err, ErrBadOutput) {
+		if _, err := tagger.store(`["ok",1,` + value + `]`); !errors.Is(err, ErrBadOutput) {
 			t.Errorf("%s: got %v", value, err)
 		}
 	}
 	for _, stored := range []string{"[\"ok\",1,2]\n1234", "[\"ok\",1,-1]\n", "[\"ok\",1,\"x\"]\n", "[\"ok\",1,1]\n\x00\x00\xc0\x7f"} {
-		if _, err := embedder.read(stored); err == nil {
+		if _, err := tagger.read(stored); err == nil {
 			t.Errorf("%q was read", stored)
 		}
 	}

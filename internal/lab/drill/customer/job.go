@@ -14,6 +14,7 @@ import (
 
 	"capline/client"
 	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/embedder"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/proto/api"
@@ -89,6 +90,14 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 			return nil, err
 		}
 	}
+	if class.ResultBytes.High > 0 { // With data too, machines fetch that and this module leaves it unread.
+		terms.Module = embedder.Module(class.ResultBytes.Low, class.ResultBytes.High)
+		terms.Function.Module, terms.Function.MemoryMiB = function.ModuleSpec(terms.Module).Module, 1
+		var err error
+		if _, program, err = loader.LoadNew(ctx, terms.Function, terms.Module, terms.Data); err != nil {
+			return nil, err
+		}
+	}
 	sealed, err := client.NewJob(options.Dir, in, terms)
 	if err != nil {
 		return nil, err
@@ -96,24 +105,13 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	docs.arrangeFor(sealed)
 	j := &Job{
 		Job: plan, client: options.Client, rolledBack: options.RolledBack, view: View{State: scenario.Unsubmitted},
-		reader: reader{job: sealed, program: program, record: options.Record, wrong: map[uint32][]byte{}},
+		reader: reader{job: sealed, program: program, truth: truth{function: sealed.Terms().Function}, record: options.Record, wrong: map[uint32][]byte{}},
 	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error { return sealed.Seal(ctx, in, nil) })
-	both.Go(func() error {
-		var texts [][]byte
-		for group := range plan.Terms.Groups {
-			texts = corpus.AppendDocs(texts[:0], plan, group)
-			result, err := program.Run(ctx, texts)
-			if err != nil {
-				return err
-			}
-			j.reader.truth.add(result)
-			for _, text := range texts {
-				j.InputBytes += int64(len(text))
-			}
-		}
-		return nil
+	both.Go(func() (err error) {
+		j.InputBytes, err = j.reader.truth.compute(ctx, corpus, plan, program)
+		return err
 	})
 	return j, both.Wait()
 }

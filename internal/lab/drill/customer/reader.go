@@ -2,14 +2,17 @@ package customer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"capline/client"
+	"capline/internal/customer/results"
 	"capline/internal/lab/drill/history"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -20,33 +23,16 @@ import (
 const (
 	// sampleBytes is the size of a page read while the job runs: some hundreds of results.
 	sampleBytes = 16 << 10
+	// largeSampleBytes is a few stubs of large results.
+	largeSampleBytes = 2 << 10
 	// revisited is how many recent pages may be read again, to catch a result that vanishes and is recomputed.
 	revisited      = 8
 	resultsPerCore = 4096
+	// A core takes as many large results as would have recordBytesPerCore with one document each.
+	recordBytesPerCore, openingCores = 8 << 20, 8
 )
 
 var classifier = function.BuiltIn(0)
-
-// truth holds the result of every group, computed locally.
-type truth struct {
-	results []byte
-	ends    []uint32
-}
-
-func (t *truth) add(result []byte) {
-	t.results = append(t.results, result...)
-	t.ends = append(t.ends, uint32(len(t.results)))
-}
-
-func (t *truth) of(group uint32) []byte {
-	switch {
-	case int(group) >= len(t.ends):
-		return nil
-	case group == 0:
-		return t.results[:t.ends[0]]
-	}
-	return t.results[t.ends[group-1]:t.ends[group]]
-}
 
 // A reader reads one job's results, one page at a time, and records what each showed.
 type reader struct {
@@ -74,7 +60,11 @@ func (j *Job) Sample(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
-	_, err := r.read(ctx, j.anyPlacer(), from, sampleBytes, false)
+	size := sampleBytes
+	if r.truth.function.Large {
+		size = largeSampleBytes
+	}
+	_, err := r.read(ctx, j.anyPlacer(), from, size, false)
 	if j.unserved(err) {
 		return nil
 	}
@@ -104,11 +94,11 @@ func (r *reader) read(ctx context.Context, caller *api.Caller, from ident.Task, 
 	if reply.More {
 		page.Until = reply.Next.Index()
 	}
-	results, err := r.open(reply.Page)
+	opened, err := r.open(ctx, caller, reply.Page)
 	if err != nil {
 		return reply, err
 	}
-	for _, result := range results {
+	for _, result := range opened {
 		right := r.isRight(ctx, result)
 		if !right && !final {
 			// A combine may be the right one of a wrong input that has not been read yet.
@@ -125,24 +115,36 @@ func (r *reader) read(ctx context.Context, caller *api.Caller, from ident.Task, 
 	return reply, nil
 }
 
-// open returns a page's accepted results. One that does not open has no Plain. A large page takes several cores.
-func (r *reader) open(page []byte) (results []client.Result, err error) {
-	err = job.ReadResults(page, func(result job.Result) error {
+// open returns a page's accepted results, with a group's gist as its Plain. One that does not open has none. A large page takes several cores.
+func (r *reader) open(ctx context.Context, caller *api.Caller, page []byte) ([]client.Result, error) {
+	var accepted []job.Result
+	err := job.ReadResults(page, func(result job.Result) error {
 		if len(result.Sealed) > 0 {
-			results = append(results, client.Result{SealedResult: result})
+			accepted = append(accepted, result)
 		}
 		return nil
 	})
-	var opening sync.WaitGroup
-	for share := range slices.Chunk(results, resultsPerCore) {
-		opening.Go(func() {
-			for i := range share {
-				share[i].Plain, _ = r.job.Open(share[i].Task, share[i].Sealed)
+	opened, perCore := make([]client.Result, len(accepted)), resultsPerCore
+	if r.truth.function.Large {
+		perCore = 1 + recordBytesPerCore/int(r.truth.function.ResultBytes)
+	}
+	var opening errgroup.Group
+	opening.SetLimit(openingCores)
+	for first := 0; first < len(accepted); first += perCore {
+		opening.Go(func() error {
+			share := slices.Clone(accepted[first:min(first+perCore, len(accepted))])
+			err := results.NewReader(caller, nil).FetchRecords(ctx, r.job.ID(), share)
+			for i, result := range share {
+				plain, _ := r.job.OpenResult(result)
+				if plain != nil && !result.Task.IsCombine() {
+					plain = r.truth.gist(plain)
+				}
+				opened[first+i] = client.Result{SealedResult: accepted[first+i], Plain: plain}
 			}
+			return err
 		})
 	}
-	opening.Wait()
-	return results, err
+	return opened, cmp.Or(opening.Wait(), err)
 }
 
 // isRight compares a group's result with the function of its documents, and a combine's with the function of

@@ -32,6 +32,8 @@ type Cluster struct {
 	Zones int `json:"zones,omitempty"`
 	// CacheMiB is each placer's setting. Zero leaves it to the placer.
 	CacheMiB int64 `json:"cache_mib,omitempty"`
+	// LedgerMiB is the memory that each ledger is given, and must stay within. Zero leaves it the host's.
+	LedgerMiB int64 `json:"ledger_mib,omitempty"`
 	// StoreMs, if set, puts the blobs behind an S3 interface that takes so long to answer.
 	StoreMs *float64 `json:"store_ms,omitempty"`
 }
@@ -89,6 +91,7 @@ type JobClass struct {
 	SlowShare    float64 `json:"slow_share,omitempty"`
 	SlowMs       Range   `json:"slow_ms,omitzero"`
 	DataMB       float64 `json:"data_mb,omitempty"`
+	ResultBytes  Range   `json:"result_bytes,omitzero"`
 	Checks       uint32  `json:"checks"`
 	Weight       float64 `json:"weight"`
 	SubmitAt     Moment  `json:"submit_at"`

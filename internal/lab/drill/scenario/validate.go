@@ -58,6 +58,7 @@ func (f *File) Validate() error {
 	c.between("cluster.placers", Exactly(float64(f.Cluster.Placers)), 1, maxPlacers)
 	replicas := f.Cluster.ReplicaCount()
 	c.unless(replicas == 3 || replicas == 5 && f.Cluster.Ledgers >= 5, "cluster.replicas must be 3 or 5, and at most the ledgers")
+	c.between("cluster.ledger_mib", Exactly(float64(f.Cluster.LedgerMiB)), 0, 1<<30)
 	c.between("cluster.cache_mib", Exactly(float64(f.Cluster.CacheMiB)), 0, 1<<30)
 	c.unless(f.Cluster.Zones == 0 || f.Cluster.Zones >= 3 && f.Cluster.Zones <= f.Cluster.Ledgers, "cluster.zones must be at least 3, and at most the ledgers")
 	if f.Cluster.StoreMs != nil {
@@ -129,6 +130,9 @@ func (j JobClass) validate(c *complaints) {
 	c.unless(j.Text == "" || j.Text == Mail, `text is %q, but can only be "mail"`, j.Text)
 	if j.DataMB != 0 {
 		c.between("data_mb", Exactly(j.DataMB), 0.001, spec.MaxDataBytes/1e6)
+	}
+	if j.ResultBytes != (Range{}) {
+		c.between("result_bytes", j.ResultBytes, 1, spec.MaxResultBytes)
 	}
 	if j.UploadMbit != nil {
 		c.between("upload_mbit", Exactly(*j.UploadMbit), leastMbit, mostMbit)

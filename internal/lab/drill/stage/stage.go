@@ -156,6 +156,9 @@ func isInput(key string) bool { return strings.HasPrefix(key, uploads) }
 var uploads = path.Dir(pack.Prefix(ident.Job{})) + "/"
 
 func (s *Stage) serverEnv(name string) (env []string) {
+	if given := s.cast.Cluster.LedgerMiB; given > 0 && strings.HasPrefix(name, "ledger") {
+		env = append(env, fmt.Sprint("GOMEMLIMIT=", given<<20/10*9)) // as a ledger would take of a host with that much
+	}
 	if s.Store != nil {
 		env = append(env, s3front.Env...)
 	}

@@ -1,0 +1,209 @@
+package results
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"iter"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/base/codec"
+	"capline/internal/base/sleep"
+	"capline/internal/customer/jobdir"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
+)
+
+const (
+	// slabBytes is about how many bytes of records are fetched at a time, by callsAtOnce calls.
+	slabBytes, callsAtOnce = 24 << 20, 12
+	// largePage is reorderedPage for large results.
+	largePage = 4 << 20
+	// mendTries is how often records that do not match their digests are asked for again, at mendWait's distance.
+	mendTries, mendWait = 5, time.Second
+)
+
+func recordsLength(result *SealedResult) int {
+	if !result.IsLarge() {
+		return 0
+	}
+	_, length := exchange.Stub(result.Sealed).Records()
+	return length
+}
+
+// FetchRecords gives each large result among these its Records, which it has checked against the digest that owners agreed on.
+func (rd *Reader) FetchRecords(ctx context.Context, id ident.Job, results []SealedResult) error {
+	var wanted []*SealedResult
+	for i := range results {
+		if length := recordsLength(&results[i]); length > spec.MaxRecords+keys.ResultOverhead {
+			return api.Errorf(api.Damaged, "the cluster lists a result of %d bytes for task %s, which is past the limit", length, results[i].Task)
+		} else if length > 0 {
+			wanted = append(wanted, &results[i])
+		}
+	}
+	slices.SortFunc(wanted, func(a, b *SealedResult) int { return bytes.Compare(a.Location[:], b.Location[:]) })
+	for tries := 0; len(wanted) > 0; tries++ {
+		if tries > mendTries {
+			return api.Errorf(api.Damaged, "the blob store has changed the result of task %s: the operator must put %s back from a copy",
+				wanted[0].Task, wanted[0].Location.Segment().Key(id))
+		} else if tries > 1 && !sleep.For(ctx, mendWait) {
+			return ctx.Err()
+		}
+		if err := rd.readRecords(ctx, id, wanted, tries > 0); err != nil {
+			return err
+		}
+		onAllCores(wanted, 1, func(share []*SealedResult) {
+			for _, result := range share {
+				if digest, _ := exchange.Stub(result.Sealed).Records(); sha256.Sum256(result.Records) != digest {
+					result.Records = nil
+				}
+			}
+		})
+		wanted = slices.DeleteFunc(wanted, func(result *SealedResult) bool { return result.Records != nil })
+	}
+	return nil
+}
+
+// readRecords takes results in the order of their locations.
+func (rd *Reader) readRecords(ctx context.Context, id ident.Job, results []*SealedResult, doubted bool) error {
+	var plan readPlan
+	for _, result := range results {
+		plan.add(result)
+	}
+	all := make([]byte, plan.bytes)
+	for rest, i := all, 0; i < len(results); i++ {
+		length := recordsLength(results[i])
+		results[i].Records, rest = rest[:length:length], rest[length:]
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(callsAtOnce)
+	for _, call := range plan.calls {
+		into := all[:call.bytes]
+		all = all[call.bytes:]
+		calls.Go(func() error {
+			reply, err := api.Segments.Call(ctx, rd.caller, api.SegmentsRequest{Job: id, Extents: call.extents, Doubted: doubted})
+			copy(into, reply.Bytes)
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// A readPlan joins neighbours into extents, and cuts those into calls.
+type readPlan struct {
+	calls []plannedCall
+	bytes int
+}
+
+type plannedCall struct {
+	extents []api.Extent
+	bytes   int
+}
+
+func (p *readPlan) add(result *SealedResult) {
+	segment, offset, left := result.Location.Segment(), result.Location.Offset(), recordsLength(result)
+	for p.bytes += left; left > 0; {
+		if n := len(p.calls); n == 0 || p.calls[n-1].bytes == api.PageBytes || len(p.calls[n-1].extents) == api.MaxExtents {
+			p.calls = append(p.calls, plannedCall{})
+		}
+		call := &p.calls[len(p.calls)-1]
+		if n := len(call.extents); n == 0 || call.extents[n-1].End() != segment.At(offset) {
+			call.extents = append(call.extents, api.Extent{At: segment.At(offset)})
+		}
+		length := min(left, api.PageBytes-call.bytes)
+		call.extents[len(call.extents)-1].Length += uint32(length)
+		call.bytes, offset, left = call.bytes+length, offset+uint32(length), left-length
+	}
+}
+
+// cut divides results into stretches with about so many bytes of records.
+func cut(results []SealedResult, most int) iter.Seq[[]SealedResult] {
+	return func(yield func([]SealedResult) bool) {
+		for len(results) > 0 {
+			end := 0
+			for size := 0; end < len(results) && size < most; end++ {
+				size += len(results[end].Sealed) + recordsLength(&results[end])
+			}
+			if !yield(slices.Clone(results[:end])) { // The whole must not keep each stretch's records in memory.
+				return
+			}
+			results = results[end:]
+		}
+	}
+}
+
+// withRecords yields the pages' results in slabs, whose records it fetches while the caller works on the one before.
+func (rd *Reader) withRecords(ctx context.Context, id ident.Job, pages iter.Seq2[[]SealedResult, error]) iter.Seq2[[]SealedResult, error] {
+	return ahead(ctx, func(ctx context.Context, yield func([]SealedResult, error) bool) {
+		for page, err := range pages {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for slab := range cut(page, slabBytes) {
+				if err := rd.FetchRecords(ctx, id, slab); !yield(slab, err) || err != nil {
+					return
+				}
+			}
+		}
+	})
+}
+
+// largeGroupPages is groupPages for large results. It fetches them in the order in which they were accepted,
+// which is nearly that of their segments, and so reads each of those in a request or two.
+func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint32) iter.Seq2[[]SealedResult, error] {
+	return func(yield func([]SealedResult, error) bool) {
+		ordered, err := j.InInputOrder(func(put func(uint32, []byte) error) error {
+			var stub, entry []byte
+			for result, err := range flatten(ctx, rd.withRecords(ctx, j.ID(), rd.settledPages(ctx, j, new(api.Position)))) {
+				if err == nil {
+					stub = result.Append(stub[:0])
+					entry = append(codec.AppendBytes(entry[:0], stub), result.Records...)
+					err = put(result.Task.Index(), entry)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer ordered.Discard()
+		for place := from; place < j.Terms().Groups; {
+			var page []SealedResult
+			for size := 0; place < j.Terms().Groups && size < largePage && err == nil; place++ {
+				var entry []byte
+				if entry, err = ordered.Get(nil, place); err != nil || len(entry) == 0 {
+					continue
+				}
+				r := codec.NewReader(entry)
+				if page, err = appendPage(page, r.Bytes(len(entry))); err == nil {
+					page[len(page)-1].Records, size = r.Rest(), size+len(entry)
+				}
+			}
+			if !yield(page, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// onAllCores runs work on shares of some items, of which each has at least so many.
+func onAllCores[T any](items []T, least int, work func(share []T)) {
+	var workers sync.WaitGroup
+	for share := range slices.Chunk(items, least+len(items)/runtime.GOMAXPROCS(0)) {
+		workers.Go(func() { work(share) })
+	}
+	workers.Wait()
+}

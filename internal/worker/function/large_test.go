@@ -1,0 +1,85 @@
+package function
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"capline/internal/lab/drill/embedder"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
+)
+
+func failuresOf(p Program, result []byte) map[int]exchange.Failure {
+	failures := map[int]exchange.Failure{}
+	for i, record := range must(p.Records(result)) {
+		if record.Failure != exchange.NoFailure {
+			failures[i] = record.Failure
+		}
+	}
+	return failures
+}
+
+func TestPastALimitOfLargeResultsOnlyThatDocumentFails(t *testing.T) {
+	t.Parallel()
+	p := alone(t, func(s *spec.Spec) { s.ResultBytes = spec.MaxResultBytes })
+	// Each of these bytes is printed as two, so that the group itself is within its limit.
+	doc := func(i, over int) []byte {
+		return fmt.Appendf(nil, "%04d%s%s", i, strings.Repeat("\n", (1<<20-len(`["1","0000"]`))/2), strings.Repeat("x", over))
+	}
+	docs := [][]byte{doc(0, 1)}
+	for i := range 65 {
+		docs = append(docs, doc(i, 0))
+	}
+	result := must(p.Run(t.Context(), append(docs, []byte("short"))))
+	want := map[int]exchange.Failure{0: exchange.ResultTooLarge, 65: exchange.ResultTooLarge}
+	if got := failuresOf(p, result); !maps.Equal(got, want) || len(result) != spec.MaxRecords+p.spec.SummarySize() || RoomFor(p) != 64 {
+		t.Errorf("got the failures %v in %d bytes", got, len(result))
+	}
+}
+
+func TestOneCallMayPrintAGroupOfLargeRecords(t *testing.T) {
+	t.Parallel()
+	p := alone(t, func(s *spec.Spec) { s.ResultBytes = spec.MaxResultBytes })
+	p.spec.Format = spec.Current
+	long := strings.Repeat("x", 1<<20-20)
+	if got := labelsOf(t, p, group("a"+long, "b"+long, "c"+long)); strings.Join(got, "") != "123" {
+		t.Errorf("the family was not seen together: %q", got)
+	}
+}
+
+func TestALargeResultsLengthIsFixedUnlessItIsDeclaredToVary(t *testing.T) {
+	t.Parallel()
+	p := load(t, embedder.Module(16<<10, 32<<10-100))
+	for varies, want := range map[bool]int{true: 8, false: 1} {
+		p.spec.Varies = varies
+		lengths := map[int]bool{}
+		for i := range 200 {
+			result := must(p.Run(t.Context(), group(fmt.Sprint(i))))
+			lengths[len(result)] = true
+			if _, err := p.Records(append(result, 0)); err == nil || len(failuresOf(p, result)) > 0 {
+				t.Fatal("a result has a failure, or opens with other padding")
+			}
+		}
+		if len(lengths) != want {
+			t.Errorf("with varies %v a doubling has %d lengths", varies, len(lengths))
+		}
+	}
+}
+
+func TestACombineOfLargeResultsNeedsOnlyTheirSummaries(t *testing.T) {
+	t.Parallel()
+	for _, p := range []moduleProgram{load(t, embedder.Module(1536, 1536)), alone(t)} {
+		var results, summaries [][]byte
+		for i := range 10 {
+			results = append(results, must(p.Run(t.Context(), group(fmt.Sprint("secret a", i), fmt.Sprint("secret b", i)))))
+			summaries = append(summaries, results[i][p.spec.ResultSize(2):])
+		}
+		got, want := must(p.Fold(t.Context(), [][]byte{must(p.Combine(t.Context(), summaries))})), must(p.Summarize(t.Context(), results))
+		if !p.spec.Large || got.Text != want.Text || !maps.Equal(got.Counts, want.Counts) || bytes.Contains(bytes.Join(summaries, nil), []byte("secret")) {
+			t.Errorf("the summaries give %v, and the records %v", got, want)
+		}
+	}
+}
