@@ -26,7 +26,7 @@ func (a *app) clusterCommand() *cobra.Command {
 		Example: `  capline cluster status --config /var/lib/capline-ledger
   capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
-	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(),
+	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterZonesCommand(),
 		a.clusterAddPlacerCommand(), a.clusterRemovePlacerCommand(), a.clusterForgetCommand(), a.clusterTryStoreCommand())
 	return cmd
 }
@@ -143,14 +143,17 @@ func (a *app) showHealth(health layout.Health) error {
 		for _, problem := range problems {
 			p.linef("- %s", problem)
 		}
-		if len(problems) == 0 {
+		if len(problems) == 0 && len(health.Layout.Zones()) > 0 {
+			p.linef("The cluster is whole. Any one ledger may be restarted, or all in one zone.")
+		} else if len(problems) == 0 {
+			p.linef("The ledgers have no zones. If some can fail together, say which with `capline cluster zones`.")
 			p.linef("The cluster is whole. Any one ledger may be restarted.")
 		}
 	})
 	switch {
 	case err != nil || len(problems) == 0:
 		return err
-	case !slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return n.Error == "" }):
+	case !anyAnswers(health):
 		return exitErrorf(exitUnreachable, "no ledger answers")
 	}
 	return exitErrorf(exitFailed, "the cluster has %s", words.Count(len(problems), "problem"))
@@ -160,7 +163,7 @@ func showNodes(p *page, health layout.Health) {
 	p.row("LEDGER", "ADDRESS", "STATE", "REPLICAS", "LEADS", "PLACERS", "DISK")
 	for _, node := range health.Nodes {
 		if node.Error != "" {
-			p.row(node.ID, node.Addr, node.State(), "-", "-", "-", "-")
+			p.row(node.ID, layout.Place(node.Zone, node.Addr), node.State(), "-", "-", "-", "-")
 			continue
 		}
 		leads, disk := 0, int64(0)
@@ -169,7 +172,7 @@ func showNodes(p *page, health layout.Health) {
 				leads++
 			}
 		}
-		p.row(node.ID, node.Addr, node.State(), len(node.Replicas), leads, node.Placers, words.Number(disk>>20)+" MiB")
+		p.row(node.ID, layout.Place(node.Zone, node.Addr), node.State(), len(node.Replicas), leads, node.Placers, words.Number(disk>>20)+" MiB")
 	}
 }
 

@@ -53,6 +53,7 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 		Short: "Give a ledger's place, dead or alive, to a new one",
 		Long: "Give the replicas of the ledger numbered LEDGER to a new one at ADDRESS, and write the new one's config into FOLDER.\n" +
 			"It is in the old one's zone, unless ADDRESS is written ZONE=HOST:PORT.\n" +
+			"If the old one is dead and some of its groups have no quorum, the new one keeps its number.\n" +
 			"A new machine at the same address needs no command: start it with the old config and an empty data folder.\n" +
 			"To undo a replacement that has not finished, replace the new ledger, and give the old one's address.",
 		Example: "  capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger",
@@ -60,6 +61,9 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			old, err := parseNode(args[0])
 			if err != nil {
+				return err
+			}
+			if stuck, err := a.moveIfStuck(cmd.Context(), path, old, args[1], args[2]); stuck || err != nil {
 				return err
 			}
 			return a.join(cmd.Context(), path, args[1], args[2], func(l layout.Layout, there bool) (layout.Layout, error) {

@@ -104,7 +104,8 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 		return fmt.Errorf("cannot serve: %w", err)
 	}
 	log.Info("started", "listen", config.Listen, "metrics", config.Metrics)
-	return placer.Run(ctx, placer.Config{
+	return placer.Run(context.WithoutCancel(ctx), placer.Config{
+		Leave: ctx.Done(), Zone: config.Zone,
 		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store.Store,
 		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
 		FindLedgers: findLedgers, PostedLife: store.PostedLife, Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },

@@ -29,19 +29,23 @@ func (n *node) followLayout(ctx context.Context) error {
 		}
 	}()
 	n.yieldToRivals(ctx)
+	n.followMoves()
 	if err := n.reopen(ctx); err != nil {
 		return err
 	}
-	for remembered, recalled := uint64(0), false; ctx.Err() == nil; {
+	for remembered, recalled := (layout.Layout{}), false; ctx.Err() == nil; {
 		// Any layout is good enough to find peers by. Only one just read may create a group or change its members.
 		current, err := n.readLayout(ctx)
 		if err != nil {
 			n.log.Debug("cannot read the layout", "error", err)
+			n.announceMove(ctx)
 			n.findPeers(ctx)
 			err = n.openAssigned(ctx, n.mesh.Layout(), false)
 		} else {
-			err = n.follow(ctx, current)
+			n.recordMoves(ctx, current)
+			err = n.follow(ctx, current.WithMoves(n.mesh.Layout().Nodes...))
 		}
+		n.followMoves()
 		if err == nil && !recalled {
 			recalled, err = n.recall(ctx)
 		}
@@ -49,8 +53,8 @@ func (n *node) followLayout(ctx context.Context) error {
 		for _, h := range n.replicas() {
 			h.SetSeeds(setup.Members(known, h.id))
 		}
-		if err == nil && known.Version > remembered {
-			remembered, err = known.Version, n.config.Remember(known)
+		if err == nil && (known.Version > remembered.Version || !slices.Equal(known.Nodes, remembered.Nodes)) {
+			remembered, err = known, n.config.Remember(known)
 		}
 		if err != nil {
 			return err

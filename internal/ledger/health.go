@@ -24,6 +24,7 @@ func (n *node) health() layout.NodeHealth {
 	}
 	health.RolledBack = n.control.RolledBack()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
+	health.PlacerZones = n.attendance.Zones()
 	if wait := n.host.DiskHung(); wait > 0 {
 		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
 	}
@@ -33,7 +34,7 @@ func (n *node) health() layout.NodeHealth {
 	for _, h := range n.replicas() {
 		status := h.Status()
 		r := layout.Replica{
-			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared,
+			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared, HoldsMark: status.HoldsMark,
 			Waiting: status.Waiting, Halt: layout.Halt(status.Halt), Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
 		}
 		for _, member := range status.Members {

@@ -34,7 +34,7 @@ func (n *node) pursue(ctx context.Context, h *hosted, goal []replica.Member) (er
 	defer cancel()
 	for err == nil && len(goal) > 0 && h.IsLeader() {
 		present := h.Status().Members
-		switch add, remove := nextStep(present, goal); {
+		switch add, remove := nextStep(present, goal, n.mesh.Layout()); {
 		case add.Node != 0:
 			if h.shard != nil && !slices.ContainsFunc(present, func(m replica.MemberStatus) bool { return m.Node == add.Node }) {
 				if err := n.control.Room.CheckRoom(ctx, layout.NodeID(add.Node)); err != nil {
@@ -56,17 +56,28 @@ func (n *node) pursue(ctx context.Context, h *hosted, goal []replica.Member) (er
 // nextStep picks one change of membership, or none.
 //
 // A voter leaves only once its successor has a vote, even if it is silent: it may only have paused, and the successor
-// may be days away. So a group never has fewer voters than its goal. Of those that are to leave, a silent one goes first.
-func nextStep(present []replica.MemberStatus, goal []replica.Member) (add replica.Member, remove replica.NodeID) {
+// may be days away. So a group never has fewer voters than its goal. Of those that are to leave, a silent one goes first,
+// and then the one whose zone has most voters, so that no zone gains a majority on the way.
+func nextStep(present []replica.MemberStatus, goal []replica.Member, l layout.Layout) (add replica.Member, remove replica.NodeID) {
 	voters := slices.DeleteFunc(slices.Clone(present), func(m replica.MemberStatus) bool { return m.Learner })
+	var ids []layout.NodeID
+	for _, m := range voters {
+		ids = append(ids, layout.NodeID(m.Node))
+	}
+	most := 0
 	for _, m := range present {
-		if slices.Contains(goal, m.Member) {
+		if slices.ContainsFunc(goal, func(wanted replica.Member) bool { return wanted.Node == m.Node }) {
 			continue
 		}
 		if m.Learner || !m.Active && len(voters) > len(goal) {
 			return replica.Member{}, m.Node
 		}
-		remove = m.Node
+		if beside := l.Beside(layout.NodeID(m.Node), ids); beside >= most {
+			remove, most = m.Node, beside
+		}
+	}
+	if most > 1 && len(voters) > len(goal) {
+		return replica.Member{}, remove
 	}
 	for _, wanted := range goal {
 		if !slices.ContainsFunc(voters, func(m replica.MemberStatus) bool { return m.Member == wanted }) {

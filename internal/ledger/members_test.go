@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"capline/internal/ledger/replica"
+	"capline/internal/proto/layout"
 )
 
 func TestMembersChangeInTheSafestOrder(t *testing.T) {
@@ -15,6 +16,8 @@ func TestMembersChangeInTheSafestOrder(t *testing.T) {
 	dead := func(node int) replica.MemberStatus { return replica.MemberStatus{Member: member(node)} }
 	learner := func(node int) replica.MemberStatus { return replica.MemberStatus{Member: member(node), Learner: true} }
 	goal := []replica.Member{member(1), member(2), member(4)}
+	zones := layout.Layout{Nodes: []layout.Node{{ID: 1, Zone: "a"}, {ID: 6, Zone: "a"}, {ID: 7, Zone: "b"}}}
+	moved := replica.MemberStatus{Member: replica.Member{Node: 4, Addr: "before"}}
 	for name, c := range map[string]struct {
 		present     []replica.MemberStatus
 		add, remove replica.NodeID
@@ -26,9 +29,11 @@ func TestMembersChangeInTheSafestOrder(t *testing.T) {
 		"a silent voter waits too":             {[]replica.MemberStatus{live(1), live(2), dead(3), learner(4)}, 4, 0},
 		"and then leaves before a live one":    {[]replica.MemberStatus{live(1), dead(3), live(4), live(5)}, 0, 3},
 		"a group that is short only grows":     {[]replica.MemberStatus{live(1), dead(3)}, 2, 0},
+		"a zone's second voter leaves at once": {[]replica.MemberStatus{live(1), live(2), live(6), live(7)}, 0, 6},
+		"a number that has moved stays":        {[]replica.MemberStatus{live(1), live(2), live(3), moved}, 4, 0},
 		"an unwanted learner leaves at once":   {[]replica.MemberStatus{live(1), live(2), learner(5)}, 0, 5},
 	} {
-		if add, remove := nextStep(c.present, goal); add.Node != c.add || remove != c.remove {
+		if add, remove := nextStep(c.present, goal, zones); add.Node != c.add || remove != c.remove {
 			t.Errorf("%s: adds %d and removes %d", name, add.Node, remove)
 		}
 	}

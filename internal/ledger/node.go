@@ -141,8 +141,8 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	registry.MustRegister(healthCollector{n}, overviewCollector{n}, monitor.Certificate("ledger", n.credential.Expires))
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
-		Handicap: n.handicap,
-		Marks:    restore.Marks(&n.writes, n.vault),
+		Handicap: n.handicap, Generation: config.Generation(), CheckUnmoved: func(ctx context.Context) error { return config.CheckUnmoved(ctx, store) },
+		Marks: restore.Marks(&n.writes, n.vault),
 	})
 	return n, err
 }
@@ -158,6 +158,11 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 		return err
 	}
 	defer stopMonitor()
+	if err := n.takeOver(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 
 	// Serving outlives ctx, because handing over needs the network.
 	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -186,7 +191,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	case <-ctx.Done():
 		n.handOver(serving)
 	case <-n.host.Failed():
-		if errors.Is(n.host.Err(), replica.ErrRetired) {
+		if errors.Is(n.host.Err(), replica.ErrRetired) || errors.Is(n.host.Err(), replica.ErrMoved) {
 			return n.host.Err()
 		}
 		return fmt.Errorf("the ledger stopped, to be safe: %w; fix the disk, or start again with an empty data folder", n.host.Err())

@@ -38,6 +38,7 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+mesh.BackedUpPath, mesh.Handle(func(context.Context, []byte) ([]byte, error) {
 		return nil, n.config.RememberBackup(time.Now().Unix())
 	}))
+	mux.Handle("POST "+movedPath, mesh.Handle(n.serveMoved))
 	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
 	mux.Handle("POST "+reachPath, mesh.Handle(n.serveReach))
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))

@@ -64,14 +64,11 @@ func TestALedgerCannotLeaveShardsThatHaveNoQuorum(t *testing.T) {
 	r.commitEverywhere()
 	lost := r.Ledgers[3:5]
 	r.loseDisks(lost...)
-	addr, err := r.FreeAddr()
-	check(t, err)
-	for _, args := range [][]string{{"replace", "4", addr, filepath.Join(t.TempDir(), "new")}, {"remove", "5"}} {
-		out, code := r.try(slices.Concat([]string{"cluster"}, args, []string{"--config", r.Ledgers[0].Config})...)
-		if code != 6 || !strings.Contains(out, "ledger 5 at "+lost[1].Addr) || !strings.Contains(out, "empty data folders") {
-			t.Fatalf("%s exits with %d:\n%s", args[0], code, out)
-		}
+	out, code := r.try("cluster", "remove", "5", "--config", r.Ledgers[0].Config)
+	if code != 6 || !strings.Contains(out, "ledger 5 at "+lost[1].Addr) || !strings.Contains(out, "empty data folders") {
+		t.Fatalf("remove exits with %d:\n%s", code, out)
 	}
+	r.join("replace", "4") // Its new host never starts, so this changes nothing.
 	for _, p := range lost {
 		check(t, p.Start())
 	}

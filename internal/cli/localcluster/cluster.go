@@ -228,6 +228,7 @@ func (c *Cluster) problems(ctx context.Context) []string {
 	for i := range health.Nodes {
 		// These outlast their causes, and keep nothing from serving. On a busy machine every ledger is slow.
 		health.Nodes[i].Slow, health.Nodes[i].UploadError = "", ""
+		health.Nodes[i].PlacerZones = nil
 		health.Nodes[i].Unreadable = nil // One job's loss must not keep the cluster from starting.
 	}
 	problems := c.ownPart(health).Problems()

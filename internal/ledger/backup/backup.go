@@ -19,6 +19,7 @@ import (
 
 	"capline/internal/base/headway"
 	"capline/internal/base/safefile"
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
@@ -31,7 +32,7 @@ const (
 	format    = "capline-backup/1"
 	labelName = "backup.json"
 
-	quorumTimeout = 10 * time.Second
+	quorumTimeout, surveyEvery = 10 * time.Second, 250 * time.Millisecond
 	// groupPatience is how long the download of a group may make no headway.
 	groupPatience = 10 * time.Minute
 )
@@ -43,7 +44,7 @@ type Label struct {
 	Taken   time.Time     `json:"taken"`
 	Cluster pki.Root      `json:"cluster"`
 	Groups  []ident.Shard `json:"groups"`
-	// LeftOut lists the shards that a salvage has just saved as empty. It is for its caller, and is not stored.
+	// LeftOut lists the shards that have just been saved as empty. It is for the caller, and is not stored.
 	LeftOut []ident.Shard `json:"left_out,omitempty"`
 	// Damaged lists, likewise, the copies that a salvage could not read to their end.
 	Damaged []Damage `json:"damaged,omitempty"`
@@ -57,6 +58,7 @@ type folder struct {
 }
 
 // Take backs up a running cluster into dir, without pausing it. The backup has everything that was acknowledged before the call.
+// If some shards have no leader, it saves the rest, and fails.
 func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, error) {
 	ledgers, err := config.Reach(ctx)
 	if err != nil {
@@ -72,18 +74,31 @@ func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, er
 
 // TakeVia is Take over the given connections.
 func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mesh.Mesh) (Label, error) {
-	ledgers.Survey(ctx)
+	health := ledgers.Survey(ctx)
 	asking, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	l, err := ledgers.ReadLayout(asking)
 	if err != nil {
 		return Label{}, err
 	}
-	return write(dir, vault, l.ReadyShards(), func(f folder, group ident.Shard) error {
+	leaderless := func() []ident.Shard { return slices.DeleteFunc(l.ReadyShards(), health.HasQuorum) }
+	for len(leaderless()) > 0 && sleep.For(asking, surveyEvery) {
+		health = ledgers.Survey(ctx)
+	}
+	leftOut := leaderless()
+	label, err := write(dir, vault, l.ReadyShards(), func(f folder, group ident.Shard) error {
+		if slices.Contains(leftOut, group) {
+			return f.save(group, emptyShard().Snapshot())
+		}
 		ctx, cancel := headway.Within(ctx, groupPatience)
 		defer cancel()
 		return download(ctx, ledgers, f, group)
 	})
+	if label.LeftOut = leftOut; err == nil && len(leftOut) > 0 {
+		err = fmt.Errorf("%s has a backup of all but shards %v, which have no leader. A restore from it would lose their jobs that are not archived: "+
+			"see `capline cluster status`, and back up again once they are mended", dir, leftOut)
+	}
+	return label, err
 }
 
 func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Shard) error {

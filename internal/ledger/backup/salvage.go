@@ -64,8 +64,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			return err
 		}
 		if state.aheadOf(found.State) {
-			state, leftOut = newShardCopy(), append(leftOut, group)
-			state.Convert()
+			state, leftOut = emptyShard(), append(leftOut, group)
 		}
 		return errors.Join(state.doubtEnds(disk, group, found.State), f.save(group, state.Snapshot()))
 	})
@@ -82,6 +81,12 @@ type shardCopy struct {
 func newShardCopy() shardCopy {
 	k := new(kernel.Kernel)
 	return shardCopy{migrate.Shard(k), k}
+}
+
+func emptyShard() shardCopy {
+	state := newShardCopy()
+	state.Convert()
+	return state
 }
 
 // aheadOf reports whether the shard has heard of a merge or a job that the directory lacks.

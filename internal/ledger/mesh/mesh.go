@@ -79,13 +79,11 @@ func (m *Mesh) Layout() layout.Layout {
 	return m.layout
 }
 
-// Learn adopts a layout if it is newer.
+// Learn adopts a layout if it is newer, and any move that it has.
 func (m *Mesh) Learn(l layout.Layout) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l.Version > m.layout.Version {
-		m.layout = l
-	}
+	m.layout = m.layout.Merge(l)
 }
 
 // NoteLeader records that a node leads a group, and redirects the calls that wait on another.

@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,7 +39,7 @@ func (m *Mesh) Survey(ctx context.Context) layout.Health {
 				m.NoteLeader(group.ID, leader.Addr)
 			}
 		}
-		if m.Layout().Version == health.Layout.Version || ctx.Err() != nil {
+		if now := m.Layout(); now.Version == health.Layout.Version && slices.Equal(now.Nodes, health.Layout.Nodes) || ctx.Err() != nil {
 			m.mu.Lock()
 			m.surveyed, m.surveyedAt = health, time.Now()
 			m.mu.Unlock()

@@ -32,7 +32,7 @@ func (d driver[T]) SendSnapshot(to Member, m *wire.Message, file *store.Snapshot
 func (d driver[T]) Run(lane core.Lane, job core.Job) { d.lanes[lane].add(job) }
 
 func (d driver[T]) LeaderChanged(leader Member) {
-	close(d.leadership.Swap(&leadership{leader: leader, changed: make(chan struct{})}).changed)
+	close(d.leadership.Swap(&leadership{leader: d.host.locate(leader), changed: make(chan struct{})}).changed)
 }
 
 func (d driver[T]) Failed(err error) { d.host.fail(err) }

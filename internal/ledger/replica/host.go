@@ -30,6 +30,9 @@ var ErrClosed = errors.New("this node is shutting down")
 // Config configures a Host.
 type Config struct {
 	Node NodeID
+	// Generation counts the hosts that had this number before. CheckUnmoved, if set, returns ErrMoved if the store has a later one.
+	Generation   uint32
+	CheckUnmoved func(context.Context) error
 	// Dir holds a folder for each group.
 	Dir string
 	// Dial connects to a peer's ServeConn. Peers are trusted entirely, so both ends
@@ -63,6 +66,8 @@ type Host struct {
 	snapshotTurn atomic.Bool
 	pace         pace
 	trial        trial
+	// moves has the Move of each node that has had one.
+	moves sync.Map
 
 	mu      sync.RWMutex
 	closing bool

@@ -36,7 +36,7 @@ type link struct {
 }
 
 func (h *Host) send(to Member, m *wire.Message) {
-	key := linkKey{to, controlChannel}
+	key := linkKey{h.locate(to), controlChannel}
 	if m.Bulk() {
 		key.channel = entriesChannel
 	}
@@ -137,7 +137,7 @@ func (h *Host) dial(to Member, ch channel) (net.Conn, error) {
 		return nil, err
 	}
 	conn = h.own(conn)
-	if _, err := conn.Write(greeting{ch, h.config.Node, to.Node}.encode()); err != nil {
+	if _, err := conn.Write(greeting{ch, h.config.Node, to.Node, h.config.Generation}.encode()); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
@@ -159,7 +159,7 @@ func (c ownedConn) Close() error {
 }
 
 func (h *Host) sendSnapshot(to Member, m *wire.Message, file *store.SnapshotFile) error {
-	conn, err := h.dial(to, snapshotChannel)
+	conn, err := h.dial(h.locate(to), snapshotChannel)
 	if err != nil {
 		return err
 	}

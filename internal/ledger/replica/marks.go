@@ -41,9 +41,15 @@ type markCell struct {
 	// a lost mark cannot pass for one that was never made, even with disks that are too old to know.
 	key, receipt string
 	receipted    bool
+	// checked tells that this host's number had not moved after the mark got this fence.
+	checked bool
+	fence   uint64
 	// calling is set while a call to the store has not returned.
 	calling atomic.Bool
 }
+
+// Marks returns where the host's groups keep their marks.
+func (h *Host) Marks() Marks { return h.config.Marks }
 
 func (h *Host) markCell(group GroupID) *markCell {
 	cell := h.config.Marks.cell(group)
@@ -106,6 +112,9 @@ func (c *markCell) Load() (wire.Mark, string, error) {
 		}
 		return s
 	})
+	if stored.err == nil {
+		stored.err = c.checkUnmoved(stored.mark.Fence)
+	}
 	return stored.mark, string(stored.version), stored.err
 }
 
@@ -158,6 +167,9 @@ func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
 		}
 		return s
 	})
+	if stored.err == nil { // No move's fence has come between.
+		c.fence = next.Fence
+	}
 	return string(stored.version), stored.err
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"capline/internal/base/must"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
@@ -39,13 +40,14 @@ const (
 )
 
 type greeting struct {
-	channel  channel
-	from, to NodeID
+	channel    channel
+	from, to   NodeID
+	generation uint32
 }
 
 func (g greeting) encode() []byte {
 	b := append([]byte(protocolMagic), protocolVersion, byte(g.channel))
-	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, uint32(g.from)), uint32(g.to))
+	return must.Get(binary.Append(b, binary.LittleEndian, []uint32{uint32(g.from), uint32(g.to), g.generation}))
 }
 
 func readGreeting(r io.Reader, self NodeID) (greeting, error) {
@@ -54,7 +56,7 @@ func readGreeting(r io.Reader, self NodeID) (greeting, error) {
 		return greeting{}, err
 	}
 	magic, rest := string(b[:len(protocolMagic)]), b[len(protocolMagic):]
-	g := greeting{channel(rest[1]), NodeID(binary.LittleEndian.Uint32(rest[2:])), NodeID(binary.LittleEndian.Uint32(rest[6:]))}
+	g := greeting{channel(rest[1]), NodeID(binary.LittleEndian.Uint32(rest[2:])), NodeID(binary.LittleEndian.Uint32(rest[6:])), 0}
 	switch {
 	case magic != protocolMagic:
 		return g, errors.New("the peer does not speak the replication protocol")
@@ -65,7 +67,8 @@ func readGreeting(r io.Reader, self NodeID) (greeting, error) {
 	case g.to != self:
 		return g, fmt.Errorf("node %d expects node %d at this address, but this is node %d: check the members' addresses", g.from, g.to, self)
 	}
-	return g, nil
+	err := binary.Read(r, binary.LittleEndian, &g.generation) // Earlier versions' greetings end before it.
+	return g, err
 }
 
 func appendMessage(b []byte, m *wire.Message) []byte {

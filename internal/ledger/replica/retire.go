@@ -81,9 +81,7 @@ func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
 	}
 	asking := askFirst && unusable == nil
 	if asking {
-		// This is what a candidate leaves that dies as it wins. A group that lives must elect again, which moves the mark.
-		mark.Fence, mark.Boot = mark.Fence+1, 0
-		if version, err = m.Store.Swap(ctx, c.key, version, c.encode(mark)); err != nil {
+		if version, err = c.unseat(ctx, mark, version); err != nil {
 			return err
 		}
 		if !sleep.For(ctx, answerWithin+answerCalls*time.Since(start)) {

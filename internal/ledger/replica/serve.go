@@ -42,7 +42,7 @@ func (h *Host) serveMessages(conn net.Conn, g greeting) error {
 	go pulse(conn, ended)
 	buffered := bufio.NewReaderSize(conn, 4<<10)
 	for {
-		m, err := readMessage(buffered, g)
+		m, err := h.readFrom(buffered, g)
 		if err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func (h *Host) redial(node NodeID) {
 }
 
 func (h *Host) serveSnapshot(conn net.Conn, g greeting) error {
-	m, err := readMessage(conn, g)
+	m, err := h.readFrom(conn, g)
 	if err != nil {
 		return err
 	}

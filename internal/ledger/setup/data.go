@@ -52,8 +52,8 @@ func (c LedgerConfig) CheckData() error {
 
 // LatestLayout returns the newer of the config's layout and the one that Remember kept.
 func (c LedgerConfig) LatestLayout() layout.Layout {
-	if n, ok := c.readNote(); ok && n.Incarnation == c.Incarnation && n.Layout.Version > c.Layout.Version {
-		return n.Layout
+	if n, ok := c.readNote(); ok && n.Incarnation == c.Incarnation {
+		return c.Layout.Merge(n.Layout)
 	}
 	return c.Layout
 }

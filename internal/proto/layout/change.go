@@ -68,7 +68,7 @@ func (l Layout) Replace(id NodeID, place string) (Layout, error) {
 	}
 	old, _ := l.Node(id)
 	if _, addr, _ := ParsePlace(place); addr == old.Addr {
-		return Layout{}, fmt.Errorf("ledger %d already has the address %s, where a new machine needs no command: start it with that ledger's config and an empty data folder", id, addr)
+		return Layout{}, sameAddress(old)
 	}
 	successor, err := l.bringIn(place, old.Zone)
 	if err != nil {
@@ -80,6 +80,10 @@ func (l Layout) Replace(id NodeID, place string) (Layout, error) {
 		}
 	}
 	return l, l.separate()
+}
+
+func sameAddress(node Node) error {
+	return fmt.Errorf("ledger %d already has the address %s, where a new machine needs no command: start it with that ledger's config and an empty data folder", node.ID, node.Addr)
 }
 
 // Advance returns the next layout if health shows that a change has finished:

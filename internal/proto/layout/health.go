@@ -49,6 +49,8 @@ type NodeHealth struct {
 	Attendance map[netip.AddrPort]bool `json:"attendance,omitempty"`
 	// Reach has those that are linked now, by names that they draw as they start, which no NAT changes.
 	Reach []string `json:"reach,omitempty"`
+	// PlacerZones has their zones, with an empty one for those that have none.
+	PlacerZones []string `json:"placer_zones,omitempty"`
 	// Unvisited has those of them that no customer or machine has reached since they started.
 	Unvisited []string `json:"unvisited,omitempty"`
 }
@@ -83,6 +85,8 @@ type Replica struct {
 	Leading bool        `json:"leading"`
 	// Cleared is true once it holds all that it may have promised before its node started.
 	Cleared bool `json:"cleared"`
+	// HoldsMark is true if its log has all that the group's mark covered when it last looked.
+	HoldsMark bool `json:"holds_mark"`
 	// Waiting says what keeps it from serving.
 	Waiting   string `json:"waiting,omitempty"`
 	Halt      Halt   `json:"halt,omitempty"`

@@ -33,6 +33,8 @@ type Node struct {
 	ID   NodeID `json:"id"`
 	Addr string `json:"addr"`
 	Zone string `json:"zone,omitempty"`
+	// Generation counts the times that the number has moved to another host.
+	Generation uint32 `json:"generation,omitempty"`
 	// Leaving nodes are assigned nothing, and are dropped once no group has them as a member.
 	Leaving bool `json:"leaving,omitempty"`
 }

@@ -56,7 +56,7 @@ func (h Health) Problems() []string {
 	for _, f := range order {
 		problems = append(problems, f.before+groupNames(groups[f])+f.after)
 	}
-	return problems
+	return append(problems, h.zoneProblems()...)
 }
 
 func (h Health) findings(group Group) []finding {
@@ -74,7 +74,7 @@ func (h Health) findings(group Group) []finding {
 		found = append(found, finding{"replicas of ", " are moving"})
 	}
 	for _, node := range h.missing(group.ID) {
-		if !slices.Contains(group.Members, node.ID) && !h.canChange(group.ID) {
+		if !slices.Contains(group.Members, node.ID) && !h.HasQuorum(group.ID) {
 			found = append(found, finding{fmt.Sprintf("ledger %d is still needed by ", node.ID), ": start it at " + node.Addr + ", with an empty data folder if its disk is lost"})
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 // Revive says how a group that has lost most of its ledgers gets a leader again.
 const Revive = "start the missing ledgers at their old addresses, with their configs, and with empty data folders if their disks are lost. " +
-	"If those addresses are gone for good, restore the cluster from what `capline backup --salvage` saves"
+	"If those addresses are gone for good, give each a new one with `capline cluster replace`"
 
 // lead returns the replica of a group's leader, if it has one that has its quorum.
 func (h Health) lead(group ident.Shard) (Replica, bool) {
@@ -47,24 +47,35 @@ func (h Health) missing(group ident.Shard) (nodes []Node) {
 	return nodes
 }
 
-// canChange reports whether a group can change its members. A leader takes a moment to notice that it has lost its quorum.
-func (h Health) canChange(group ident.Shard) bool {
+// HasQuorum reports whether a group can commit, and so change its members. A leader takes a moment to notice that it has lost its quorum.
+func (h Health) HasQuorum(group ident.Shard) bool {
 	r, led := h.lead(group)
 	silent := slices.DeleteFunc(h.missing(group), func(n Node) bool { return !slices.Contains(r.Voters, n.ID) })
 	return led && 2*len(silent) < len(r.Voters)
 }
 
-// CheckLeave reports the groups that could not give a node's place to another, and what to do instead.
-func (h Health) CheckLeave(node NodeID) error {
-	var stuck []ident.Shard
-	var missing []string
+// needs reports whether a group that has been made has a node as a member, or should.
+func (h Health) needs(group Group, node NodeID) bool {
+	counts, _ := h.Counts(group.ID, node)
+	return !group.Creating && (counts || slices.Contains(group.Members, node))
+}
+
+// Stuck lists the groups that could not give a node's place to another.
+func (h Health) Stuck(node NodeID) (stuck []ident.Shard) {
 	for _, group := range h.Layout.Groups {
-		counts, _ := h.Counts(group.ID, node)
-		if group.Creating || !counts && !slices.Contains(group.Members, node) || h.canChange(group.ID) {
-			continue
+		if h.needs(group, node) && !h.HasQuorum(group.ID) {
+			stuck = append(stuck, group.ID)
 		}
-		stuck = append(stuck, group.ID)
-		for _, n := range h.missing(group.ID) {
+	}
+	return stuck
+}
+
+// CheckLeave reports those groups, and what to do instead.
+func (h Health) CheckLeave(node NodeID) error {
+	var missing []string
+	stuck := h.Stuck(node)
+	for _, group := range stuck {
+		for _, n := range h.missing(group) {
 			missing = append(missing, fmt.Sprintf("ledger %d at %s", n.ID, n.Addr))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -60,7 +61,7 @@ func (l Layout) Zones() (zones []string) {
 func (l Layout) Beside(id NodeID, members []NodeID) (n int) {
 	node, _ := l.Node(id)
 	for _, member := range members {
-		if other, _ := l.Node(member); !node.Apart(other) {
+		if other, _ := l.Node(member); member == id || node.Zone != "" && other.Zone == node.Zone {
 			n++
 		}
 	}
@@ -108,10 +109,13 @@ func (l Layout) SetZones(zones map[NodeID]string) (Layout, error) {
 		}
 		next.Nodes[i].Zone = zone
 	}
-	if slices.Equal(next.Nodes, l.Nodes) {
+	if err := next.separate(); err != nil {
+		return Layout{}, err
+	}
+	if slices.Equal(next.Nodes, l.Nodes) && reflect.DeepEqual(next.Groups, l.Groups) {
 		return l, nil
 	}
-	return next, next.separate()
+	return next, nil
 }
 
 var errCreating = errors.New("that would move a shard that is still being made: wait until `capline cluster status` shows none")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/proto/layout"
 )
 
 // AttendPath is where a ledger mounts its Attendance.
@@ -38,13 +39,17 @@ type Attendance struct {
 	reach map[string]time.Time
 	// unvisited tells, of each in reach, whether it has yet to see a customer or a machine.
 	unvisited map[string]bool
-	upload    Upload
-	uploader  netip.AddrPort
+	zones     map[string]string
+	// left has the names of those that have lately signed off, whose last calls may still arrive.
+	left     map[string]time.Time
+	upload   Upload
+	uploader netip.AddrPort
 }
 
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
-	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{}}
+	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{},
+		zones: map[string]string{}, left: map[string]time.Time{}}
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -57,9 +62,18 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	due, name := time.Now().Add(MissedWithin), r.URL.Query().Get("name")
+	if r.URL.Query().Has("leaving") {
+		a.signOff(placer, name)
+		return
+	}
 	a.mu.Lock()
+	if _, left := a.left[name]; left {
+		a.mu.Unlock()
+		return
+	}
 	if _, known := a.reach[name]; len(name) <= maxName && (known || len(a.reach) < mostPlacers) {
 		a.reach[name], a.unvisited[name] = due, r.URL.Query().Has("unvisited")
+		a.zones[name], _ = layout.ParseZone(r.URL.Query().Get("zone")) // What is no zone's name counts as none.
 	}
 	a.noteUpload(placer, r.URL.Query())
 	_, known := a.due[placer]
@@ -82,7 +96,27 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if a.reach[name].Equal(due) {
 		delete(a.reach, name)
 		delete(a.unvisited, name)
+		delete(a.zones, name)
 	}
+}
+
+func (a *Attendance) signOff(placer netip.AddrPort, name string) {
+	a.mu.Lock()
+	maps.DeleteFunc(a.left, func(_ string, at time.Time) bool { return time.Since(at) > time.Minute })
+	if len(name) <= maxName && len(a.left) < mostPlacers {
+		a.left[name] = time.Now()
+	}
+	delete(a.reach, name)
+	a.mu.Unlock()
+	a.Forget(placer)
+}
+
+// Zones lists the zones of the placers that are here, with an empty one for those that have none.
+func (a *Attendance) Zones() []string {
+	a.Reach() // It drops those that are missed.
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Compact(slices.Sorted(maps.Values(a.zones)))
 }
 
 // Reach names the placers that are here.
@@ -91,6 +125,7 @@ func (a *Attendance) Reach() []string {
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.reach, func(_ string, due time.Time) bool { return time.Now().After(due) })
 	maps.DeleteFunc(a.unvisited, func(name string, _ bool) bool { return a.reach[name].IsZero() })
+	maps.DeleteFunc(a.zones, func(name, _ string) bool { return a.reach[name].IsZero() })
 	return slices.Sorted(maps.Keys(a.reach))
 }
 
@@ -129,10 +164,10 @@ func (a *Attendance) saveList() {
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
 // hearDate is told what the ledger's clock says. visited tells whether a customer or a machine has reached the placer.
-func Attend(ctx context.Context, client *http.Client, ledger, name string, port uint16, visited *atomic.Bool, lastUpload func() *Upload, hearDate func(time.Time)) {
+func Attend(ctx context.Context, client *http.Client, ledger, name, zone string, port uint16, visited *atomic.Bool, lastUpload func() *Upload, hearDate func(time.Time)) {
 	for ctx.Err() == nil {
 		began := time.Now()
-		query := url.Values{"name": {name}}
+		query := url.Values{"name": {name}, "zone": {zone}}
 		if !visited.Load() {
 			query.Set("unvisited", "")
 		}
@@ -144,5 +179,12 @@ func Attend(ctx context.Context, client *http.Client, ledger, name string, port 
 			}
 		}
 		sleep.For(ctx, heldFor/2-time.Since(began)) // only a call that failed is this short
+	}
+}
+
+// SignOff tells a ledger, if it can, that a placer stops on purpose, and is not to be missed.
+func SignOff(ctx context.Context, client *http.Client, ledger, name string, port uint16) {
+	if reply, err := post(ctx, client, ledger, AttendPath, port, url.Values{"name": {name}, "leaving": {""}}); err == nil {
+		_ = reply.Body.Close()
 	}
 }

@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/base/must"
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/layout"
+)
+
+// takeOver makes the config's move, if it has one that is not made yet. Until it returns nil this host answers nobody,
+// so a move whose host never starts has changed nothing.
+func (n *node) takeOver(ctx context.Context) error {
+	for logged := ""; n.config.Move != nil && !n.hasMoved(); {
+		err := n.tryMove(ctx)
+		if err == nil {
+			break
+		} else if errors.Is(err, replica.ErrMoved) || errors.Is(err, replica.ErrRetired) {
+			return err
+		}
+		if err.Error() != logged {
+			logged = err.Error()
+			n.log.Warn("this host cannot take the ledger's number over yet", "because", err)
+		}
+		if !sleep.For(ctx, layoutEvery) {
+			return ctx.Err()
+		}
+	}
+	if self, _ := n.mesh.Layout().Node(n.config.Node); n.config.Move != nil && self.Addr != n.config.Move.Addr && self.ID != 0 {
+		return replica.ErrMoved // Another host was given the same generation, and started first.
+	}
+	return nil
+}
+
+// hasMoved is also true of a number that has been removed, which leaves as any other does.
+func (n *node) hasMoved() bool {
+	self, listed := n.mesh.Layout().Node(n.config.Node)
+	return !listed || self.Generation >= n.config.Generation()
+}
+
+func (n *node) tryMove(ctx context.Context) error {
+	n.findPeers(ctx)
+	health := n.mesh.Survey(ctx)
+	if n.hasMoved() { // It has lost its disk since.
+		return nil
+	}
+	if err := health.CheckMove(n.config.Node); err != nil {
+		return err
+	}
+	if err := n.config.ClaimMove(ctx, n.store); err != nil {
+		return err
+	}
+	// A group that a ledger in reach leads has no need: that one holds all that is committed, and will refuse the old host.
+	var unseating errgroup.Group
+	for _, group := range health.Stuck(n.config.Node) {
+		unseating.Go(func() error { return n.host.Marks().Unseat(ctx, replica.GroupID(group)) })
+	}
+	if err := unseating.Wait(); err != nil {
+		return err
+	}
+	moved := health.Layout.WithMoves(*n.config.Move)
+	if err := n.config.Remember(moved); err != nil {
+		return err
+	}
+	n.mesh.Learn(moved)
+	n.log.Info("this host has taken the ledger's number over", "generation", n.config.Generation())
+	return nil
+}
+
+// followMoves gives the replicas every move that this ledger has heard of.
+func (n *node) followMoves() {
+	for _, node := range n.mesh.Layout().Nodes {
+		if node.Generation > 0 {
+			n.host.NoteMove(replica.NodeID(node.ID), replica.Move{Addr: node.Addr, Generation: node.Generation})
+		}
+	}
+}
+
+// recordMoves has the directory, whose layout was just read, take in the moves that it lacks.
+func (n *node) recordMoves(ctx context.Context, current layout.Layout) {
+	if next, moved := current.Record(n.mesh.Layout().Nodes); moved {
+		n.announceMove(ctx)
+		if err := n.mesh.WriteLayout(ctx, next); err != nil {
+			n.log.Debug("cannot record a move yet", "error", err)
+		}
+	}
+}
+
+const movedPath = "/v1/node/moved"
+
+// announceMove tells the other ledgers where this one is, for a directory that does not.
+func (n *node) announceMove(ctx context.Context) {
+	if n.config.Move != nil {
+		n.mesh.TellAll(ctx, movedPath, must.Get(json.Marshal(n.config.Move)))
+	}
+}
+
+func (n *node) serveMoved(_ context.Context, body []byte) ([]byte, error) {
+	var moved layout.Node
+	if err := json.Unmarshal(body, &moved); err != nil {
+		return nil, err
+	}
+	n.mesh.Learn(n.mesh.Layout().WithMoves(moved))
+	return nil, nil
+}
