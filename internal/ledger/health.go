@@ -24,7 +24,7 @@ func (n *node) health() layout.NodeHealth {
 	}
 	health.RolledBack = n.control.RolledBack()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
-	health.PlacerZones = n.attendance.Zones()
+	health.PlacerZones, health.SignedOff = n.attendance.Zones(), n.attendance.SignedOff()
 	if wait := n.host.DiskHung(); wait > 0 {
 		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
 	}

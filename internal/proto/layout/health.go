@@ -47,6 +47,8 @@ type NodeHealth struct {
 	Replicas  []Replica `json:"replicas"`
 	// Attendance has every placer that has linked to the node and not been forgotten, and whether it is linked now.
 	Attendance map[netip.AddrPort]bool `json:"attendance,omitempty"`
+	// SignedOff has those that have stopped on purpose.
+	SignedOff []netip.AddrPort `json:"signed_off,omitempty"`
 	// Reach has those that are linked now, by names that they draw as they start, which no NAT changes.
 	Reach []string `json:"reach,omitempty"`
 	// PlacerZones has their zones, with an empty one for those that have none.

@@ -40,8 +40,8 @@ type Attendance struct {
 	// unvisited tells, of each in reach, whether it has yet to see a customer or a machine.
 	unvisited map[string]bool
 	zones     map[string]string
-	// left has the names of those that have lately signed off, whose last calls may still arrive.
-	left     map[string]time.Time
+	// left has those that have signed off, by name, since their last calls may still arrive.
+	left     map[netip.AddrPort]string
 	upload   Upload
 	uploader netip.AddrPort
 }
@@ -49,7 +49,7 @@ type Attendance struct {
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
 	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{},
-		zones: map[string]string{}, left: map[string]time.Time{}}
+		zones: map[string]string{}, left: map[netip.AddrPort]string{}}
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -67,10 +67,11 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	a.mu.Lock()
-	if _, left := a.left[name]; left {
+	if leaver, left := a.left[placer]; left && leaver == name {
 		a.mu.Unlock()
 		return
 	}
+	delete(a.left, placer)
 	if _, known := a.reach[name]; len(name) <= maxName && (known || len(a.reach) < mostPlacers) {
 		a.reach[name], a.unvisited[name] = due, r.URL.Query().Has("unvisited")
 		a.zones[name], _ = layout.ParseZone(r.URL.Query().Get("zone")) // What is no zone's name counts as none.
@@ -102,13 +103,22 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (a *Attendance) signOff(placer netip.AddrPort, name string) {
 	a.mu.Lock()
-	maps.DeleteFunc(a.left, func(_ string, at time.Time) bool { return time.Since(at) > time.Minute })
-	if len(name) <= maxName && len(a.left) < mostPlacers {
-		a.left[name] = time.Now()
+	if len(a.left) >= mostPlacers {
+		clear(a.left)
+	}
+	if len(name) <= maxName {
+		a.left[placer] = name
 	}
 	delete(a.reach, name)
 	a.mu.Unlock()
 	a.Forget(placer)
+}
+
+// SignedOff lists the placers that have stopped on purpose since this ledger started, and not come back.
+func (a *Attendance) SignedOff() []netip.AddrPort {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(a.left), netip.AddrPort.Compare)
 }
 
 // Zones lists the zones of the placers that are here, with an empty one for those that have none.
