@@ -33,11 +33,11 @@ groups:
           summary: "{{ $labels.instance }} has not caught up since it started"
           action: Start the ledgers that `capline cluster status` says it waits for. Restart no other meanwhile.
       - alert: CaplineZoneIsVital
-        expr: max by (vital_zone) (capline_ledger_zone_vital) == 1
+        expr: max(capline_ledger_vital_zones) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The loss of zone {{ $labels.vital_zone }} would now stop some or all of the cluster
+          summary: The loss of one zone would now stop some or all of the cluster
           action: Run `capline cluster status`, and start or replace the servers that the other zones lack.
       - alert: CaplineRolledBack
         expr: max(capline_ledger_rolled_back) == 1

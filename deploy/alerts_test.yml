@@ -143,7 +143,7 @@ tests:
       - {eval_time: 30m, expr: *CaplineLogLinesLost}
   - interval: 1m
     input_series:
-      - {series: 'capline_ledger_zone_vital{vital_zone="a",instance="l1"}', values: 1x20}
+      - {series: 'capline_ledger_vital_zones{instance="l1"}', values: 1x20}
     promql_expr_test:
       - {eval_time: 14m, expr: &CaplineZoneIsVital 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineZoneIsVital",alertstate="firing"})'}
-      - {eval_time: 16m, expr: *CaplineZoneIsVital, exp_samples: [{labels: '{vital_zone="a",severity="warning"}', value: 1}]}
+      - {eval_time: 16m, expr: *CaplineZoneIsVital, exp_samples: [{labels: '{severity="warning"}', value: 1}]}

@@ -13,7 +13,7 @@ var (
 	excessDesc   = prometheus.NewDesc("capline_ledger_job_groups_over_cap", "The groups that a job's owners have read beyond its cap, over all runs, at the directory's leader.", []string{"id"}, nil)
 	quotaDesc    = prometheus.NewDesc("capline_ledger_quota_used_ratio", "How much of a customer's quota is taken, at the directory's leader.", []string{"customer", "quota"}, nil)
 	outdatedDesc = prometheus.NewDesc("capline_ledger_machines_outdated", "Machines that were turned away for an earlier release's worker, at the directory's leader.", nil, nil)
-	zoneDesc     = prometheus.NewDesc("capline_ledger_zone_vital", "1 for each zone whose loss would stop something, at the directory's leader.", []string{"vital_zone"}, nil)
+	zoneDesc     = prometheus.NewDesc("capline_ledger_vital_zones", "Zones whose loss would stop something, at the directory's leader.", nil, nil)
 	backupDesc   = prometheus.NewDesc("capline_ledger_last_backup_timestamp_seconds", "When the last backup that this ledger heard of was taken, or 0.", nil, nil)
 )
 
@@ -36,11 +36,11 @@ func (c overviewCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	gauge(outdatedDesc, float64(c.node.control.Presence.Outdated()))
+	vital := 0
 	if len(c.node.mesh.Layout().Zones()) > 0 {
-		for zone := range c.node.mesh.Survey(context.Background()).ZoneRisks() {
-			gauge(zoneDesc, 1, zone)
-		}
+		vital = len(c.node.mesh.Survey(context.Background()).ZoneRisks())
 	}
+	gauge(zoneDesc, float64(vital))
 	for condition, n := range map[string]int{"running": o.Running, "held": o.Held, "stalled": o.Stalled, "over_cap": o.OverCap, "unread": o.Unread} {
 		gauge(jobsDesc, float64(n), condition)
 	}

@@ -73,6 +73,7 @@ func TestNumbersMoveWithoutAnyQuorumAndTheirOldHostsStayOut(t *testing.T) {
 		if log, _ := os.ReadFile(p.LogPath); !strings.Contains(string(log), "has moved to another host") {
 			t.Errorf("%s says:\n%s", p.Name, log)
 		}
+		r.Ledgers = slices.DeleteFunc(r.Ledgers, func(other *localcluster.Process) bool { return other == p })
 	}
 	r.loseDisks(second)
 	check(t, second.Start())
