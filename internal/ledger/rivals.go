@@ -52,5 +52,5 @@ func (n *node) troubles() []string {
 	if why := n.yielding.Load(); why != nil {
 		return []string{*why}
 	}
-	return n.control.Troubles()
+	return append(n.control.Troubles(), n.escrow.Troubles()...)
 }

@@ -35,6 +35,7 @@ type draft struct {
 // spool writes as much of a blob as the disk takes. It fails only if r does.
 func (s *shelf) spool(ctx context.Context, key string, r io.Reader) (*draft, error) {
 	d := &draft{label: label{Key: key}, shelf: s, sum: sha256.New()}
+	defer func() { s.noteRefusal(d.refusal) }()
 	d.offset, d.rest = int64(len(d.line())), io.TeeReader(headway.Reader(ctx, io.NopCloser(r)), d.sum)
 	if d.refusal = safefile.MkdirAll(s.dir); d.refusal == nil {
 		d.file, d.refusal = os.CreateTemp(s.dir, draftPrefix)
@@ -90,13 +91,14 @@ func (d *draft) reader() io.Reader {
 	return io.MultiReader(written, d.rest)
 }
 
-func (d *draft) commit() error {
+func (d *draft) commit() (err error) {
+	defer func() { d.shelf.noteRefusal(err) }()
 	if err := d.file.Sync(); err != nil {
 		return err
 	}
 	s := d.shelf
 	s.mu.Lock()
-	err := os.Rename(d.file.Name(), s.path(d.Key))
+	err = os.Rename(d.file.Name(), s.path(d.Key))
 	if err == nil {
 		if s.items[d.Key] == nil {
 			s.items[d.Key] = new(item)

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/headway"
@@ -59,6 +60,7 @@ type item struct {
 type shelf struct {
 	dir       string
 	freeBytes func(dir string) (int64, error)
+	refused   atomic.Pointer[refusal]
 
 	// mu also covers renames and removals, so that the files and the items agree.
 	mu    sync.Mutex

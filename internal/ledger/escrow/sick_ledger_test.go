@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,4 +127,22 @@ func (t trickle) Read(p []byte) (int, error) {
 		return 0, t.request.Context().Err()
 	}
 	return t.ReadCloser.Read(p[:1])
+}
+
+func TestADiskThatRefusesCopiesIsNamedUntilItTakesThemAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		sick, sound := s.ledgers[0].running.Load(), s.ledgers[1].running.Load()
+		var free atomic.Int64
+		sick.shelf.freeBytes = func(string) (int64, error) { return free.Load(), nil }
+		s.put(sick, key, text)
+		time.Sleep(5 * refusalStands)
+		if said := sick.Troubles(); len(said) != 1 || !strings.Contains(said[0], "ledger 1 ") || sound.Troubles() != nil {
+			t.Errorf("the ledgers say %q and %q", said, sound.Troubles())
+		}
+		free.Store(1 << 30)
+		if time.Sleep(2 * refusalStands); sick.Troubles() != nil {
+			t.Errorf("with room again it says %q", sick.Troubles())
+		}
+	})
 }

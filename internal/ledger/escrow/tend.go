@@ -73,6 +73,7 @@ func (s *Store) Run(ctx context.Context) {
 		case <-s.wake:
 		case <-time.After(sleep.ToBeat(sampleEvery)):
 			t.sample(ctx)
+			t.shelf.retryDisk(ctx)
 		}
 	}
 }
