@@ -46,6 +46,8 @@ type Book struct {
 	lists map[ident.Job]List
 	// unreadable has the cause for each list that is in the folder and not in lists.
 	unreadable map[ident.Job]error
+	// fetchingLarge lets one list of several parts be downloaded at a time.
+	fetchingLarge chan struct{}
 }
 
 // Open asks the cluster which uploads there are, and reads what the folder has of them.
@@ -55,7 +57,7 @@ func Open(ctx context.Context, dir string, caller *api.Caller, keys *Keyring) (*
 		return nil, err
 	}
 	b, err := OpenLocal(dir)
-	b.caller, b.keys, b.index = caller, keys, index
+	b.caller, b.keys, b.index, b.fetchingLarge = caller, keys, index, make(chan struct{}, 1)
 	return b, cmp.Or(err, b.findKey())
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"capline/internal/base/safefile"
 	"capline/internal/base/words"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -23,6 +24,8 @@ const (
 	// partsAtOnce is how many parts of a list are on their way at a time, unless one alone takes slowPart.
 	partsAtOnce = 4
 	slowPart    = 2 * time.Second
+	// listsAtOnce is how many lists are fetched at a time. A ledger prepares 16 bulky replies at once for one token.
+	listsAtOnce = 12
 )
 
 // partInfo binds a sealed part to its place.
@@ -127,8 +130,8 @@ func (b *Book) CatchUp(ctx context.Context, allowed Allowance, skip func(ident.J
 	if _, err := b.Key(); err != nil {
 		return err
 	}
-	for _, upload := range lacking {
-		err := b.fetch(ctx, upload)
+	for i, err := range b.fetchAll(ctx, lacking) {
+		upload := lacking[i]
 		if api.CodeOf(err) == api.Damaged {
 			err = b.doWithout(ctx, upload, allowed, err)
 		}
@@ -183,11 +186,36 @@ func (b *Book) canFetch(upload api.Upload) bool {
 }
 
 func (b *Book) fetch(ctx context.Context, upload api.Upload) error {
-	data, err := b.download(ctx, upload, place{})
-	if err != nil {
-		return err
+	return b.fetchAll(ctx, []api.Upload{upload})[0]
+}
+
+// fetchAll puts lists in the folder side by side, and returns each one's error. Any but Damaged ends the rest, which then have it too.
+func (b *Book) fetchAll(ctx context.Context, uploads []api.Upload) []error {
+	failures := make([]error, len(uploads))
+	fetching, ctx := errgroup.WithContext(ctx)
+	fetching.SetLimit(listsAtOnce)
+	for i, upload := range uploads {
+		fetching.Go(func() error {
+			data, err := b.download(ctx, upload, place{})
+			if err == nil {
+				err = safefile.Write(b.listPath(upload.Job), data)
+			}
+			failures[i] = err
+			if api.CodeOf(err) == api.Damaged {
+				return nil
+			}
+			return err
+		})
 	}
-	return b.save(upload.Job, data)
+	ended := fetching.Wait()
+	for i, upload := range uploads {
+		if failures[i] == nil {
+			failures[i] = b.load(upload.Job)
+		} else if ended != nil {
+			failures[i] = ended
+		}
+	}
+	return failures
 }
 
 func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byte, error) {
@@ -215,6 +243,10 @@ func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byt
 	entry, ok := parseEntry(line)
 	if !ok {
 		return nil, errDamaged
+	}
+	if len(line)+entry.bodyBytes() > api.ListPartBytes { // Such a list fills the link by itself, and may take much memory.
+		b.fetchingLarge <- struct{}{}
+		defer func() { <-b.fetchingLarge }()
 	}
 	data := make([]byte, len(line)+entry.bodyBytes())
 	copy(data, first)
