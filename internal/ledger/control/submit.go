@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/presence"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
@@ -26,16 +27,15 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 	if err := terms.Validate(); err != nil {
 		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
 	}
-	var seen, reachable, suspended int
-	c.directory.Inspect(func(state *directory.State) {
-		_, seen, reachable = state.Census()
-		suspended = state.SeenSuspended()
-	})
+	var owners presence.Census
+	c.directory.Inspect(func(state *directory.State) { owners = c.Presence.Census(state) })
 	left := c.Presence.UnfitFor(c.directory, terms, request.InputBytes)
-	plan := terms.Plan(left.LeftOf(seen))
-	plan.OwnersOffline = min(seen-reachable, plan.Owners)                                                                                          // Some of those may be left out already, so it errs toward fewer online.
-	if plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.Outdated), len(left.Small), left.Untried; plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
-		plan.Limit = terms.Plan(plan.Owners + suspended).Limit
+	plan := terms.Plan(left.LeftOf(owners.Seen))
+	// Some of those may be left out already, so it errs toward fewer online.
+	plan.OwnersOffline = min(owners.Seen-owners.Reachable, plan.Owners)
+	plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.Outdated), len(left.Small), left.Untried
+	if plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
+		plan.Limit = terms.Plan(plan.Owners + owners.Suspended).Limit
 	}
 	return plan, nil
 }

@@ -226,6 +226,9 @@ func (s *State) addAccount(role Role, account Account) uint32 {
 func (s *State) putAccount(ref accountRef, account Account) {
 	s.accounts[ref.role][ref.id-1] = account
 	s.touchAccount(ref.role, ref.id)
+	if names := s.folded[ref.role]; names != nil {
+		names[words.Fold(account.Name)] = true
+	}
 	s.byName[ref.role][account.Name], s.byHash[account.Hash] = ref.id, ref
 }
 

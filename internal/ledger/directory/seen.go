@@ -30,3 +30,6 @@ func (s *State) SeenSuspended() int {
 	}
 	return len(owners)
 }
+
+// LastCensusChange returns the last version that may have changed who is seen or reachable.
+func (s *State) LastCensusChange() uint64 { return max(s.Attending, s.Barring, s.LastMerging()) }

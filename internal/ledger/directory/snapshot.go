@@ -149,7 +149,7 @@ func (s *State) consistent() bool {
 func (s *State) indexAccounts() {
 	s.byHash = make(map[ident.Hash]accountRef, len(s.accounts[Owner]))
 	for role := range roleCount {
-		s.byName[role] = make(map[string]uint32, len(s.accounts[role]))
+		s.byName[role], s.folded[role] = make(map[string]uint32, len(s.accounts[role])), nil
 		for i, account := range s.accounts[role] {
 			if ref := (accountRef{role, uint32(i + 1)}); !account.Vacant() {
 				s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref

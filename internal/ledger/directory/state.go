@@ -23,6 +23,7 @@ type State struct {
 	// The rest is derived, and is not in a snapshot. byHash has each account's first token as well as its present one.
 	byHash map[ident.Hash]accountRef
 	byName [roleCount]map[string]uint32
+	folded [roleCount]map[string]bool
 	byKey  map[machineKey]ident.Machine
 	byList map[ident.Job]int
 	owners roster.Roster

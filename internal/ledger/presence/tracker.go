@@ -17,6 +17,7 @@ type Tracker struct {
 	Directory *dirlog.Host
 	Clock     *clock.Clock
 	heard     atomic.Pointer[presence]
+	census    atomic.Pointer[Census]
 }
 
 // New returns a Tracker that has heard nothing.
