@@ -12,6 +12,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
+	"capline/internal/customer/upload"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -94,7 +95,7 @@ type opening struct {
 	clear map[ident.Job]bool
 }
 
-// openUpload opens a job if none of its documents has been sent. It calls offer once, when that looks to be so.
+// openUpload opens a job if none of its documents has been sent. It calls offer when that looks to be so.
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
@@ -117,11 +118,24 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 		if err != nil {
 			return api.JobStatus{}, err
 		}
-		status, err := e.open(ctx, j, manifest, k.besideOthers(ctx, compared))
+		status, err := e.openOffered(ctx, j, manifest, k.besideOthers(ctx, compared), offer)
 		if err == nil {
 			err = k.book.Add(list)
 		}
 		if api.CodeOf(err) != api.Overtaken {
+			return status, err
+		}
+	}
+}
+
+// openOffered repeats the offer if the store has lost some of that.
+func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared, offer func() error) (api.JobStatus, error) {
+	for losses := 0; ; losses++ {
+		status, err := e.open(ctx, j, manifest, compared)
+		if api.CodeOf(err) != api.Incomplete || losses == upload.MostLosses {
+			return status, err
+		}
+		if err := offer(); err != nil {
 			return status, err
 		}
 	}

@@ -16,6 +16,9 @@ import (
 // recordEvery lets the packs that arrive together share a call, and so an entry in the log.
 const recordEvery = 50 * time.Millisecond
 
+// MostLosses is how often in a row a blob is sent again, if the store took it and the ledger then finds none.
+const MostLosses = 3
+
 // A recorder tells the ledger of the packs that are in the store. They arrive in any order, and are dealt in theirs.
 type recorder struct {
 	caller   *api.Caller
@@ -38,14 +41,32 @@ type arrival struct {
 func (u *Uploader) Packs(ctx context.Context, k *jobdir.Packing, status api.JobStatus, report func(jobdir.Progress)) (api.JobStatus, error) {
 	r := &recorder{
 		caller: u.caller, status: status, progress: jobdir.Progress{TotalGroups: int(u.job.Record().Terms.Groups)}, report: report,
-		news: make(chan struct{}, 1), arrived: map[uint32]arrival{},
+		news: make(chan struct{}, 1),
 	}
 	r.show()
-	u.turns.give(status.Stored)
+	for losses := 0; ; losses++ {
+		from := r.status.Stored
+		err := u.sendRest(ctx, k, r)
+		if r.status.Stored > from {
+			losses = 0
+		}
+		if api.CodeOf(err) != api.Incomplete || losses == MostLosses {
+			return r.status, err
+		}
+		u.Resuming = true
+	}
+}
+
+// sendRest goes once through the packs that the ledger has yet to record.
+func (u *Uploader) sendRest(ctx context.Context, k *jobdir.Packing, r *recorder) error {
+	from := r.status.Stored
+	r.arrived = map[uint32]arrival{}
+	u.turns.opened.Clear()
+	u.turns.give(from)
 	both, uploading := errgroup.WithContext(ctx)
 	both.Go(func() error { return r.run(uploading) })
 	isMissing := func(ctx context.Context, p *jobdir.Part) (bool, error) {
-		if p.First < status.Stored {
+		if p.First < from {
 			return false, nil
 		}
 		stored, err := u.findPack(ctx, p)
@@ -63,8 +84,7 @@ func (u *Uploader) Packs(ctx context.Context, k *jobdir.Packing, status api.JobS
 			return err
 		})
 	})
-	err := both.Wait()
-	return r.status, err
+	return both.Wait()
 }
 
 func (r *recorder) show() {

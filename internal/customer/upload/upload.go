@@ -52,6 +52,8 @@ type Uploader struct {
 	stall    time.Duration
 	// pace has the seconds a byte of each placer's latest upload, or zero if that failed.
 	pace []float64
+	// checkedAt is when checkLedgers last asked.
+	checkedAt time.Time
 }
 
 // New takes the ticket that the cluster gave for the job.
@@ -97,7 +99,6 @@ func (u *Uploader) findPack(ctx context.Context, p *jobdir.Part) (stored ident.H
 // send repeats a request until it is answered, and returns the hash of what is stored. With no data it only asks.
 func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
-	askedAt := time.Now()
 	for backoff, rejections, mayMove := 20*time.Millisecond, 0, true; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
 		began := time.Now()
@@ -122,11 +123,10 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 			if err := u.RenewTicket(ctx); err != nil {
 				return stored, err
 			}
-		case status == http.StatusServiceUnavailable && time.Since(askedAt) >= firstStall:
+		case status == http.StatusServiceUnavailable && time.Since(failingSince) >= firstStall:
 			if err := u.checkLedgers(ctx); err != nil {
 				return stored, err
 			}
-			askedAt = time.Now()
 		case status/100 == 4:
 			if rejections++; rejections == finalRejections {
 				return stored, api.Errorf(api.Invalid, "the upload was rejected: %v", err)
@@ -168,8 +168,17 @@ func (u *Uploader) shun(placer int, stalled bool, stall time.Duration) {
 }
 
 // checkLedgers fails if the ledgers have stopped for a rollback. A placer then only says that it cannot take the upload yet.
-// Every lane asks while the cluster is in trouble, so the call must write nothing.
+// Every upload asks while the cluster is in trouble, so the call writes nothing, and one lane makes it for all.
 func (u *Uploader) checkLedgers(ctx context.Context) error {
+	u.mu.Lock()
+	isDue := time.Since(u.checkedAt) >= firstStall
+	if isDue {
+		u.checkedAt = time.Now()
+	}
+	u.mu.Unlock()
+	if !isDue {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, firstStall)
 	defer cancel()
 	if _, err := api.WhoAmI.Call(ctx, u.caller, api.None{}); api.CodeOf(err) == api.RolledBack {
