@@ -54,7 +54,8 @@ type Options struct {
 	// Checks is how many further owners must agree with each result. The default is 1.
 	Checks uint32
 	// NoCombine leaves all the summing up to Summary, which halves how much volunteers read.
-	NoCombine bool
+	// Without it, volunteers combine the results of a function that has a combine, as the built-in has, or of any with Combine.
+	NoCombine, Combine bool
 	// Weight is the job's share of the fleet, relative to the customer's other jobs. The default is 1.
 	Weight float64
 	// Module is a WASI module to run in place of the built-in classifier.
@@ -87,12 +88,14 @@ func (o Options) Terms(groups int) (job.Terms, error) {
 	}
 	terms := job.Terms{
 		Groups: uint32(groups), MergeMargin: o.MergeMargin, Checks: cmp.Or(o.Checks, 1),
-		Combine: !o.NoCombine, Weight: cmp.Or(o.Weight, 1),
+		Weight: cmp.Or(o.Weight, 1),
 	}
-	var err error
-	if terms.Function, _, err = o.load(); err != nil {
+	pinned, program, err := o.load()
+	if err != nil {
 		return job.Terms{}, err
 	}
+	// For any other function a combine only counts labels, which Summary does from the rows anyway.
+	terms.Function, terms.Combine = pinned, !o.NoCombine && (o.Combine || pinned.IsBuiltIn() || program.HasOwnCombine())
 	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
 		err = terms.Validate()
 	}
@@ -118,3 +121,10 @@ func Percent(percent float64) Share { return Share{percent} }
 func (s Share) Fraction() float64 { return s.percent / 100 }
 
 func (s Share) String() string { return strconv.FormatFloat(s.percent, 'g', 10, 64) + "%" }
+
+// Meets reports whether a job's own terms are those that are asked for. Earlier releases gave every function
+// a combine unless noCombine declined it, and the same request must still find such a job.
+func Meets(own, asked job.Terms, noCombine bool) bool {
+	asked.Combine = asked.Combine || own.Combine && !noCombine
+	return own == asked
+}

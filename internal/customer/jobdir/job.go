@@ -192,7 +192,7 @@ func FindUnsubmitted(root string, in Input, options Options) (found *Job, _ erro
 		}
 		r := &j.record
 		switch {
-		case j.course.Settled || r.Fingerprint != in.Fingerprint || r.Terms != terms || r.Name != options.Name || r.DiscardIDs != options.DiscardIDs:
+		case j.course.Settled || r.Fingerprint != in.Fingerprint || !Meets(r.Terms, terms, options.NoCombine) || r.Name != options.Name || r.DiscardIDs != options.DiscardIDs:
 		case j.course.Opened:
 			return j, nil
 		// One that has yet to open goes by its own word on the budget.

@@ -145,7 +145,7 @@ func MostCopies(f spec.Spec) (most int) {
 	if !f.IsBuiltIn() && f.ResultBytes == 0 { // It declares no sizes, and a group has a fixed room.
 		return intake.DefaultDocsPerGroup
 	}
-	for most < function.MostCopies && f.ResultSize(most+1) < spec.MaxResult {
+	for most < function.MostCopies && f.ResultSize(most+1) < f.MaxResult() {
 		most++
 	}
 	return most

@@ -33,10 +33,14 @@ type RerunOptions struct {
 	// NoFamilies says that no unread column of the input holds families. A function that sees a group's documents together
 	// needs it if `capline submit` did not ask, because its own function saw each alone.
 	NoFamilies bool
-	// These are as in JobOptions.
+	// These are as in JobOptions. A NoCombine of false is its Combine.
 	MergeMargin, Checks uint32
 	NoCombine           *bool
 	Weight              float64
+}
+
+func (o RerunOptions) noCombineAfter(j *jobdir.Job) bool {
+	return *cmp.Or(o.NoCombine, new(!j.Terms().Combine))
 }
 
 // A Rerun is a job that runs another's documents again.
@@ -66,7 +70,7 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 		return rerun, err
 	}
 	defer unlock()
-	if rerun, err = e.findRerun(ctx, j, record); err != nil || rerun.Existing {
+	if rerun, err = e.findRerun(ctx, j, record, options.noCombineAfter(j)); err != nil || rerun.Existing {
 		return rerun, err
 	}
 	if err := j.CheckReading(ctx, jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}, options.NoFamilies); err != nil {
@@ -94,7 +98,8 @@ func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (rec
 	}
 	options.Module, options.Data = revised.Module, revised.Data
 	terms, err := jobdir.Options{
-		Name: options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, NoCombine: *cmp.Or(options.NoCombine, new(!before.Combine)),
+		Name: options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, NoCombine: options.noCombineAfter(j),
+		Combine:     options.NoCombine != nil,
 		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
 	}.Terms(int(before.Groups))
 	terms.Cap = before.Cap
@@ -106,13 +111,13 @@ func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (rec
 }
 
 // findRerun returns the run that was made for this record, or just its folder if it has yet to open, or nothing.
-func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Record) (found Rerun, _ error) {
+func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Record, noCombine bool) (found Rerun, _ error) {
 	for j, err := range jobdir.Under(filepath.Dir(of.Dir())) {
 		if err != nil {
 			return Rerun{}, err
 		}
 		r := j.Record()
-		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || r.Terms != record.Terms {
+		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || !jobdir.Meets(r.Terms, record.Terms, noCombine) {
 			continue
 		}
 		switch status, err := e.caller.Status(ctx, j.ID()); {
@@ -124,11 +129,11 @@ func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Re
 			found.Job = j
 		}
 	}
-	return found, e.checkNotRunElsewhere(ctx, record)
+	return found, e.checkNotRunElsewhere(ctx, record, noCombine)
 }
 
 // checkNotRunElsewhere refuses a rerun that exists, and whose folder is not at hand.
-func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record) error {
+func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record, noCombine bool) error {
 	jobs, err := e.caller.Jobs(ctx)
 	for _, j := range jobs {
 		if j.Rerun == nil || j.Rerun.Input != record.Input || j.Rerun.Completes != record.Completes || j.Name != record.Name {
@@ -137,7 +142,7 @@ func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record)
 		switch j.Terms.Documents = record.Terms.Documents; {
 		case j.Problem != "":
 			return api.Errorf(api.Unavailable, "job %s may be this very run, and cannot be read just now: %s", j.ID, j.Problem)
-		case j.State != job.Cancelled && j.Terms == record.Terms:
+		case j.State != job.Cancelled && jobdir.Meets(j.Terms, record.Terms, noCombine):
 			return api.Errorf(api.Refused, "nothing was run: this is job %s already, which was started from another profile or copy of the folder. "+
 				"Ask whoever started it for its results, or for its folder, jobs/%[1]s. Documents have one run at a time, and one under another name would cost further reads", j.ID)
 		}
@@ -181,18 +186,21 @@ func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *pack.Manifest)
 	} else if err != nil {
 		return api.JobStatus{}, err
 	}
-	hash := prepared.Submitted
+	hash, offer := prepared.Submitted, func() error { return nil }
 	if hash == (ident.Hash{}) {
 		m.Job, m.Nonce, m.Incarnation = j.ID(), j.Record().Nonce, prepared.Incarnation
 		var data []byte
 		if data, hash, err = m.Encode(); err != nil {
 			return api.JobStatus{}, api.Errorf(api.Invalid, "%v", err)
 		}
-		if err := e.uploadHeader(ctx, j, upload.New(e.caller, j, prepared.Ticket), prepared.Incarnation, hash, data); err != nil {
-			return api.JobStatus{}, err
+		offer = func() error {
+			return e.uploadHeader(ctx, j, upload.New(e.caller, j, prepared.Ticket), prepared.Incarnation, hash, data)
 		}
 	}
-	status, err := e.open(ctx, j, hash, nil)
+	if err := offer(); err != nil {
+		return api.JobStatus{}, err
+	}
+	status, err := e.openOffered(ctx, j, hash, nil, offer)
 	if err != nil {
 		return status, err
 	}

@@ -171,7 +171,7 @@ func (s *submission) arrangeAs(ctx context.Context, j *Earlier) (*Arrangement, e
 		return nil, err
 	}
 	terms, err := s.Options.Terms(arranged.Sent.Groups)
-	if err != nil || !j.Folder.job.IsFor(arranged.input(ctx), terms) {
+	if err != nil || !j.Folder.job.IsFor(arranged.input(ctx), terms, s.Options.NoCombine) {
 		return nil, err
 	}
 	return arranged, nil

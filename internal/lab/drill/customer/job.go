@@ -79,7 +79,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	docs, class := newDocuments(corpus, plan), cast.Jobs[plan.Class]
 	in := docs.input()
 	terms := client.JobOptions{
-		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Weight: class.Weight,
+		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Combine: class.Combine, Weight: class.Weight,
 		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true,
 		FreshBudget: true, // Generated texts may repeat from job to job without being the same documents.
 	}
