@@ -28,7 +28,7 @@ const (
 	LongestRest      = time.Minute
 )
 
-// longestWait is how long a task waits for its data.
+// longestWait is how long a task waits for data that has to be downloaded.
 const longestWait = 2 * time.Minute
 
 // A Store keeps functions' data, as a *datacache.Cache does.
@@ -53,6 +53,8 @@ type dataFile struct {
 	hurry context.CancelFunc
 	// unlisted is set if the last review kept it only for the tasks that read it.
 	unlisted bool
+	// checking is set while the store reads a copy in which it has found nothing lacking.
+	checking bool
 	// doubted is set for good once the file may have changed.
 	doubted bool
 }
@@ -219,13 +221,17 @@ func worthMoving(tries int) bool { return tries&(tries-1) == 0 || tries%16 == 0 
 func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data, again bool) {
 	came := false
 	get := func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+		f.loop.Change(func() { file.checking = false })
 		part, err := f.fetchPart(ctx, file, kind, hash)
+		if err == nil && kind == pack.DataIndexes {
+			f.loop.Change(func() { file.checking = true })
+		}
 		came = came || err == nil && kind == pack.DataParts
 		return part, err
 	}
 	for tries := 0; ; tries++ {
 		hurried, hurry := context.WithCancel(ctx)
-		f.loop.Change(func() { file.hurry = hurry })
+		f.loop.Change(func() { file.hurry, file.checking = hurry, true })
 		path, err := f.config.Store.Hold(ctx, data, get)
 		if ctx.Err() != nil {
 			return
@@ -245,6 +251,7 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 		}
 		rest := loop.Jitter(loop.BackOff(cmp.Or(f.config.FirstRest, shortestDataRest>>f.loop.Haste), LongestRest, tries))
 		f.loop.Change(func() {
+			file.checking = false
 			if unsent && worthMoving(tries) {
 				f.machine.DoubtPlacer()
 			}
@@ -282,10 +289,11 @@ func (f *Fetcher) ListData() (has, declined []spec.DataID) {
 	return has, declined
 }
 
-// Data returns the path of a job's data, and a test that the file has been right since. It has to wait only while the file is checked, as after a restart.
+// Data returns the path of a job's data, and a test that the file has been right since.
+// It waits while the file is checked, as after a restart, however slow the disk.
 func (f *Fetcher) Data(ctx context.Context, job ident.Job, data spec.Data) (path string, kept func() bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, longestWait>>f.loop.Haste)
-	defer cancel()
+	patience := time.NewTicker(longestWait >> f.loop.Haste)
+	defer patience.Stop()
 	for {
 		var file *dataFile
 		var now dataFile
@@ -300,6 +308,11 @@ func (f *Fetcher) Data(ctx context.Context, job ident.Job, data spec.Data) (path
 			select {
 			case <-now.changed:
 				continue
+			case <-patience.C:
+				f.loop.Change(func() { now = *file })
+				if now.checking {
+					continue
+				}
 			case <-ctx.Done():
 			}
 		}
