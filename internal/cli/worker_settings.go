@@ -19,7 +19,7 @@ type chosenSettings struct {
 }
 
 func (c *chosenSettings) declare(flags *pflag.FlagSet) {
-	flags.IntVar(&c.Cores, "cores", 0, "tasks to run at once (default: half of the cores)")
+	flags.IntVar(&c.Cores, "cores", 0, "tasks, or documents of one, to run at once (default: half of the cores)")
 	flags.StringVar(&c.memory, "memory", "", "`size` of memory for tasks (default: half of the memory, up to "+humanize.IBytes(agent.DefaultMemory)+")")
 	flags.StringVar(&c.disk, "disk", humanize.IBytes(datacache.DefaultLimit), "`size` of disk for the data of jobs, such as models; 0 takes no job that has any")
 	flags.TextVar(&c.Hours, "hours", volunteer.Hours(""), "local `times` at which to take work, such as 18:00-08:00,12:00-13:00")
