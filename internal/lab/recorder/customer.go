@@ -24,6 +24,9 @@ import (
 
 const docsPerGroup = 3
 
+// A group's embeddings fit in a letter, and its texts at first go in chunks.
+const embeddingBytes, textBytes = 1536, 100_000
+
 type customer struct {
 	name, token, home string
 	*client.Client
@@ -396,6 +399,11 @@ func (c *customer) matter() {
 		}
 	case 1:
 		docs.groups, docs.size, docs.delay = 3000, 2000, 12*time.Millisecond
+	}
+	if options.Module == nil && dice.Float64() < *largeShare {
+		if options.Function.Large, options.Function.ResultBytes = true, embeddingBytes; docs.groups <= 150 {
+			options.Function.ResultBytes = textBytes
+		}
 	}
 	j, err := client.NewJob(c.home+"/jobs", docs.input(), options)
 	must(err)

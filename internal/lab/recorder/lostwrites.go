@@ -107,7 +107,7 @@ func (l loss) superseded(lost string) bool {
 func (l loss) seemsMended() bool {
 	ofDeleted := func(key string, sure bool) bool {
 		return slices.ContainsFunc(everyRun(), func(r *run) bool {
-			return (r.deleted.Load() || !sure && r.deleting.Load()) && under(key, "jobs/"+r.id, "archives/"+r.id, "archives/charges/"+r.id, "archives/manifests/"+r.id)
+			return (r.deleted.Load() || !sure && r.deleting.Load()) && under(key, "jobs/"+r.id, "archives/"+r.id, "archives/charges/"+r.id, "archives/manifests/"+r.id, "archives/results/"+r.id)
 		})
 	}
 	lacking := func(key string) bool {

@@ -34,6 +34,7 @@ var (
 	slowness    = flag.Float64("slow", 4, "multiplies the time of a task")
 	scale       = flag.Float64("scale", 1, "multiplies the size of a job")
 	caps        = flag.Int("caps", 6, "1 to 6: fewer leaves only the tightest caps")
+	largeShare  = flag.Float64("large", 0.4, "the share of jobs with large results")
 	liars       = flag.Bool("liars", true, "have owners in league lie")
 	linger      = flag.Bool("linger", false, "never cancel a running job that stands still")
 	upset       = flag.Float64("upset", 0, "the chance of a further fault while a restored cluster opens")

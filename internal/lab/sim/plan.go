@@ -59,6 +59,7 @@ const (
 	streamOverload
 	streamRollback
 	streamPieces
+	streamResults
 )
 
 var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}
@@ -82,11 +83,13 @@ func newPlan(seed uint64) plan {
 	p.frail = size[1] / 2
 	p.file = &scenario.File{Seed: int64(seed), Cluster: scenario.Cluster{Ledgers: size[0], Replicas: size[1], Placers: 2}, Fleet: drawFleet(dice)}
 	pieces := p.dice(streamPieces)
+	results := p.dice(streamResults)
 	for _, name := range []string{"first", "second", "third"}[:1+dice.IntN(3)] {
 		class := scenario.NewJobClass(name, scenario.Range{Low: 16, High: 90})
 		class.Cap, class.Combine, class.Checks = pick(dice, 0.25, 0.4, 0.6, 1), dice.IntN(4) > 0, pick[uint32](dice, 1, 1, 1, 2)
 		class.WorkMs = scenario.Range{Low: 50, High: pick[float64](dice, 100, 600, 1500)}
 		class.Each = pieces.IntN(2) == 0
+		class.ResultBytes = scenario.Exactly(pick[float64](results, 0, 0, 0, 0, 0, 1536, 1536, 60<<10))
 		p.file.Jobs = append(p.file.Jobs, class)
 	}
 	overload := p.dice(streamOverload).IntN(20) == 0

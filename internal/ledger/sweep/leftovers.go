@@ -61,6 +61,6 @@ func (s *Sweeper) removeLeftovers(ctx context.Context, id ident.Job) error {
 		return err
 	}
 	s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
-	_, err = s.removeBlobs(ctx, id, true)
+	_, err = s.removeBlobs(ctx, id)
 	return err
 }

@@ -92,7 +92,7 @@ func (s *Sweeper) purge(ctx context.Context, d *dirlog.Log, j directory.Job, slo
 	for warned := false; ctx.Err() == nil; sleep.For(ctx, purgeRetry) {
 		left, err := everyRemnant, s.awaitDropped(ctx, d, &j)
 		if err == nil && slots.Acquire(ctx, 1) == nil {
-			left, err = s.removeBlobs(ctx, id, j.Order.Terms.Function.Large)
+			left, err = s.removeBlobs(ctx, id)
 			slots.Release(1)
 		}
 		if len(left) == 0 {
@@ -134,7 +134,7 @@ func (s *Sweeper) awaitDropped(ctx context.Context, d *dirlog.Log, j *directory.
 }
 
 // removeBlobs tries each kind of a job's blobs, and returns those that may be left, with the first error.
-func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job, mayBeLarge bool) (left []api.Remnant, failure error) {
+func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remnant, failure error) {
 	ctx, cancel := headway.Within(ctx, archive.StorePatience)
 	defer cancel()
 	note := func(remnant api.Remnant, err error) {
@@ -144,10 +144,7 @@ func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job, mayBeLarge bool
 	}
 	note(api.JobKey, s.destroyEveryKey(ctx, id))
 	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
-	var segments error
-	if mayBeLarge {
-		segments = s.Blobs.DeletePrefix(ctx, job.SegmentsOf(id))
-	}
+	segments := s.Blobs.DeletePrefix(ctx, job.SegmentsOf(id))
 	note(api.Archive, cmp.Or(segments, s.Blobs.DeletePrefix(ctx, archive.Prefix(id)), s.Blobs.DeletePrefix(ctx, archive.ChargesPrefix(id)), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id))))
 	return left, failure
 }

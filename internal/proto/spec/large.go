@@ -32,6 +32,8 @@ func (s Spec) SummarySize() int {
 	switch {
 	case !s.Large:
 		return 0
+	case s.IsBuiltIn():
+		return s.PartialSize(1)
 	case s.SummaryBytes > 0:
 		return partialHeader + int(s.SummaryBytes)
 	}

@@ -60,6 +60,8 @@ func (s Spec) resultTerms() (fixed, each int) {
 	switch {
 	case s.Format == 0:
 		return 0, 0
+	case s.IsBuiltIn() && s.Large:
+		return resultHeader, int(s.ResultBytes)
 	case s.IsBuiltIn():
 		return 0, 1
 	case s.ResultBytes == 0:

@@ -90,8 +90,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
 	case s.SummaryBytes > MaxSummaryBytes:
 		return fmt.Errorf("a group's summary is at most %d bytes, not %d", MaxSummaryBytes, s.SummaryBytes)
-	case s.Varies && !s.Large || s.Large && (s.Format == 0 || s.IsBuiltIn() || s.ResultBytes == 0):
-		return errors.New("only a module that declares the size of its records can have large results, and only those can vary")
+	case s.Varies && (!s.Large || s.IsBuiltIn()) || s.Large && (s.Format == 0 || s.ResultBytes == 0):
+		return errors.New("only a function that declares the size of its records can have large results, and only those can vary")
 	}
 	return s.validateData()
 }

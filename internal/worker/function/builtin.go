@@ -48,11 +48,15 @@ func (b builtIn) Combine(_ context.Context, results [][]byte) ([]byte, error) {
 			counts[code]++
 		}
 	}
+	return b.encode(counts, len(results)), nil
+}
+
+func (b builtIn) encode(counts classCounts, inputs int) []byte {
 	partial := make([]byte, 0, 2*len(counts))
 	for _, count := range counts {
 		partial = binary.AppendUvarint(partial, count)
 	}
-	return pad(partial, b.spec.PartialSize(len(results))), nil
+	return pad(partial, b.spec.PartialSize(inputs))
 }
 
 func (builtIn) Records(result []byte) ([]Record, error) {

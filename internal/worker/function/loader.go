@@ -73,7 +73,9 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	if s = s.WithDefaults(); s.IsBuiltIn() {
+	if s = s.WithDefaults(); s.IsBuiltIn() && s.Large {
+		return paddedBuiltIn{builtIn{s}}, nil
+	} else if s.IsBuiltIn() {
 		return builtIn{s}, nil
 	}
 	slot := l.slot(cacheKey{s.Module, s.MemoryMiB, s.Data, dataPath})

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
 
@@ -25,7 +26,7 @@ func (p moduleProgram) Combine(ctx context.Context, results [][]byte) ([]byte, e
 		sum = p.foldEnds
 	}
 	summary, err := sum(ctx, results)
-	if p.spec.Format != 0 && isOwnFault(err) || errors.Is(err, ErrNoPartial) {
+	if p.spec.Format != 0 && isOwnFault(err) || errors.Is(err, ErrNoPartial) || errors.Is(err, errBadPartial) {
 		return noPartial(size), nil
 	} else if err != nil {
 		return nil, err
@@ -58,11 +59,15 @@ func (p moduleProgram) partialOf(result moduleResult) []byte {
 	return encodePartial(summary.encode(), p.spec.SummarySize())
 }
 
+func summaryOf(s spec.Spec, result []byte) []byte {
+	return result[max(0, len(result)-s.SummarySize()):]
+}
+
 // foldEnds sums up large results, which may have come without their records.
 func (p moduleProgram) foldEnds(ctx context.Context, results [][]byte) (Summary, error) {
 	var partials [][]byte
 	for _, result := range results {
-		if partial := result[max(0, len(result)-p.spec.SummarySize()):]; !bytes.HasPrefix(partial, []byte{markFaulty}) {
+		if partial := summaryOf(p.spec, result); !bytes.HasPrefix(partial, []byte{markFaulty}) {
 			partials = append(partials, partial)
 		}
 	}

@@ -72,6 +72,8 @@ type Options struct {
 	Record func(history.Log)
 	// RolledBack reports whether the drill has rolled back every ledger.
 	RolledBack func() bool
+	// NoSandbox has the built-in classifier make large results, in place of a module.
+	NoSandbox bool
 }
 
 // Seal makes the job's documents, seals them, and computes the results that they should give.
@@ -90,7 +92,9 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 			return nil, err
 		}
 	}
-	if class.ResultBytes.High > 0 { // With data too, machines fetch that and this module leaves it unread.
+	if recordBytes := uint32(class.ResultBytes.High); recordBytes > 0 && options.NoSandbox {
+		terms.Function.Large, terms.Function.ResultBytes, program = true, recordBytes, function.PaddedBuiltIn(recordBytes)
+	} else if recordBytes > 0 { // With data too, machines fetch that and this module leaves it unread.
 		terms.Module = embedder.Module(class.ResultBytes.Low, class.ResultBytes.High)
 		terms.Function.Module, terms.Function.MemoryMiB = function.ModuleSpec(terms.Module).Module, 1
 		var err error
