@@ -2,22 +2,29 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/base/words"
 	"capline/internal/lab/knownbugs"
 )
 
-func TestKnownAFreshBudgetWithoutTheKeySendsWhatAColleagueKept(t *testing.T) {
+func TestAFreshBudgetWithoutTheKeyDoesNotSendWhatAColleagueKept(t *testing.T) {
 	cluster := newIdleCustomer(t)
 	token := must.Get(cluster.operator.Invite(t.Context(), client.Customer, "two"))[0].Token.Encode()
 	keeper, colleague := idleCustomer{t: t, home: t.TempDir()}, idleCustomer{t: t, home: t.TempDir()}
 	keeper.run(exitOK, "login", token)
 	colleague.run(exitOK, "login", token)
-	keeper.submit(append(keepingLarge, batchOf(t, 0, 100, "F", 50))...)
-	code, _ := colleague.runUntil(0, "submit", batchOf(t, 0, 400, "F", 50), "--cap", "40%", "--fresh-budget")
-	knownbugs.Expect(t, "fresh-budget-without-the-key-sends-kept", code == exitOK, "the kept family was sent")
+	keeper.submit(batchOf(t, 1000, 100, "", 0), "--cap", "40%")
+	colleague.submit(batchOf(t, 2000, 100, "", 0), "--cap", "40%", "--fresh-budget")
+	id := keeper.submit(append(keepingLarge, batchOf(t, 0, 100, "F", 50))...).ID
+	fresh := []string{"submit", batchOf(t, 0, 400, "F", 50), "--cap", "40%", "--fresh-budget"}
+	if said := colleague.run(exitHeld, fresh...); !strings.Contains(said, "--send-kept "+words.ShortID(id)) || colleague.countJobs() != 3 {
+		t.Errorf("it says %s", said)
+	}
+	colleague.run(exitOK, append(fresh, "--send-kept", words.ShortID(id))...)
 }
 
 func TestKnownADATWithOneByteForALetterAndALineBreakIsNew(t *testing.T) {

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // listFile is in the folder of a job that has yet to open. It is written once, since the cluster replaces no part of a list.
@@ -81,6 +83,11 @@ type keptGroup struct {
 }
 
 func keptGroupFile(group uint32) string { return fmt.Sprint("kept-", group) }
+
+// UnopenedList returns the list of a job whose folder has not heard that it opened.
+func UnopenedList(root string, id ident.Job) (sent.List, error) {
+	return sent.ReadList(filepath.Join(root, id.String(), listFile), id)
+}
 
 // HasList reports whether the folder has the list of a job that has yet to open.
 func (j *Job) HasList() bool {

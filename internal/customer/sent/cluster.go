@@ -65,7 +65,14 @@ func (e notStored) Unwrap() error { return e.error }
 func isNotStored(err error) bool { return errors.As(err, new(notStored)) }
 
 // Publish gives a list to the cluster. That takes only the public half of the account's key.
-func (b *Book) Publish(ctx context.Context, l List) error { return b.publishAt(ctx, l, place{}) }
+func (b *Book) Publish(ctx context.Context, l List) error {
+	if l.Kept > 0 {
+		if err := b.markKeeper(ctx, l.Job); err != nil {
+			return err
+		}
+	}
+	return b.publishAt(ctx, l, place{})
+}
 
 func (b *Book) publishAt(ctx context.Context, l List, at place) error {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(b.index.Key[:])

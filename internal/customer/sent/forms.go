@@ -58,16 +58,16 @@ func (f *former) of(doc Document, own *letters) []uint64 {
 	if own.isFolded { // Another charset reads those characters as plain letters.
 		f.addPattern(norm.NFC.Bytes(doc.Text), utf8.DecodeRune)
 	}
-	saved := f.savedBytes(doc, own)
+	saved := f.savedBytes(doc, own.isASCII)
 	if len(saved) < 2 { // Some charset makes any sign of any other.
 		return f.forms
 	}
 	if !f.addPattern(saved, func(text []byte) (rune, int) { return rune(text[0]), 1 }) && !own.isASCII {
-		f.addReadings(saved, singleByte)
+		f.eachReading(saved, singleByte, f.addReading)
 	}
-	f.addReadings(saved, multiByte)
+	f.eachReading(saved, multiByte, f.addReading)
 	if bytes.IndexByte(saved, 0) >= 0 || saved[0] >= 0xfe {
-		f.addReadings(saved, wide)
+		f.eachReading(saved, wide, f.addReading)
 	}
 	slices.Sort(f.forms)
 	text := xxh3.Hash(own.text)
@@ -75,13 +75,13 @@ func (f *former) of(doc Document, own *letters) []uint64 {
 }
 
 // savedBytes returns the bytes that a document may have been misread from, or nil.
-func (f *former) savedBytes(doc Document, own *letters) []byte {
+func (f *former) savedBytes(doc Document, isASCII bool) []byte {
 	switch {
 	case doc.Saved != nil:
 		return doc.Saved
-	case bytes.IndexByte(doc.Text, 0) >= 0, bytes.IndexByte(doc.Text, '\x1b') >= 0, !own.isASCII && !utf8.Valid(doc.Text): // It was not converted.
+	case bytes.IndexByte(doc.Text, 0) >= 0, bytes.IndexByte(doc.Text, '\x1b') >= 0, !isASCII && !utf8.Valid(doc.Text): // It was not converted.
 		return doc.Text
-	case own.isASCII:
+	case isASCII:
 		return nil
 	}
 	// A spreadsheet reads a file as Windows-1252, and saves what it saw as UTF-8. Western words have no three such bytes in a row.
@@ -140,11 +140,17 @@ func (f *former) addPattern(text []byte, next func([]byte) (rune, int)) bool {
 	return isTelling
 }
 
-func (f *former) addReadings(saved []byte, charsets []encoding.Encoding) {
+// eachReading passes over those in which the bytes are not valid.
+func (f *former) eachReading(saved []byte, charsets []encoding.Encoding, visit func([]byte)) {
+	show := func() {
+		if !bytes.Contains(f.decoded, replacement) {
+			visit(f.decoded)
+		}
+	}
 	for _, charset := range charsets {
 		decoder := charset.NewDecoder()
 		f.decoded = appendDecoded(f.decoded[:0], decoder, saved)
-		f.addDecoded()
+		show()
 		if bytes.IndexByte(saved, datBreak) < 0 {
 			continue
 		}
@@ -155,18 +161,16 @@ func (f *former) addReadings(saved []byte, charsets []encoding.Encoding) {
 			f.decoded = appendDecoded(f.decoded, decoder, bytes.TrimSuffix(part, []byte{datBreak}))
 			if bytes.HasSuffix(f.decoded, replacement) {
 				f.decoded = appendDecoded(f.decoded[:start], decoder, part)
+			} else if bytes.HasSuffix(part, []byte{datBreak}) {
+				f.decoded = append(f.decoded, '\n')
 			}
 		}
-		f.addDecoded()
+		show()
 	}
 }
 
-// addDecoded passes over a reading in which the bytes are not valid.
-func (f *former) addDecoded() {
-	if bytes.Contains(f.decoded, replacement) {
-		return
-	}
-	if f.reading.set(f.decoded); len(f.reading.text) > 0 {
+func (f *former) addReading(text []byte) {
+	if f.reading.set(text); len(f.reading.text) > 0 {
 		f.forms = append(f.forms, xxh3.Hash(f.reading.text))
 	}
 }

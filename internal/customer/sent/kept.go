@@ -68,6 +68,9 @@ func (b *Book) readKept(form keptForm) (*Book, error) {
 
 // ShareKept gives the cluster those lists of what was kept that it lacks.
 func (b *Book) ShareKept(ctx context.Context) error {
+	if err := b.markEarlierKeepers(ctx); err != nil {
+		return err
+	}
 	return b.eachKept(func(upload api.Upload, at place, l List, here bool) error {
 		if !here || upload.Gone {
 			return nil
@@ -124,15 +127,20 @@ func (b *Book) eachKept(visit func(upload api.Upload, at place, l List, here boo
 	return nil
 }
 
-// downloadKept asks each incarnation of the cluster that may have stored the list. That of release 7781b03 names none.
+// storersOf returns each incarnation of the cluster that may have added a part to a list. That of release 7781b03 names none.
+func (b *Book) storersOf(upload api.Upload) (storers []ident.Hash) {
+	for _, storer := range slices.Concat(b.index.AddedBy, []ident.Hash{upload.StoredBy, b.index.Incarnation}) {
+		if !slices.Contains(storers, storer) {
+			storers = append(storers, storer)
+		}
+	}
+	return storers
+}
+
 func (b *Book) downloadKept(ctx context.Context, upload api.Upload, at place) (data []byte, err error) {
-	asked := map[ident.Hash]bool{}
-	for _, upload.StoredBy = range slices.Concat(b.index.AddedBy, []ident.Hash{upload.StoredBy, b.index.Incarnation}) {
-		if !asked[upload.StoredBy] {
-			asked[upload.StoredBy] = true
-			if data, err = b.download(ctx, upload, at); !isNotStored(err) {
-				break
-			}
+	for _, upload.StoredBy = range b.storersOf(upload) {
+		if data, err = b.download(ctx, upload, at); !isNotStored(err) {
+			break
 		}
 	}
 	return data, err

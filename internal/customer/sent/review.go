@@ -28,13 +28,15 @@ func (a Allowance) waives(upload api.Upload) bool {
 // Those of other accounts and clusters count too. A job that nobody read, or ever can, has spent no budget: in its Match
 // nothing is Known, and only Withheld counts. A list that cannot be read stops the review, unless it is waived.
 //
-// A fresh budget needs no key, and then goes by the lists that the folder has.
+// A fresh budget needs no key, and then goes by the lists that the folder has, unless another job kept anything.
 func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip func(ident.Job) bool, visit func(Match) error) error {
 	err := b.CatchUp(ctx, allowed, skip)
 	if err == nil {
 		err = b.exchangeKept(ctx, allowed)
+	} else if allowed.FreshBudget && errors.Is(err, ErrNoKey) {
+		err = b.checkNoKeeper(ctx, allowed, skip)
 	}
-	if err != nil && (!allowed.FreshBudget || !errors.Is(err, ErrNoKey)) {
+	if err != nil {
 		return err
 	}
 	uploads := b.uploads()
@@ -87,7 +89,8 @@ func (b *Book) listsToReview(uploads map[ident.Job]api.Upload, allowed Allowance
 	lists = slices.DeleteFunc(lists, func(l List) bool { return skip(l.Job) })
 	rank := map[api.Secret]int{b.fingerprintKey(): 1}
 	slices.SortFunc(lists, func(l, m List) int {
-		return cmp.Or(cmp.Compare(l.Version, m.Version), cmp.Compare(rank[l.Key], rank[m.Key]), bytes.Compare(l.Key[:], m.Key[:]), bytes.Compare(l.Job[:], m.Job[:]))
+		return cmp.Or(cmp.Compare(l.Version, m.Version), cmp.Compare(rank[l.Key], rank[m.Key]), bytes.Compare(l.Key[:], m.Key[:]),
+			cmp.Compare(l.Encoding, m.Encoding), bytes.Compare(l.Job[:], m.Job[:]))
 	})
 	return lists, err
 }

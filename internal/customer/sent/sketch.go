@@ -188,13 +188,7 @@ func (b *boilerplate) core(l *letters) (core, own []byte) {
 	}
 	heads, tails := make([]int, 0, 8), make([]int, 0, 8)
 	for _, model := range b.models {
-		head, tail, most := 0, 0, min(len(text), len(model))
-		for head < most && text[head] == model[head] {
-			head++
-		}
-		for tail < most && text[len(text)-1-tail] == model[len(model)-1-tail] {
-			tail++
-		}
+		head, tail := sharedEnds(text, model)
 		heads, tails = append(heads, head), append(tails, tail)
 	}
 	slices.Sort(heads)
@@ -215,6 +209,18 @@ func (b *boilerplate) core(l *letters) (core, own []byte) {
 		return text, own
 	}
 	return core, own
+}
+
+// sharedEnds counts the bytes with which two texts start alike, and those with which they end alike.
+func sharedEnds(a, b []byte) (head, tail int) {
+	most := min(len(a), len(b))
+	for head < most && a[head] == b[head] {
+		head++
+	}
+	for tail < most && a[len(a)-1-tail] == b[len(b)-1-tail] {
+		tail++
+	}
+	return head, tail
 }
 
 func countDigits(text []byte) (count int) {

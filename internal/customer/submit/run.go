@@ -145,11 +145,7 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	if err := s.adopt(ctx); err != nil {
 		return err
 	}
-	list, err := s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, Fates: fates})
-	// It was interrupted just as it opened, in a profile that cannot fetch lists. Without its own it would not be found again.
-	if err == nil && s.book.Listed()[list.Job] && !s.book.Has(list.Job) {
-		err = s.book.Add(list)
-	}
+	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, Fates: fates})
 	return err
 }
 

@@ -1,0 +1,76 @@
+package sent
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/htmlindex"
+
+	"capline/internal/base/must"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+func TestPromptedTextsOfTheLastReleaseAreKnownAndAnotherMatterIsNot(t *testing.T) {
+	plain := func(_ int, text string) string { return "Dear Sir, " + text + "." }
+	list := encoded(t, unsketchedVersion, api.Secret{1}, nil, lettersOf(1, 200, plain)...)
+	for _, form := range []string{
+		"Classify this:\n%[2]s", "%[2]s\n\nCONFIDENTIAL", "<doc>%[2]s</doc> Answer in a word.", "Document %[1]d: %[2]s", "%[2]s BATES-%[1]d",
+		"Document %04[1]d of the matter:\n%[2]s\nEnd of %04[1]d", strings.Repeat("A long prompt. ", 600) + "%[2]s",
+	} {
+		wrap := func(row int, text string) string { return fmt.Sprintf(form, row, plain(row, text)) }
+		if same, other := compare(t, list, lettersOf(1, 300, wrap)...).Known, compare(t, list, lettersOf(2, 300, wrap)...).Known; same != 200 || other != 0 {
+			t.Errorf("as %.50q, %d are known, and %d of another matter", form, same, other)
+		}
+	}
+}
+
+func TestMisreadTextsOfTheLastReleaseAreKnownUnderNewIDs(t *testing.T) {
+	// export has rows that were saved in one charset, and read under another.
+	export := func(word, prefix, savedIn, readUnder string, rows int) Source {
+		return Source{Rows: rows, Reader: func(context.Context) func(uint32) (Document, error) {
+			return func(row uint32) (Document, error) {
+				doc := Document{ID: intake.DigestOfID(fmt.Append(nil, prefix, row))}
+				doc.Text = must.Get(must.Get(htmlindex.Get(savedIn)).NewEncoder().Bytes(fmt.Append(nil, word, " ", row)))
+				if charset, err := htmlindex.Get(readUnder); err == nil {
+					doc.Saved, doc.Text = doc.Text, appendDecoded(nil, charset.NewDecoder(), doc.Text)
+				}
+				return doc, nil
+			}
+		}}
+	}
+	for _, c := range []struct{ word, other, savedThen, readThen, savedNow, readNow string }{
+		{"Договор", "Доверие", "windows-1251", "windows-1252", "utf-8", ""},
+		{"Договор", "Доверие", "windows-1251", "cp1252", "koi8-r", "koi8-r"},
+		{"Договор", "Доверие", "koi8-r", "raw", "utf-8", "windows-1252"},
+		{"Договор", "Доверие", "utf-8", "", "windows-1251", "windows-1252"},
+		{"契約書。", "請求書。", "shift_jis", "windows-1252", "utf-8", ""},
+		{"契約書。", "請求書。", "utf-8", "", "shift_jis", "windows-1252"},
+		{"Müller", "Möller", "utf-8", "windows-1252", "utf-8", ""},
+	} {
+		e, path := Entry{Version: unsketchedVersion, Job: testJob, Request: ident.Hash{1}, Encoding: c.readThen}, filepath.Join(t.TempDir(), "list")
+		table := must.Get(newTable(t.Context(), export(c.word, "A", c.savedThen, c.readThen, 20), e.kind()))
+		table.forms = nil
+		must.Get(0, e.write(path, table, Contents{}.fateOf))
+		for word, want := range map[string]int{c.word: 20, c.other: 0} {
+			if m := must.Get(NewIndex(export(word, "B", c.savedNow, c.readNow, 50)).Compare(t.Context(), must.Get(ReadList(path, testJob)))); m.Known != want {
+				t.Errorf("%+v: %d rows with %q are known", c, m.Known, word)
+			}
+		}
+	}
+}
+
+// BenchmarkAnotherMatter compares 10,000 texts of 1 kB with a list of the last release that has their IDs, and was read as Windows-1252.
+func BenchmarkAnotherMatter(b *testing.B) {
+	wrap := func(_ int, text string) string { return "“" + text + "”" }
+	e, path := Entry{Version: unsketchedVersion, Job: testJob, Request: ident.Hash{1}, Encoding: "cp1252"}, filepath.Join(b.TempDir(), "list")
+	must.Get(0, e.write(path, must.Get(indexOf(lettersOf(1, 10_000, wrap)...).tableFor(b.Context(), e.kind())), Contents{}.fateOf))
+	docs := lettersOf(2, 10_000, wrap)
+	for b.Loop() {
+		must.Get(indexOf(docs...).Compare(b.Context(), must.Get(ReadList(path, testJob))))
+	}
+}
