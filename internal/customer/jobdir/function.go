@@ -46,7 +46,7 @@ func (f Function) Pin(ctx context.Context, stderr io.Writer) (_ Function, progra
 	if stderr != nil {
 		loader = newLoader(stderr)
 	}
-	f.Spec, program, err = loader.LoadNew(ctx, f.Spec, f.Module, f.Data)
+	f.Spec, program, err = loader.LoadNew(ctx, f.Spec, f.Module, f.Data, nil)
 	if err != nil && !errors.Is(err, function.ErrSandbox) && ctx.Err() == nil {
 		err = api.Errorf(api.Invalid, "%v", err)
 	}

@@ -22,13 +22,13 @@ func TestAJobNeedsWhatItsModuleImports(t *testing.T) {
 		t.Fatal(err)
 	}
 	wasm := functiontest.Reactor(t, functiontest.Tensors)
-	s, _, err := new(Loader).LoadNew(t.Context(), ModuleSpec(wasm), wasm, data)
+	s, _, err := new(Loader).LoadNew(t.Context(), ModuleSpec(wasm), wasm, data, nil)
 	if err != nil || s.Needs != spec.Tensors || spec.AbilityNames[0] != tensor.Set {
 		t.Fatalf("it needs %v (%v)", s.Needs, err)
 	}
 	wasm = functiontest.Example(t)
 	s.Module = ModuleSpec(wasm).Module
-	if s, _, err = new(Loader).LoadNew(t.Context(), s, wasm, DataFile{}); err != nil || s.Needs != 0 {
+	if s, _, err = new(Loader).LoadNew(t.Context(), s, wasm, DataFile{}, nil); err != nil || s.Needs != 0 {
 		t.Errorf("with another module it needs %v (%v)", s.Needs, err)
 	}
 }

@@ -27,6 +27,7 @@ type cacheKey struct {
 	memoryMiB uint32
 	data      spec.Data
 	dataPath  string
+	params    spec.Hash
 }
 
 type cacheSlot struct {
@@ -119,7 +120,9 @@ func (l *Loader) Dropped(s spec.Spec) bool {
 	s = s.WithDefaults()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.ContainsFunc(l.dropped, func(key cacheKey) bool { return key == cacheKey{s.Module, s.MemoryMiB, s.Data, key.dataPath} })
+	return slices.ContainsFunc(l.dropped, func(key cacheKey) bool {
+		return key == cacheKey{s.Module, s.MemoryMiB, s.Data, key.dataPath, key.params}
+	})
 }
 
 // Bytes is the part of Memory that its modules take.

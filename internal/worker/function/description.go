@@ -30,13 +30,26 @@ type description struct {
 	Varies       bool     `json:"varies"`
 	ResultBytes  uint32   `json:"result_bytes"`
 	SummaryBytes uint32   `json:"summary_bytes"`
+	Params       bool     `json:"params"`
+	// Refusal, if set, is why the module cannot run with its data or its parameters.
+	Refusal string `json:"refusal"`
 }
+
+// A Refusal is a module's own. Its Reason may quote the parameters, so it is no part of the error's text, which a volunteer may log.
+type Refusal struct{ Reason string }
+
+func (Refusal) Error() string { return "the module refuses its data or its parameters" }
+
+func (Refusal) Unwrap() error { return ErrBadModule }
 
 // parseDescription reads the description of a module that was built to the given interface.
 func parseDescription(output []byte, abi int) (description, error) {
 	var d description
 	if json.Unmarshal(output, &d) != nil || d.ABI != abi {
 		return d, fmt.Errorf(`%w: asked to describe itself it must print {"abi": %d}`, ErrBadModule, abi)
+	}
+	if d.Refusal != "" {
+		return d, Refusal{d.Refusal}
 	}
 	if err := (spec.Spec{ResultBytes: d.ResultBytes, SummaryBytes: d.SummaryBytes}).Validate(); err != nil {
 		return d, fmt.Errorf("%w: %w", ErrBadModule, err)

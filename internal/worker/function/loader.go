@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -60,17 +61,18 @@ func (l *Loader) Load(ctx context.Context, s spec.Spec, fetch Fetch) (Program, e
 // LoadWithData is Load for a function that may have data. The caller has checked the file at dataPath against the
 // spec, and it must not change while the program is in use.
 func (l *Loader) LoadWithData(ctx context.Context, s spec.Spec, fetch Fetch, dataPath string) (Program, error) {
-	return l.LoadFor(ctx, ident.Job{}, s, fetch, dataPath)
+	return l.LoadFor(ctx, ident.Job{}, s, fetch, dataPath, nil)
 }
 
-// LoadFor is LoadWithData for a machine that serves many customers. The job's calls have processes of their own.
-func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch Fetch, dataPath string) (Program, error) {
+// LoadFor is LoadWithData for a function that may have parameters. On a machine that serves many customers, each job's calls
+// have processes of their own.
+func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch Fetch, dataPath string, params []byte) (Program, error) {
 	if s.Data.IsZero() {
 		dataPath = ""
 	} else if dataPath == "" {
 		return nil, fmt.Errorf("%w: it lacks the function's data", ErrNoRoom)
 	}
-	if err := s.Validate(); err != nil {
+	if err := cmp.Or(s.Validate(), s.CheckParams(params)); err != nil {
 		return nil, err
 	}
 	if s = s.WithDefaults(); s.IsBuiltIn() && s.Large {
@@ -78,7 +80,7 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 	} else if s.IsBuiltIn() {
 		return builtIn{s}, nil
 	}
-	slot := l.slot(cacheKey{s.Module, s.MemoryMiB, s.Data, dataPath})
+	slot := l.slot(cacheKey{s.Module, s.MemoryMiB, s.Data, dataPath, sha256.Sum256(params)})
 	select {
 	case slot.turn <- struct{}{}:
 		defer func() { <-slot.turn }()
@@ -90,7 +92,7 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 		if err != nil {
 			return nil, fmt.Errorf("fetching the function's module: %w", err)
 		}
-		if slot.module, slot.description, err = l.open(ctx, s, wasm, dataPath); err != nil {
+		if slot.module, slot.description, err = l.open(ctx, s, wasm, dataPath, params); err != nil {
 			return nil, err
 		}
 		l.count(slot)
@@ -100,10 +102,10 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 
 // LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the
 // format that suits it, with this data, and the sizes that it leaves open as the module declares them.
-func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data DataFile) (spec.Spec, Program, error) {
+func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data DataFile, params []byte) (spec.Spec, Program, error) {
 	s = s.WithDefaults()
 	s.Format, s.Data, s.Needs = spec.Current, data.Data, 0
-	program, err := l.LoadWithData(ctx, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path)
+	program, err := l.LoadFor(ctx, ident.Job{}, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path, params)
 	if module, ok := program.(moduleProgram); ok {
 		module.spec = module.description.size(s)
 		module.spec.Needs = needsOf(module.module)
@@ -115,7 +117,7 @@ func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data Dat
 	return s, program, err
 }
 
-func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath string) (_ *sandbox.Module, d description, _ error) {
+func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath string, params []byte) (_ *sandbox.Module, d description, _ error) {
 	if sha256.Sum256(wasm) != s.Module {
 		return nil, d, ErrWrongModule
 	}
@@ -124,6 +126,7 @@ func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath st
 	}
 	options := sandbox.Options{
 		MemoryLimit: uint64(s.MemoryMiB) << 20, DataPath: dataPath, DataBytes: int64(s.Data.Bytes), MayInterpret: l.MayInterpret, Stderr: l.Stderr,
+		Params:    bytes.Clone(params),
 		CodeCache: l.CodeCache,
 	}
 	module, err := l.pool.Open(ctx, wasm, options, timeLimit(s))
@@ -136,6 +139,9 @@ func (l *Loader) open(ctx context.Context, s spec.Spec, wasm []byte, dataPath st
 	}
 	if d, err = parseDescription(output, module.Interface()); err != nil {
 		return nil, d, err
+	}
+	if len(params) > 0 && (!d.Params || d.ABI != sandbox.Reactor) {
+		return nil, d, fmt.Errorf(`%w: it was given parameters, but is no reactor that declares "params"`, ErrBadModule)
 	}
 	return module, d, nil
 }

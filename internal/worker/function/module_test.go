@@ -31,7 +31,7 @@ func load(t testing.TB, wasm []byte, adjust ...func(*spec.Spec)) moduleProgram {
 	for _, change := range adjust {
 		change(&s)
 	}
-	_, program, err := sharedLoader.LoadNew(t.Context(), s, wasm, DataFile{})
+	_, program, err := sharedLoader.LoadNew(t.Context(), s, wasm, DataFile{}, nil)
 	return must(program, err).(moduleProgram)
 }
 

@@ -199,7 +199,7 @@ func TestADroppedTaskFreesItsCoresWhetherOrNotItsPiecesHaveAny(t *testing.T) {
 func TestAModulesResultIsTheSameHoweverItIsSpread(t *testing.T) {
 	t.Parallel()
 	wasm, loader, dice := functiontest.Reactor(t, functiontest.Alone), new(function.Loader), rand.New(rand.NewPCG(1, 2))
-	terms, program, err := loader.LoadNew(t.Context(), function.ModuleSpec(wasm), wasm, function.DataFile{})
+	terms, program, err := loader.LoadNew(t.Context(), function.ModuleSpec(wasm), wasm, function.DataFile{}, nil)
 	must.Get(0, err)
 	for range 12 {
 		var docs [][]byte

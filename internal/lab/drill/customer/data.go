@@ -32,6 +32,6 @@ func giveData(ctx context.Context, job *client.JobOptions, plan *scenario.Job, b
 		return nil, err
 	}
 	job.Module, job.Function.Module, job.Function.MemoryMiB = lookup, function.ModuleSpec(lookup).Module, 1
-	_, program, err := loader.LoadNew(ctx, job.Function, lookup, job.Data)
+	_, program, err := loader.LoadNew(ctx, job.Function, lookup, job.Data, nil)
 	return program, err
 }

@@ -98,7 +98,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 		terms.Module = embedder.Module(class.ResultBytes.Low, class.ResultBytes.High)
 		terms.Function.Module, terms.Function.MemoryMiB = function.ModuleSpec(terms.Module).Module, 1
 		var err error
-		if _, program, err = loader.LoadNew(ctx, terms.Function, terms.Module, terms.Data); err != nil {
+		if _, program, err = loader.LoadNew(ctx, terms.Function, terms.Module, terms.Data, nil); err != nil {
 			return nil, err
 		}
 	}
