@@ -37,7 +37,7 @@ var bugs = []bug{
 	{"any two results agree", "judge.go", "taken && earlier == sum", "taken && (BUG || earlier == sum)"},
 	{"a failure agrees with a label", "judge.go", "if report.Faulty {", "if report.Faulty && !BUG {"},
 	{"a recheck replaces the result", "judge.go", "case t.verdict == Open:", "case t.verdict == Open || BUG:"},
-	{"any recheck confirms the result", "judge.go", "bytes.Equal(j.results.at(t.result), report.Sealed)", "(BUG || @)"},
+	{"any recheck confirms the result", "judge.go", "bytes.Equal(accepted, report.Sealed)", "(BUG || @)"},
 	{"a result may be given up", "judge.go", "if j.peek(id).verdict == Rechecking", "@ && !BUG"},
 	{"a settled task keeps its cards", "judge.go", "j.withdrawAll(id)", "if !BUG { @ }"},
 	{"a group may be in two combines", "combine.go", "t.combine == 0", "(BUG || @)"},

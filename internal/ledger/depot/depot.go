@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,8 @@ type Depot struct {
 	log    *slog.Logger
 	memory *semaphore.Weighted
 	spool  spool
+	// lingering counts the segments that are taking records.
+	lingering atomic.Int64
 }
 
 // Open returns a Depot that keeps unfinished uploads in dir, which it empties. A blob must be durable once store.Put has returned.

@@ -43,7 +43,7 @@ const (
 
 // Receive takes the chunks out of an authenticated letter, and waits a while for the records that must be stored.
 // It leaves in the letter the reports that may now be proposed, and returns those that the machine must send again.
-// intakeOf may return nil.
+// It may keep the chunks' bytes. intakeOf may return nil.
 func Receive(machine ident.Machine, e ident.Enrollment, letter *exchange.Request, intakeOf func(ident.Job) *Intake) (again []exchange.Unfinished) {
 	var arrivals []*arrival
 	heard := make([]exchange.Report, 0, len(letter.Reports))

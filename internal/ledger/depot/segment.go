@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// A segment takes records for one of its shard's rounds, but at least leastLinger, or until it has fullSegment bytes.
-	fullSegment = 8 << 20
-	leastLinger = 20 * time.Millisecond
+	// A segment takes records for one of its shard's rounds, or until it has fullSegment bytes. It waits at least lingerEach
+	// for each that the ledger is filling, so that many jobs make hardly more blobs than a few.
+	fullSegment               = 8 << 20
+	lingerEach, longestLinger = 20 * time.Millisecond, patience * 3 / 4
 
 	storePatience = 30 * time.Second
 	storeRetry    = 250 * time.Millisecond
@@ -59,12 +60,13 @@ func (in *Intake) storeBytes(records []byte) (_ *segment, offset uint32) {
 		in.filling = s
 		go in.flush(s)
 	}
-	s.records, s.size, offset = append(s.records, bytes.Clone(records)), s.size+len(records), uint32(s.size)
+	s.records, s.size, offset = append(s.records, records), s.size+len(records), uint32(s.size)
 	return s, offset
 }
 
 func (in *Intake) flush(s *segment) {
-	sleep.For(in.ctx, max(leastLinger, in.shard.Round()))
+	sleep.For(in.ctx, max(in.shard.Round(), min(time.Duration(in.lingering.Add(1))*lingerEach, longestLinger)))
+	in.lingering.Add(-1)
 	in.mu.Lock()
 	if in.filling == s {
 		in.filling = nil

@@ -2,6 +2,7 @@ package function
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -27,13 +28,21 @@ func (d description) store(line string) (string, error) {
 		if !d.hasVector(field) {
 			continue
 		}
-		var raw []byte
-		if field.Value[0] != '"' || json.Unmarshal(field.Value, &raw) != nil || readVector(string(raw)) == nil {
+		raw, err := decodeBase64(field)
+		if field.Value[0] != '"' || err != nil || readVector(string(raw)) == nil {
 			return "", fmt.Errorf("%w: the vector %s must be null, or the base64 of finite little-endian float32s", ErrBadOutput, field.Name)
 		}
 		record.Fields[i].Value, numbers = strconv.AppendInt(nil, int64(len(raw)/numberBytes), 10), append(numbers, raw...)
 	}
 	return string(record.line()) + "\n" + string(numbers), nil
+}
+
+// decodeBase64 spares a string with no escape a second and a third pass as JSON.
+func decodeBase64(field Field) ([]byte, error) {
+	if bytes.IndexByte(field.Value, '\\') >= 0 {
+		return base64.StdEncoding.DecodeString(field.Text())
+	}
+	return base64.StdEncoding.AppendDecode(nil, bytes.Trim(field.Value, `"`))
 }
 
 // read undoes store.
