@@ -87,7 +87,7 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 		s.Jobs = append(s.Jobs, JobSummary{
 			Name: job.Name, State: string(ending.State), Reason: ending.Reason, Overrun: len(ending.Overruns) > 0,
 			Groups: job.Terms.Groups, CapGroups: job.Terms.Cap, Combine: job.Terms.Combine,
-			Seconds: ending.Seconds, EndedNs: ending.Ended, ReadsPerGroup: float64(verdict.Reads) / float64(job.Terms.Groups),
+			Seconds: ending.Seconds, ReadySeconds: job.View().ReadySeconds(), EndedNs: ending.Ended, ReadsPerGroup: float64(verdict.Reads) / float64(job.Terms.Groups),
 			Grants: verdict.Grants, LargestExposure: verdict.LargestExposure, LongestStall: verdict.LongestStall.Seconds(),
 			StallAt: time.Duration(max(0, verdict.StallBegan-s.StartedNs)).Seconds(),
 		})

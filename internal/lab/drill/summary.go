@@ -70,6 +70,7 @@ type JobSummary struct {
 	CapGroups     uint32  `json:"cap_groups"`
 	Combine       bool    `json:"combine"`
 	Seconds       float64 `json:"seconds"`
+	ReadySeconds  float64 `json:"ready_seconds"`
 	EndedNs       int64   `json:"ended_ns"`
 	ReadsPerGroup float64 `json:"reads_per_group"`
 

@@ -73,8 +73,15 @@ func (j *Job) lastPass(ctx context.Context, places map[ident.Enrollment]uint32, 
 	var reading errgroup.Group
 	reading.Go(func() error { return j.ReadAll(ctx) })
 	evidence.Transcript, err = j.Transcript(ctx, places)
-	return errors.Join(err, reading.Wait())
+	err = errors.Join(err, reading.Wait())
+	if view := j.View(); err == nil && view.Status.State.Ended() && view.Ready == 0 { // ReadAll has waited for the archive.
+		err = j.Refresh(ctx)
+	}
+	return err
 }
+
+// ReadySeconds runs from the submit until all results could be read. It is zero for a job that has not ended.
+func (v View) ReadySeconds() float64 { return time.Duration(max(0, v.Ready-v.Submitted)).Seconds() }
 
 // Ending is what the customer was told.
 func (v View) Ending(places map[ident.Enrollment]uint32) check.Ending {

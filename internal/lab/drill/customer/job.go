@@ -52,6 +52,8 @@ type View struct {
 	Since int64
 	// EndSeen is when the customer first saw that it had ended, or zero.
 	EndSeen int64
+	// Ready is when the job had ended and been archived, which `capline results` waits for, or zero.
+	Ready int64
 	// HeldUntil lists when each hold that lifted was last seen in force.
 	HeldUntil []int64
 
@@ -209,6 +211,9 @@ func (j *Job) saw(status client.JobStatus, refusal error, asked int64) {
 		if v.State == scenario.Held {
 			v.HeldUntil = append(slices.Clip(v.HeldUntil), v.confirmed)
 		}
+	}
+	if status.Archived && v.Ready == 0 { // The ledger is believed as for the end.
+		v.Ready = min(max(time.UnixMilli(status.ArchivedMs).UnixNano(), v.confirmed, v.Since), time.Now().UnixNano())
 	}
 	v.State, v.Status, v.confirmed = state, status, asked
 }
