@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/client"
+	"capline/internal/customer/jobdir"
 	"capline/internal/lab/drill/check"
 	"capline/internal/lab/drill/embedder"
 	"capline/internal/lab/drill/history"
@@ -114,7 +115,12 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 		reader: reader{job: sealed, program: program, truth: truth{function: sealed.Terms().Function}, record: options.Record, wrong: map[uint32][]byte{}},
 	}
 	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error { return sealed.Seal(ctx, in, nil) })
+	both.Go(func() error {
+		if err := sealed.Seal(ctx, in, nil); err != nil {
+			return err
+		}
+		return options.Client.Engine().ListAhead(ctx, (*jobdir.Job)(sealed))
+	})
 	both.Go(func() (err error) {
 		j.InputBytes, err = j.reader.truth.compute(ctx, corpus, plan, program)
 		return err
