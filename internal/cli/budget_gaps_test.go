@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,7 +26,14 @@ func TestAFreshBudgetWithoutTheKeyDoesNotSendWhatAColleagueKept(t *testing.T) {
 	if said := colleague.run(exitHeld, fresh...); !strings.Contains(said, "--send-kept "+words.ShortID(id)) || colleague.countJobs() != 3 {
 		t.Errorf("it says %s", said)
 	}
-	colleague.run(exitOK, append(fresh, "--send-kept", words.ShortID(id))...)
+	fresh = []string{batchOf(t, 0, 100, "F", 50), "--cap", "40%", "--fresh-budget", "--large-families", "local", "--send-kept", words.ShortID(id)}
+	own := colleague.submit(fresh...)
+	// Its own job must not stop it, even if it was interrupted just as that opened.
+	noError(t, os.Rename(filepath.Join(colleague.home, "sent", "lists", own.ID.String()), filepath.Join(own.Folder, "list")))
+	noError(t, os.Remove(filepath.Join(own.Folder, "receipt")))
+	if again := colleague.submit(fresh...); again.ID != own.ID || own.Local != 50 {
+		t.Errorf("after %s, which kept %d, came %s", own.ID, own.Local, again.ID)
+	}
 }
 
 func TestKnownADATWithOneByteForALetterAndALineBreakIsNew(t *testing.T) {

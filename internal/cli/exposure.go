@@ -28,10 +28,6 @@ func worstExposure(sizes jobdir.Sizes, groups uint32) *exposure {
 // shares has what each owner could read, by its lowest enrollment.
 type shares map[ident.Enrollment]jobdir.Size
 
-func plus(a, b jobdir.Size) jobdir.Size {
-	return jobdir.Size{Groups: a.Groups + b.Groups, Documents: a.Documents + b.Documents, Bytes: a.Bytes + b.Bytes}
-}
-
 // largest has the most groups, the most documents and the most bytes that any owner could read.
 func (s shares) largest(whole jobdir.Size) *exposure {
 	e := &exposure{Whole: whole}

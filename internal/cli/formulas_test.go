@@ -31,7 +31,7 @@ func writtenAs(t *testing.T, chosen export.Format, labels ...results.Label) (row
 }
 
 func noted(label, note string) results.Label {
-	return results.Label{ID: "-7", State: results.Accepted, Label: label, Fields: []function.Field{{Name: "note", Value: export.JsonText(note)}}}
+	return results.Label{ID: "-7", State: results.Accepted, Label: label, Fields: []function.Field{{Name: "note", Value: must.Get(json.Marshal(note))}}}
 }
 
 func TestGuardedCellsAreCounted(t *testing.T) {

@@ -99,13 +99,13 @@ func (a *app) repeatsIn(reports []givenReport) (int, error) {
 	for i, r := range reports {
 		jobs[i], given[i] = r.local, r.Groups
 	}
-	o, err := overlapOf(jobs)
+	o, err := jobdir.OverlapOf(jobs)
 	if err != nil {
 		return 0, err
-	} else if o.unknown {
+	} else if o.Unknown {
 		a.notef("The uploads may share documents, which then count once for each.")
 	}
-	return int(o.repeatsIn(given).Documents), nil
+	return int(o.RepeatsIn(given).Documents), nil
 }
 
 func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, owner string) (report givenReport, err error) {

@@ -83,10 +83,10 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 			matter.Verdict = result.Verdict
 		}
 		for owner, size := range result.shares {
-			total[owner] = plus(total[owner], size)
+			total[owner] = jobdir.Plus(total[owner], size)
 		}
 		if inDocuments = inDocuments && result.Exposure != nil; inDocuments {
-			whole = plus(whole, jobdir.Size{Documents: result.Exposure.Whole.Documents, Bytes: result.Exposure.Whole.Bytes})
+			whole = jobdir.Plus(whole, jobdir.Size{Documents: result.Exposure.Whole.Documents, Bytes: result.Exposure.Whole.Bytes})
 		}
 		whole.Groups, matter.CapGroups = whole.Groups+int64(j.Terms.Groups), matter.CapGroups+int64(j.Terms.Cap)
 		result.shares, matter.Audits = nil, append(matter.Audits, result)
@@ -112,13 +112,13 @@ func (a *app) countOnce(m *matterAudit, total shares, whole *jobdir.Size) error 
 			return err
 		}
 	}
-	o, err := overlapOf(jobs)
+	o, err := jobdir.OverlapOf(jobs)
 	if err != nil {
 		a.notef("The exposure cannot be given in documents: %v", err)
 		m.MayShare = true
 		return nil
 	}
-	if m.Repeated, m.MayShare, *whole = o.repeats.Documents, o.unknown, minus(*whole, o.repeats); m.Repeated == 0 {
+	if m.Repeated, m.MayShare, *whole = o.Repeats.Documents, o.Unknown, jobdir.Minus(*whole, o.Repeats); m.Repeated == 0 {
 		return nil
 	}
 	for owner, size := range total {
@@ -128,7 +128,7 @@ func (a *app) countOnce(m *matterAudit, total shares, whole *jobdir.Size) error 
 				_, given[i] = wholeRecount(result.Report).GivenTo(owner)
 			}
 		}
-		size = minus(size, o.repeatsIn(given))
+		size = jobdir.Minus(size, o.RepeatsIn(given))
 		total[owner] = jobdir.Size{Groups: size.Groups, Documents: min(size.Documents, whole.Documents), Bytes: min(size.Bytes, whole.Bytes)}
 	}
 	return nil

@@ -2,14 +2,10 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
-	"slices"
 
 	"capline/client"
 	"capline/internal/cli/profile"
-	"capline/internal/customer/jobdir"
-	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 )
 
@@ -28,46 +24,14 @@ func (a *app) sentDir() (string, error) {
 	return filepath.Join(home.Dir, "sent"), err
 }
 
-// localBook returns the profile's own copy of the record, with all that a job's folder can add to it.
-func (a *app) localBook(ctx context.Context, id client.JobID) (*sent.Book, error) {
-	dir, err := a.sentDir()
-	if err != nil {
-		return nil, err
-	}
-	book, err := sent.OpenLocal(dir)
-	if local, unread := a.openJob(id); err == nil && unread == nil {
-		err = local.EnterIn(ctx, book)
-	}
-	return book, err
-}
-
-// handIn gives the cluster the list of an earlier release's job. While the job exists, the lack of its list stops
-// every colleague's submit. Once it is deleted nothing would, and no folder would tell what it kept.
 func (a *app) handIn(ctx context.Context, c *client.Client, id client.JobID) error {
-	book, err := a.localBook(ctx, id)
+	root, err := a.jobsRoot()
 	if err != nil {
 		return err
 	}
-	list, found, _ := book.Find(id) // A damaged list must not keep a job from being deleted.
-	if !found || !list.IsEarlier() && list.KnowsKept() {
-		return nil
-	}
-	root, err := a.jobsRoot()
-	if err == nil {
-		err = jobdir.ListKept(ctx, root, book)
-	}
-	kept, _ := book.Kept() // As above.
-	if err != nil || !list.IsEarlier() && !slices.ContainsFunc(kept, func(l sent.List) bool { return l.Job == id }) {
-		return err
-	}
-	switch _, err = c.SharedLogin(ctx, root); {
-	case err == nil || errors.Is(err, client.ErrNoKey): // Adding a list takes none.
-	case list.IsEarlier() || ctx.Err() != nil:
-		return err
-	default: // Nor must a store that is full, where no budget is at stake.
-		a.notef("The job kept documents on this machine, and only this profile may know which: %v", err)
-	}
-	return nil
+	return c.Engine().HandIn(ctx, root, id, func(problem error) {
+		a.notef("The job kept documents on this machine, and only this profile may know which: %v", problem)
+	})
 }
 
 // shareLogin prints the customer's token with the key that colleagues need in order to submit.

@@ -46,7 +46,7 @@ type Report struct {
 	Failed         []failedDocument `json:"failed,omitempty"`
 	Summary        function.Summary `json:"summary"`
 	SummaryProblem string           `json:"summary_problem,omitempty"`
-	// Claimed is no summary of the rows: see [client.Client.ClaimedSummary].
+	// Claimed is no summary of the rows: see [results.Reader.ClaimedSummary].
 	Claimed        string      `json:"claimed_summary,omitempty"`
 	CombinesDiffer bool        `json:"combines_differ,omitempty"`
 	Input          InputReport `json:"input,omitzero"`
@@ -111,6 +111,7 @@ type Source struct {
 	Each func(report *Report, write func(results.Label) error) error
 }
 
+// Fill writes a source's rows, and counts them in the report.
 func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) error {
 	columns, err := flags.layoutOf(source, chosen)
 	if err == nil {
@@ -179,6 +180,7 @@ type InputReport struct {
 	Format    string         `json:"format,omitempty"`
 }
 
+// InputReportOf describes a scanned input.
 func InputReportOf(in *intake.Input) InputReport {
 	return InputReport{in.Documents, in.Empty, in.Skipped, in.Own, in.Columns, in.Format()}
 }

@@ -11,6 +11,7 @@ import (
 // IDChoice settle what becomes of an ID that a spreadsheet could run as a formula. Both ways can do harm, so neither is the default.
 type IDChoice struct{ Exact, Guard bool }
 
+// IsSettled reports whether the user has chosen.
 func (f IDChoice) IsSettled() bool { return f.Exact || f.Guard }
 
 // Check refuses an ID that needs the user's choice.

@@ -51,6 +51,7 @@ func (f Options) layoutOf(source Source, chosen Format) (rowLayout, error) {
 	return l, nil
 }
 
+// Wants reports whether a further column was asked for.
 func (f Options) Wants(column string) bool { return slices.Contains(f.With, column) }
 
 func runOf(label results.Label) string {
@@ -164,6 +165,7 @@ func idsOfJobs(jobs []*jobdir.Job) iter.Seq[string] {
 	}
 }
 
+// IDsOfInput is a Source's IDs for rows that have no job.
 func IDsOfInput(ctx context.Context, in *intake.Input) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for docs, err := range in.All(ctx) {

@@ -157,11 +157,11 @@ type jsonRow struct {
 
 func (r jsonRow) append(row []byte) []byte {
 	row = append(row, '{')
-	named := func(name string) []byte { return append(terminal.AppendJSON(row, JsonText(name)), ':') }
+	named := func(name string) []byte { return append(terminal.AppendJSON(row, jsonText(name)), ':') }
 	add := func(name string, value []byte) { row = append(terminal.AppendJSON(named(name), value), ',') }
-	add(r.idName, JsonText(r.label.ID))
-	add("label", JsonText(r.label.Label))
-	add("problem", JsonText(problemOf(r.label))) // A dataframe takes its columns, and their types, from the first rows.
+	add(r.idName, jsonText(r.label.ID))
+	add("label", jsonText(r.label.Label))
+	add("problem", jsonText(problemOf(r.label))) // A dataframe takes its columns, and their types, from the first rows.
 	for i, name := range r.fields {
 		switch {
 		case i >= len(r.label.Fields):
@@ -173,12 +173,12 @@ func (r jsonRow) append(row []byte) []byte {
 		}
 	}
 	for i, e := range r.extras {
-		add(e.name, JsonText(r.texts[i]))
+		add(e.name, jsonText(r.texts[i]))
 	}
 	return append(row[:len(row)-1], '}', '\n')
 }
 
-func JsonText(text string) []byte {
+func jsonText(text string) []byte {
 	encoded, _ := json.Marshal(text) // Any string can be written.
 	return encoded
 }

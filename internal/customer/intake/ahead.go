@@ -27,19 +27,22 @@ type stretch struct {
 	err error
 }
 
-// From is All without the groups before first, which it does not read.
+// All yields every group, in an order that depends only on the input and the
+// options, and stops after an error. The caller may keep what it is given. A
+// group that differs from what Scan read is never yielded: see ErrChanged.
+// All may be called any number of times, also concurrently.
 //
 // Parsing costs far more than sealing, so stretches of groups are read ahead on all cores.
-func (in *Input) From(ctx context.Context, first int) iter.Seq2[[]Document, error] {
+func (in *Input) All(ctx context.Context) iter.Seq2[[]Document, error] {
 	return func(yield func([]Document, error) bool) {
 		var readers sync.WaitGroup
 		defer readers.Wait()
 		reading, stop := context.WithCancel(ctx)
 		defer stop()
 		memory, stretches := semaphore.NewWeighted(aheadBytes), make(chan *stretch, runtime.GOMAXPROCS(0))
-		readers.Go(func() { in.readAhead(reading, first, memory, stretches, &readers) })
+		readers.Go(func() { in.readAhead(reading, memory, stretches, &readers) })
 
-		next := first
+		next := 0
 		for s := range stretches {
 			<-s.done
 			for _, docs := range s.groups {
@@ -60,9 +63,9 @@ func (in *Input) From(ctx context.Context, first int) iter.Seq2[[]Document, erro
 }
 
 // readAhead starts a reader for each stretch in turn, and closes stretches after the last or when ctx ends.
-func (in *Input) readAhead(ctx context.Context, first int, memory *semaphore.Weighted, stretches chan<- *stretch, readers *sync.WaitGroup) {
+func (in *Input) readAhead(ctx context.Context, memory *semaphore.Weighted, stretches chan<- *stretch, readers *sync.WaitGroup) {
 	defer close(stretches)
-	for first < in.Groups {
+	for first := 0; first < in.Groups; {
 		start := first
 		end, size := in.stretchFrom(start)
 		s := &stretch{weight: min(size, aheadBytes), done: make(chan struct{})}

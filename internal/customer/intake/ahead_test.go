@@ -29,8 +29,8 @@ func manyStretches(t *testing.T) *Input {
 }
 
 func TestGroupsReadAheadArriveInOrder(t *testing.T) {
-	next := 3
-	for docs, err := range manyStretches(t).From(t.Context(), next) {
+	next := 0
+	for docs, err := range manyStretches(t).All(t.Context()) {
 		if err != nil || docs[0].ID != fmt.Sprint(next) {
 			t.Fatalf("in place of group %d: %d documents, %v", next, len(docs), err)
 		}

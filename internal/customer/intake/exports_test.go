@@ -164,7 +164,7 @@ func TestLargeDocumentsDoNotPileUpInOneGroup(t *testing.T) {
 	}
 	in := scan(t, loadFile(t, csv), Options{})
 	for group := range in.Groups {
-		if documents, size := in.GroupSize(group); documents > DefaultDocsPerGroup || size > 1010 {
+		if documents, size := in.Measure(group); documents > DefaultDocsPerGroup || size > 1010 {
 			t.Errorf("group %d has %d documents and %d bytes", group, documents, size)
 		}
 	}

@@ -2,8 +2,8 @@ package intake
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -106,12 +106,6 @@ func (in *Input) sizeOf(rows []uint32) (size int64) {
 	return size
 }
 
-// GroupSize returns a group's documents and their bytes.
-func (in *Input) GroupSize(group int) (documents int, bytes int64) {
-	rows := in.layout.rowsOf(group)
-	return len(rows), in.sizeOf(rows)
-}
-
 // A Family is some documents that belong together.
 type Family struct {
 	Rows  []uint32
@@ -138,9 +132,21 @@ func (in *Input) LargeFamilies(over int, only func(row uint32) bool) (large []Fa
 
 // Names returns a document's ID, and its family's name as its row gives it.
 func (in *Input) Names(row uint32) (id, family string, err error) {
-	record, err := in.source.newReader().recordAt(in.places.at(row).offset)
+	record, err := in.recordOf(in.source.newReader(), row)
 	if err != nil {
-		return "", "", fmt.Errorf("%w: %w", ErrChanged, err)
+		return "", "", err
 	}
 	return string(record.id), string(familyOf(record)), nil
+}
+
+// Measure returns a group's count of documents and their size, without reading them.
+func (in *Input) Measure(group int) (documents int, bytes int64) {
+	rows := in.layout.rowsOf(group)
+	return len(rows), in.sizeOf(rows)
+}
+
+// Reader returns a function with which one goroutine reads groups in any order. Like All, it never gives one that has changed.
+func (in *Input) Reader(ctx context.Context) func(group int) ([]Document, error) {
+	reader := in.source.newReader()
+	return func(group int) ([]Document, error) { return in.fetch(ctx, reader, in.layout.rowsOf(group)) }
 }

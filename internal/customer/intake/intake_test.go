@@ -178,20 +178,6 @@ func TestAnEditAfterTheScanIsNeverYielded(t *testing.T) {
 	}
 }
 
-func TestReadingResumesAtAnyGroup(t *testing.T) {
-	in := scan(t, loadFile(t, "id,text\na,1\nb,2\nc,3\n"), Options{DocsPerGroup: 1})
-	var ids string
-	for group, err := range in.From(t.Context(), 1) {
-		if err != nil {
-			t.Fatal(err)
-		}
-		ids += group[0].ID
-	}
-	if ids != "bc" {
-		t.Errorf("read %q", ids)
-	}
-}
-
 func FuzzWhateverScansReadsBackAsCounted(f *testing.F) {
 	for _, content := range savedForms() {
 		f.Add(content)

@@ -83,6 +83,7 @@ func (j *Job) Manifests() []ident.Hash {
 	return j.Course().Manifests
 }
 
+// Course returns a copy, as of the last time that this process held the lock or opened the folder.
 func (j *Job) Course() Course {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -104,9 +105,11 @@ func (j *Job) Update(change func(*Course)) error {
 	return j.Save(course)
 }
 
+// ErrOfferedBefore refuses a secret that may have had a budget already.
 var ErrOfferedBefore = api.Errorf(api.Conflict, "the job was offered to another cluster, or to this one before it was restored from a backup, "+
 	"and running it here could let an owner read past its cap")
 
+// CheckOfferable says why an incarnation of a cluster may not be asked to open the job.
 func (j *Job) CheckOfferable(incarnation ident.Hash) error {
 	if offered := j.Course().Incarnation; offered != (ident.Hash{}) && offered != incarnation {
 		return ErrOfferedBefore
@@ -123,6 +126,7 @@ func (j *Job) Settle() error {
 	return err
 }
 
+// NoteOffer comes before the manifest leaves the machine. The folder must be locked.
 func (j *Job) NoteOffer(incarnation, manifest ident.Hash) error {
 	course := j.Course()
 	if course.Incarnation = incarnation; !slices.Contains(course.Manifests, manifest) {

@@ -144,8 +144,10 @@ func (j *Job) checkParts() error {
 	return nil
 }
 
+// ErrUnsealed is for a folder that lacks a part.
 func (j *Job) ErrUnsealed() error { return j.ErrLacks("some of the documents' IDs") }
 
+// ErrLacks is for a folder that a repeat of its submit can mend.
 func (j *Job) ErrLacks(what string) error {
 	return api.Errorf(api.Incomplete, "the folder %s lacks %s: submit the job again with its input, or restore the folder from a backup", j.Input().dir, what)
 }

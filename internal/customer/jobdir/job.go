@@ -205,6 +205,7 @@ func FindUnsubmitted(root string, in Input, options Options) (found *Job, _ erro
 	return found, nil
 }
 
+// Under yields the jobs whose folders can be read.
 func Under(root string) iter.Seq2[*Job, error] {
 	return func(yield func(*Job, error) bool) {
 		entries, err := os.ReadDir(root)
@@ -241,14 +242,17 @@ func (j *Job) Terms() job.Terms { return j.record.Terms }
 
 func (j *Job) String() string { return "job " + j.id.String() }
 
+// Path names a file of the folder.
 func (j *Job) Path(names ...string) string {
 	return filepath.Join(append([]string{j.dir}, names...)...)
 }
 
+// Keys has the run's keys for results, and its upload's for groups.
 func (j *Job) Keys() *keys.Job {
 	return keys.JobSecret(j.record.Secret).RerunKeys(keys.JobSecret(j.Input().record.Secret))
 }
 
+// Save writes the record with a course. The folder must be locked.
 func (j *Job) Save(course Course) error {
 	stored := storedJob{Record: j.record, Course: course}
 	data, err := json.Marshal(stored)

@@ -40,17 +40,26 @@ func (j *Job) SaveValue(value any, names ...string) error {
 
 // LoadValue leaves value as it is if there is no such file.
 func (j *Job) LoadValue(value any, names ...string) error {
-	data, err := os.ReadFile(j.Path(names...))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	end := len(data) - crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) || json.Unmarshal(data[:end], value) != nil {
+	data, err := j.readChecked(names...)
+	if data != nil && json.Unmarshal(data, value) != nil {
 		return damagedFile(j.Path(names...))
 	}
-	return nil
+	return err
+}
+
+// readChecked returns a file without the checksum that ends it, or nil if there is no such file.
+func (j *Job) readChecked(names ...string) ([]byte, error) {
+	data, err := os.ReadFile(j.Path(names...))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	end := len(data) - crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return nil, damagedFile(j.Path(names...))
+	}
+	return data[:end], nil
 }
 
 // Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
@@ -80,7 +89,7 @@ func (j *Job) Keep(groups [][]string) error {
 // KeptIDs are what keptFile holds.
 type KeptIDs struct {
 	Groups [][]string `json:"groups"`
-	// Beside is as in groupIDs, by a group's place among these.
+	// Beside is as in a Group, by a group's place among these.
 	Beside map[int][]int `json:"beside,omitempty"`
 }
 
@@ -122,6 +131,7 @@ func (j *Job) errLacksKept() error {
 	return j.ErrLacks("the IDs of the documents that were kept from the cluster")
 }
 
+// KeptGroups returns those that were never sent. local may be nil.
 func (j *Job) KeptGroups(local LocalResults) (groups []Group, _ error) {
 	var kept KeptIDs
 	if err := j.Input().LoadValue(&kept, KeptFile); err != nil {
@@ -177,6 +187,7 @@ func (j *Job) HasLocalResults() (bool, error) {
 	return len(files) > 0, err
 }
 
+// LocalFiles names the files of local results, oldest first.
 func (j *Job) LocalFiles() (names []string, err error) {
 	entries, err := os.ReadDir(j.Path(LocalDir))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -190,6 +201,7 @@ func (j *Job) LocalFiles() (names []string, err error) {
 	return names, err
 }
 
+// LocalResults reads all that this machine has computed for the job.
 func (j *Job) LocalResults() (LocalResults, error) {
 	files, err := j.LocalFiles()
 	if err != nil {

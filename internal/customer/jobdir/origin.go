@@ -2,19 +2,15 @@ package jobdir
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"capline/internal/base/safefile"
 	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
 )
 
 // IDColumnSeparator joins the names of all columns that gave an ID. No heading has it.
@@ -37,6 +33,7 @@ type familyBatch struct {
 	IDs   []uint64
 }
 
+// IDColumnOf is empty for an input that has no heading for its IDs.
 func IDColumnOf(in *intake.Input) string {
 	if in.Unheaded {
 		return ""
@@ -44,6 +41,7 @@ func IDColumnOf(in *intake.Input) string {
 	return strings.Join(in.Columns.ID, IDColumnSeparator)
 }
 
+// OriginOf is for an input that has no job.
 func OriginOf(in *intake.Input) (Origin, error) {
 	o := Origin{IDColumnOf(in), map[uint64]string{}}
 	return o, eachFamilyBatch(in, func(b familyBatch) error {
@@ -82,6 +80,7 @@ func (o Origin) add(b familyBatch) {
 	}
 }
 
+// FamilyOf is empty for a document in no named family.
 func (o Origin) FamilyOf(id string) string { return o.Families[intake.DigestOfID([]byte(id))] }
 
 // SaveOrigin must come before the input is settled.
@@ -102,18 +101,13 @@ func (j *Job) SaveOrigin(in *intake.Input) error {
 
 // LoadOrigin returns no families, not even an empty map, for a job that kept none.
 func (j *Job) LoadOrigin(withFamilies bool) (o Origin, err error) {
-	path := filepath.Join(j.Input().Dir(), originFile)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return o, nil
-	} else if err != nil {
+	data, err := j.Input().readChecked(originFile)
+	if api.CodeOf(err) == api.Damaged {
+		return o, fmt.Errorf("%w, or remove that file", err)
+	} else if data == nil {
 		return o, err
 	}
-	end := len(data) - crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return o, fmt.Errorf("%s is damaged: restore the job's folder from a backup, or remove that file", path)
-	}
-	rest := bytes.NewReader(data[:end])
+	rest := bytes.NewReader(data)
 	values := gob.NewDecoder(rest)
 	o.Families, err = map[uint64]string{}, values.Decode(&o.IDColumn)
 	for withFamilies && err == nil && rest.Len() > 0 {

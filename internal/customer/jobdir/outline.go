@@ -78,6 +78,7 @@ func (k *Packing) isOpenAs(prepared api.Prepared) bool {
 	return err == nil && hash == prepared.Submitted
 }
 
+// Close frees any scratch file.
 func (k *Packing) Close() {
 	if k.source != nil {
 		k.source.close()
@@ -104,6 +105,7 @@ func (j *Job) outlineOf(s *source) (Outline, error) {
 	return o, nil
 }
 
+// Manifest is what an incarnation of a cluster is asked to open.
 func (k *Packing) Manifest(incarnation ident.Hash) *pack.Manifest {
 	record := &k.job.record
 	m := &pack.Manifest{Job: record.ID, Terms: record.Terms, Incarnation: incarnation, Nonce: record.Nonce, Digest: k.Digest, Packs: k.Packs}

@@ -79,6 +79,7 @@ func (k *Packing) Sent(in Input) (sent.Source, error) {
 	}), nil
 }
 
+// ContentsOf leaves out the IDs.
 func ContentsOf(docs []intake.Document) [][]byte {
 	contents := make([][]byte, len(docs))
 	for i, doc := range docs {

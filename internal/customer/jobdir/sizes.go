@@ -24,7 +24,7 @@ type Sizes struct {
 // SizesOf measures a scanned input.
 func SizesOf(in *intake.Input) (sizes Sizes) {
 	for group := range in.Groups {
-		sizes.Add(in.GroupSize(group))
+		sizes.Add(in.Measure(group))
 	}
 	return sizes
 }
@@ -86,4 +86,14 @@ func (j *Job) SizeOf(sizes Sizes, groups []uint32) Size {
 		}
 	}
 	return size
+}
+
+// Minus takes b from a.
+func Minus(a, b Size) Size {
+	return Size{Groups: a.Groups - b.Groups, Documents: a.Documents - b.Documents, Bytes: a.Bytes - b.Bytes}
+}
+
+// Plus adds two sizes.
+func Plus(a, b Size) Size {
+	return Size{Groups: a.Groups + b.Groups, Documents: a.Documents + b.Documents, Bytes: a.Bytes + b.Bytes}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -55,7 +54,7 @@ func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 	})
 }
 
-// FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.
+// FinishKept is Finish for the groups of [jobdir.Job.Keep] alone. It needs no cluster.
 func (rd *Reader) FinishKept(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
 	return rd.finish(ctx, j, options, standing{
 		each:  func(_ context.Context, visit func(outcome) error) error { return eachKept(j, visit) },
@@ -124,7 +123,7 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 		return 0, err
 	}
 	runs, running := errgroup.WithContext(ctx)
-	runs.SetLimit(min(runtime.GOMAXPROCS(0), 16)) // each may use all the memory that a module is allowed.
+	runs.SetLimit(localRuns)
 	err = rows.each(ctx, func(o outcome) error {
 		if o.unlabelled() > 0 {
 			o.IDs = slices.Clone(o.IDs)

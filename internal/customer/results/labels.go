@@ -37,7 +37,7 @@ const (
 type Label struct {
 	ID    string
 	Label string
-	// Fields has a value for each of [Client.Fields], if the document has a label.
+	// Fields has a value for each of [Reader.Fields], if the document has a label.
 	Fields []function.Field
 	// Group is a place in the input. Groups that were Kept from the cluster follow all others.
 	Group   uint32

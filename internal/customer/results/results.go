@@ -44,7 +44,7 @@ type Result struct {
 
 // SealedResults yields the tasks of from's kind that are settled by now, in order, and stops after an error.
 // Start at GroupTask(0) or CombineTask(0). It needs no secret, so its groups have the cluster's
-// numbers: see [Job.InputGroup].
+// numbers: see [jobdir.Job.InputGroup].
 func (rd *Reader) SealedResults(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[SealedResult, error] {
 	return flatten(ctx, rd.pages(ctx, id, from))
 }

@@ -226,7 +226,7 @@ func (b *Book) fetchAll(ctx context.Context, uploads []api.Upload) []error {
 }
 
 func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byte, error) {
-	private := api.EnvelopeKey(derive(b.key, "sealing"))
+	private := privateOf(b.key)
 	errDamaged := api.Errorf(api.Damaged, "the cluster's list of the documents in job %s is damaged: tell the operator", upload.Job)
 	get := func(ctx context.Context, number int) ([]byte, error) {
 		number = at.ofPart(number)

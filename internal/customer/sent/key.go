@@ -40,9 +40,7 @@ func derive(key api.Secret, purpose string) api.Secret {
 	return api.Secret(must.Get(hkdf.Expand(sha256.New, key[:], "capline sent "+purpose, sha256.Size)))
 }
 
-func publicOf(key api.Secret) ident.Hash {
-	return api.EnvelopePublic(api.EnvelopeKey(derive(key, "sealing")))
-}
+func publicOf(key api.Secret) ident.Hash { return api.EnvelopePublic(privateOf(key)) }
 
 func (b *Book) fingerprintKey() api.Secret { return derive(b.key, "fingerprints") }
 

@@ -1,7 +1,6 @@
 package submit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +15,6 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
-
-// sentDir is the default for Options.SentDir, beside the jobs' folders.
-const sentDir = "sent"
 
 // An AlreadySent is the error of a Submit whose documents, or some of them, the customer has sent before. Its code is Refused.
 type AlreadySent struct {
@@ -37,62 +33,6 @@ func (e *AlreadySent) Error() string {
 }
 
 func (e *AlreadySent) Unwrap() error { return api.Errorf(api.Refused, "%s", e.Error()) }
-
-// SharedLogin returns the client's token with the customer's key in it, for colleagues and programs that submit from
-// elsewhere. Keep it from the operator. root is the folder of this machine's jobs, whose record it brings into the cluster.
-func (e *Engine) SharedLogin(ctx context.Context, root string) (string, error) {
-	book, err := e.OpenBook(ctx, root)
-	if err == nil {
-		err = book.EnsureKey(ctx)
-	}
-	if err == nil {
-		err = book.BringIn(ctx)
-	}
-	if err == nil {
-		err = book.ShareKept(ctx)
-	}
-	if err != nil {
-		return "", err
-	}
-	token := e.caller.Token()
-	token.Addrs = e.caller.ListedPlacers()
-	if token.Key, err = book.Key(); err != nil {
-		return "", err
-	}
-	return token.Encode(), nil
-}
-
-// OpenBook returns the record of what the customer has sent. root is the folder of the jobs.
-func (e *Engine) OpenBook(ctx context.Context, root string) (*sent.Book, error) {
-	book, err := sent.Open(ctx, cmp.Or(e.sentDir, filepath.Join(root, sentDir)), e.caller, e.keys)
-	if err != nil {
-		return nil, err
-	}
-	// A folder that cannot be read is some other job's trouble.
-	for _, id := range book.Earlier() {
-		if j, err := jobdir.OpenJob(filepath.Join(root, id.String())); err == nil && !j.Offered() {
-			book.Ignore(id)
-		}
-	}
-	for _, id := range book.Unlisted() {
-		if j, err := jobdir.OpenJob(filepath.Join(root, id.String())); err == nil {
-			if err := j.EnterIn(ctx, book); err != nil {
-				return nil, err
-			}
-		}
-	}
-	// A submit may have been interrupted just as its job opened. Without the key, only its folder can give its list.
-	if _, lacksKey := book.Key(); lacksKey != nil {
-		for id, isListed := range book.Listed() {
-			if list, err := jobdir.UnopenedList(root, id); isListed && !book.Has(id) && err == nil {
-				if err := book.Add(list); err != nil {
-					return nil, err
-				}
-			}
-		}
-	}
-	return book, jobdir.ListKept(ctx, root, book)
-}
 
 // An opening is one job's bid for the budget of its documents.
 type opening struct {

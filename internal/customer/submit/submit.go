@@ -38,14 +38,7 @@ func (e *Engine) Pass(ctx context.Context) (ident.Hash, error) {
 	return sent.Pass(ctx, e.sentDir, e.caller, e.keys)
 }
 
-// Submit opens the job, and then seals and uploads its groups, which are dealt as they arrive. It returns once all
-// have. After [Job.Seal] the input may be the zero Input.
-// progress may be nil. It is first called when the job is open, and never concurrently.
-//
-// Repeating Submit carries on an interrupted upload, or returns the job that is already there, which may have been cancelled.
-// It puts back any IDs that the folder lacks. Other documents than the job's give [ErrInputChanged]. A job that no fleet
-// could run, or that the ledgers have no memory for, is Refused before any group is uploaded.
-// So is one with documents that were sent before: see [AlreadySent] and [ErrNoKey]. One that lacks owners is opened and held.
+// Submit opens a job unless it is open, and then seals and uploads what the store lacks. The public client documents it.
 func (e *Engine) Submit(ctx context.Context, j *jobdir.Job, in jobdir.Input, progress func(jobdir.Progress)) (api.JobStatus, error) {
 	unlock, err := j.Lock()
 	if err != nil {

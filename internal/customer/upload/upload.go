@@ -187,6 +187,7 @@ func (u *Uploader) checkLedgers(ctx context.Context) error {
 	return nil
 }
 
+// RenewTicket fails once the job has ended.
 func (u *Uploader) RenewTicket(ctx context.Context) error {
 	prepared, err := api.Prepare.Call(ctx, u.caller, api.PrepareRequest{Secret: u.job.Record().Secret})
 	if err != nil {

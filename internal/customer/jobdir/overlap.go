@@ -1,31 +1,31 @@
-package cli
+package jobdir
 
 import (
 	"cmp"
 	"slices"
 
 	"capline/internal/customer/intake"
-	"capline/internal/customer/jobdir"
 	"capline/internal/customer/roll"
 )
 
 // An overlap is what some uploads have in common, as after --fresh-budget. A document that several have counts once.
 // Copies of a text in one upload are so many documents.
 type overlap struct {
-	jobs  []*jobdir.Job
+	jobs  []*Job
 	rolls []roll.Roll
 	// shared has the most copies of each text that any one upload has, if several have it.
 	shared map[uint64]int32
-	// repeats is what the sum of the uploads' sizes counts too often.
-	repeats jobdir.Size
-	// unknown tells that the uploads may share documents, and that their folders do not tell which.
-	unknown bool
+	// Repeats is what the sum of the uploads' sizes counts too often.
+	Repeats Size
+	// Unknown tells that the uploads may share documents, and that their folders do not tell which.
+	Unknown bool
 }
 
 // identityOf knows a blank document by its ID.
 func identityOf(s intake.Stamp) uint64 { return cmp.Or(s.Text, uint64(s.Checksum)) }
 
-func overlapOf(jobs []*jobdir.Job) (*overlap, error) {
+// OverlapOf goes by the jobs' rolls.
+func OverlapOf(jobs []*Job) (*overlap, error) {
 	o := &overlap{jobs: jobs, rolls: make([]roll.Roll, len(jobs)), shared: map[uint64]int32{}}
 	if len(jobs) < 2 {
 		return o, nil
@@ -41,7 +41,7 @@ func overlapOf(jobs []*jobdir.Job) (*overlap, error) {
 		if err != nil {
 			return nil, err
 		} else if o.rolls[i] = groups; groups == nil {
-			o.unknown, err = mayShare(jobs)
+			o.Unknown, err = mayShare(jobs)
 			return o, err
 		}
 		for group := range int(j.Terms().Groups) {
@@ -61,7 +61,7 @@ func overlapOf(jobs []*jobdir.Job) (*overlap, error) {
 		}
 		if most := slices.Max(copies); int(most) < n {
 			extra := int64(n) - int64(most)
-			o.shared[all[0].identity], o.repeats = most, plus(o.repeats, jobdir.Size{Documents: extra, Bytes: extra * int64(all[0].size)})
+			o.shared[all[0].identity], o.Repeats = most, Plus(o.Repeats, Size{Documents: extra, Bytes: extra * int64(all[0].size)})
 		}
 		all = all[n:]
 	}
@@ -69,8 +69,8 @@ func overlapOf(jobs []*jobdir.Job) (*overlap, error) {
 }
 
 // mayShare is for uploads of which some have no roll.
-func mayShare(jobs []*jobdir.Job) (bool, error) {
-	if slices.ContainsFunc(jobs, func(j *jobdir.Job) bool { return j.Input().FreshBudget() }) {
+func mayShare(jobs []*Job) (bool, error) {
+	if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Input().FreshBudget() }) {
 		return true, nil
 	}
 	seen := map[uint64]int32{}
@@ -86,8 +86,8 @@ func mayShare(jobs []*jobdir.Job) (bool, error) {
 	return false, nil
 }
 
-// repeatsIn is what the sum counts too often for an owner who was given these groups of each upload, by the cluster's numbers.
-func (o *overlap) repeatsIn(given [][]uint32) (repeats jobdir.Size) {
+// RepeatsIn is what the sum counts too often for an owner who was given these groups of each upload, by the cluster's numbers.
+func (o *overlap) RepeatsIn(given [][]uint32) (repeats Size) {
 	if len(o.shared) == 0 {
 		return repeats
 	}
@@ -99,15 +99,11 @@ func (o *overlap) repeatsIn(given [][]uint32) (repeats jobdir.Size) {
 			for _, s := range stamps {
 				if most, isShared := o.shared[identityOf(s)]; isShared {
 					if copies[identityOf(s)]++; copies[identityOf(s)] > most {
-						repeats = plus(repeats, jobdir.Size{Documents: 1, Bytes: int64(s.Size)})
+						repeats = Plus(repeats, Size{Documents: 1, Bytes: int64(s.Size)})
 					}
 				}
 			}
 		}
 	}
 	return repeats
-}
-
-func minus(a, b jobdir.Size) jobdir.Size {
-	return jobdir.Size{Groups: a.Groups - b.Groups, Documents: a.Documents - b.Documents, Bytes: a.Bytes - b.Bytes}
 }
