@@ -68,7 +68,8 @@ func (f Function) Load(ctx context.Context) (function.Program, error) {
 func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data function.DataFile) (r Function, err error) {
 	own := j.record.Terms.Function
 	asked := *cmp.Or(given, &own)
-	forModule := len(module) > 0 || !data.IsZero() || !asked.IsBuiltIn() || asked.MemoryMiB|asked.Seconds|asked.ResultBytes|asked.SummaryBytes != 0
+	forModule := len(module) > 0 || !data.IsZero() || !asked.IsBuiltIn() || asked.MemoryMiB|asked.Seconds|asked.SummaryBytes != 0 ||
+		asked.ResultBytes != 0 && !asked.Large
 	switch {
 	case !forModule:
 		if own.IsBuiltIn() {
