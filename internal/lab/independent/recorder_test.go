@@ -252,6 +252,7 @@ func (r *recorder) hooks(machine agent.Identity) agent.Hooks {
 }
 
 // noteEnvelope records the length of a steady machine's request, if that has one group's result.
+// It allows a fixed length for each task whose progress is told, since a placer knows what a machine holds.
 func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Letter) {
 	var inner exchange.Request
 	plain, err := channelOf(machine).OpenRequest(nil, request.Shard, request.Sealed)
@@ -261,7 +262,7 @@ func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Letter) {
 	if report := inner.Reports[0]; report.Failure == exchange.NoFailure && !report.Task.IsCombine() {
 		r.note(report.Job, func(j *Job) {
 			if !r.history.Unsteady[machine.Enrollment] {
-				j.Envelopes = append(j.Envelopes, Envelope{inner.Seq, report.Task, len(request.Sealed)})
+				j.Envelopes = append(j.Envelopes, Envelope{inner.Seq, report.Task, len(request.Sealed) - len(inner.Progress)*exchange.ProgressBytes})
 			}
 		})
 	}

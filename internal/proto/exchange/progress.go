@@ -15,9 +15,8 @@ const (
 	// AllDone is the Progress.Done of a task whose documents are all finished.
 	AllDone = math.MaxUint16
 
-	// A Progress has a fixed width after its name, since placers see a request's length.
-	progressFigures = 2 + 4 + 4
-	maxProgress     = 16 + binary.MaxVarintLen32 + progressFigures
+	// ProgressBytes is fixed, since placers see a request's length. They learn how many tasks are listed, which they dealt themselves.
+	ProgressBytes = 16 + 4 + 2 + 4 + 4
 )
 
 // Progress is how far an attempt has got, by the machine's word.
@@ -39,7 +38,7 @@ func Millis(d time.Duration) uint32 {
 func appendProgress(dst []byte, list []Progress) []byte {
 	dst = codec.AppendLen(dst, len(list))
 	for _, p := range list {
-		dst = binary.BigEndian.AppendUint16(codec.AppendUint(append(dst, p.Job[:]...), p.Task), p.Done)
+		dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(append(dst, p.Job[:]...), uint32(p.Task)), p.Done)
 		dst = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(dst, p.WorkedMillis), p.LeftMillis)
 	}
 	return dst
@@ -47,12 +46,10 @@ func appendProgress(dst []byte, list []Progress) []byte {
 
 func readProgress(r *codec.Reader, list []Progress) []Progress {
 	for range r.Len(MaxHeld) {
-		var name Name
-		var b [progressFigures]byte
-		r.Fill(name.Job[:])
-		name.Task = codec.Uint[ident.Task](r)
+		var b [ProgressBytes]byte
 		r.Fill(b[:])
-		list = append(list, Progress{name, binary.BigEndian.Uint16(b[:]), binary.BigEndian.Uint32(b[2:]), binary.BigEndian.Uint32(b[6:])})
+		name := Name{ident.Job(b[:16]), ident.Task(binary.BigEndian.Uint32(b[16:]))}
+		list = append(list, Progress{name, binary.BigEndian.Uint16(b[20:]), binary.BigEndian.Uint32(b[22:]), binary.BigEndian.Uint32(b[26:])})
 	}
 	return list
 }
