@@ -120,7 +120,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case p.Mustering:
 		return "the servers have just started, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost, or have had a minute to. Every shard must have a leader for that"
 	case p.NoKey:
-		return "the ledger cannot read the job's key from the blob store"
+		return "the ledger cannot read the job's key from the blob store; if that is lost, repeat the command that submitted the job"
 	case p.Shunned:
 		return "machines that were dealt the job's tasks cannot open its input or start its function, and take no more for now: its groups may have been sealed under another secret, or changed in the store"
 	case p.Unproven:

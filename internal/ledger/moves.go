@@ -10,28 +10,40 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/replica"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 )
 
-// takeOver makes the config's move, if it has one that is not made yet. Until it returns nil this host answers nobody,
-// so a move whose host never starts has changed nothing.
+// takeOver makes the config's move or resumption, if it has one that is not made yet. Until it returns nil this host
+// answers nobody, so a folder whose host never starts has changed nothing.
 func (n *node) takeOver(ctx context.Context) error {
-	for logged := ""; n.config.Move != nil && !n.hasMoved(); {
-		err := n.tryMove(ctx)
-		if err == nil {
-			break
-		} else if errors.Is(err, replica.ErrMoved) || errors.Is(err, replica.ErrRetired) {
+	for logged := ""; ; {
+		err := n.tryTakingOver(ctx)
+		if err == nil || errors.Is(err, replica.ErrMoved) || errors.Is(err, replica.ErrRetired) || errors.Is(err, setup.ErrOutrun) {
 			return err
 		}
 		if err.Error() != logged {
 			logged = err.Error()
-			n.log.Warn("this host cannot take the ledger's number over yet", "because", err)
+			n.log.Warn("this host cannot take over yet", "because", err)
 		}
 		if !sleep.For(ctx, layoutEvery) {
 			return ctx.Err()
 		}
 	}
-	if self, _ := n.mesh.Layout().Node(n.config.Node); n.config.Move != nil && self.Addr != n.config.Move.Addr && self.ID != 0 {
+}
+
+func (n *node) tryTakingOver(ctx context.Context) error {
+	switch {
+	case n.config.Resumes != nil:
+		return n.config.ClaimResumption(ctx, n.store, n.host.Marks())
+	case n.config.Move == nil:
+		return nil
+	case !n.hasMoved():
+		if err := n.tryMove(ctx); err != nil {
+			return err
+		}
+	}
+	if self, listed := n.mesh.Layout().Node(n.config.Node); listed && self.Addr != n.config.Move.Addr {
 		return replica.ErrMoved // Another host was given the same generation, and started first.
 	}
 	return nil

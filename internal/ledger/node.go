@@ -177,6 +177,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.seekWarmth(serving) })
+	tasks.Go(func() { n.weighLeads(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.adoptPlacers(serving) })
 	tasks.Go(func() { n.admission.Run(serving) })

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/setup"
@@ -61,6 +62,8 @@ func (r *rig) startRestored(restored string) {
 	r.Mesh, err = config.Dial()
 	check(r.t, err)
 }
+
+func (r *rig) resumed() bool { return must.Get(setup.LoadLedger(r.Ledgers[0].Config)).Resumes != nil }
 
 func (r *rig) checkEndedWith(job *client.Job, seen map[ident.Task]string, state client.State) {
 	status, err := r.customer.Status(r.t.Context(), job.ID())
@@ -271,7 +274,13 @@ func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	r.capline("backup", backup, "--salvage", survivor.Config)
 	r.restore(backup)
-	r.checkEndedWith(running, seen, client.Cancelled)
+	state := client.Cancelled
+	if r.resumed() { // The disk happens to reach every mark.
+		_, err = r.customer.Wait(t.Context(), running.ID())
+		check(t, err)
+		state = client.Finished
+	}
+	r.checkEndedWith(running, seen, state)
 	_, err = r.runJob()
 	check(t, err)
 }

@@ -29,6 +29,8 @@ type Damage struct {
 type salvage struct {
 	survivors []setup.LedgerConfig
 	damaged   []Damage
+	// tails has the end of the log that each group was taken from.
+	tails tails
 }
 
 // Salvage makes a backup in dir from the disks of stopped ledgers, for a cluster that can no longer form a quorum.
@@ -46,7 +48,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			return Label{}, fmt.Errorf("ledger %d is running on %s: stop it, or back up a cluster that works with --config", config.Node, config.Data)
 		}
 	}
-	disks := &salvage{survivors: survivors}
+	disks := &salvage{survivors: survivors, tails: tails{}}
 	found, _, err := furthest(disks, layout.Directory, migrate.NewDirectory, func(migrate.Directory) bool { return true })
 	if err != nil {
 		return Label{}, err
@@ -54,7 +56,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	var leftOut []ident.Shard
 	label, err := write(dir, survivors[0].Vault(), found.Layout().ReadyShards(), func(f folder, group ident.Shard) error {
 		if group == layout.Directory {
-			return errors.Join(f.save(group, found.Snapshot()), f.saveCopies(survivors))
+			return errors.Join(f.save(group, found.Snapshot()), f.saveCopies(survivors), f.saveTails(disks.tails))
 		}
 		state, disk, err := furthest(disks, group, newShardCopy, func(s shardCopy) bool {
 			s.Convert()
@@ -65,6 +67,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		}
 		if state.aheadOf(found.State) {
 			state, leftOut = emptyShard(), append(leftOut, group)
+			delete(disks.tails, group)
 		}
 		return errors.Join(state.doubtEnds(disk, group, found.State), f.save(group, state.Snapshot()))
 	})
@@ -135,7 +138,7 @@ func furthest[T any, S replica.Machine[T]](disks *salvage, group ident.Shard, em
 			rank[0] = 1
 		}
 		if err == nil && slices.Compare(rank, most) > 0 {
-			best, from, most = state, config, rank
+			best, from, most, disks.tails[group] = state, config, rank, found.Tail
 		}
 		if found.Damage != "" {
 			held, err := replica.Groups(config.GroupsDir())

@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -53,11 +54,46 @@ func (v *Vault) Wrap(ctx context.Context, secret keys.JobSecret, input ...keys.J
 	if err := v.store.Put(ctx, v.jobKeyAt(id, name), bytes.NewReader(key), jobKeySize); err != nil {
 		return nil, fmt.Errorf("the blob store did not take the job's key: %w", err)
 	}
-	plain := secret[:]
+	return v.wrap(append([]byte{wrapVersion}, name...), key, secret, input), nil
+}
+
+func (v *Vault) wrap(before, key []byte, secret keys.JobSecret, input []keys.JobSecret) []byte {
+	id, plain := secret.ID(), secret[:]
 	for _, more := range input {
 		plain = append(plain, more[:]...)
 	}
-	return v.wrapper(key).Seal(append([]byte{wrapVersion}, name...), nil, plain, id[:]), nil
+	return v.wrapper(key).Seal(before, nil, plain, id[:])
+}
+
+// mendedAt holds a job key and then the secrets under it, for a job whose own key is lost. It lies where that did, and so ends as that would.
+func (v *Vault) mendedAt(id ident.Job) string { return v.ownKeys() + id.String() + "/mended" }
+
+// HasKey reports whether the store has a key of a job that is not cut short.
+func (v *Vault) HasKey(ctx context.Context, id ident.Job) (bool, error) {
+	for info, err := range v.store.List(ctx, v.ownKeys()+id.String()) {
+		if err != nil || info.Size >= jobKeySize {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// Mend is Wrap for a running job whose key the store has lost.
+func (v *Vault) Mend(ctx context.Context, secret keys.JobSecret, input ...keys.JobSecret) error {
+	key := make([]byte, jobKeySize)
+	rand.Read(key)
+	mended := v.wrap(key, key, secret, input)
+	return v.store.Put(ctx, v.mendedAt(secret.ID()), bytes.NewReader(mended), int64(len(mended)))
+}
+
+func (v *Vault) readMended(ctx context.Context, order *job.Order) (key, sealed []byte, found bool) {
+	size := jobKeySize + firstWrapSize
+	if order.Rerun != nil {
+		size += secretSize
+	}
+	mended := make([]byte, size)
+	err := v.store.ReadAt(ctx, v.mendedAt(order.ID), mended, 0)
+	return mended[:jobKeySize], mended[jobKeySize:], err == nil
 }
 
 // unwrap returns the secrets that Wrap was given, in order.
@@ -66,10 +102,14 @@ func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.Jo
 	sealed := order.WrappedSecret
 	if len(sealed) > firstWrapSize && sealed[0] == wrapVersion {
 		stored, err := v.read32(ctx, v.jobKeyAt(order.ID, sealed[1:1+nameSize]))
-		if err != nil {
+		found := err == nil
+		key, sealed = stored[:], sealed[1+nameSize:]
+		if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) {
+			key, sealed, found = v.readMended(ctx, order)
+		}
+		if !found {
 			return nil, fmt.Errorf("cannot read the key of job %s from the blob store: %w", order.ID, err)
 		}
-		key, sealed = stored[:], sealed[1+nameSize:]
 	}
 	plain, err := v.wrapper(key).Open(nil, nil, sealed, order.ID[:])
 	if err != nil {

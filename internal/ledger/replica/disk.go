@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/wire"
 )
 
 const groupPrefix = "group-"
@@ -31,9 +32,18 @@ func groupPath(dir string, group GroupID) string {
 // while a fresh read of another group says that it is being made, and give it work
 // only after that has ended. A late Create then leaves merely an old disk.
 func Create(dir string, group GroupID, members []Member, initial io.Reader) error {
+	return CreateAt(dir, group, members, initial, Point{})
+}
+
+// A Point names one entry of a group's log.
+type Point = wire.Point
+
+// CreateAt is Create for new members of a group that has a mark, at from. The state must have every entry up to that.
+// They share nothing with the old members but the mark, and whichever side moves it first leaves the other behind for good.
+func CreateAt(dir string, group GroupID, members []Member, initial io.Reader, from Point) error {
 	folder, err := store.MakeDir(groupPath(dir, group))
 	if err == nil {
-		err = store.Create(folder, members, initial)
+		err = store.CreateAt(folder, members, initial, from)
 	}
 	if err != nil {
 		return fmt.Errorf("create group %d: %w", group, err)

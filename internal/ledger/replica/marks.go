@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -116,6 +117,22 @@ func (c *markCell) Load() (wire.Mark, string, error) {
 		stored.err = c.checkUnmoved(stored.mark.Fence)
 	}
 	return stored.mark, string(stored.version), stored.err
+}
+
+// Point returns the last entry that a group has committed, which is zero if it has no mark.
+func (m Marks) Point(ctx context.Context, group GroupID) (Point, error) {
+	mark, _, err := m.cell(group).peek(ctx)
+	return Point{Position: mark.Position, Digest: mark.Digest}, err
+}
+
+// peek reads a mark for a caller that is no replica. Its version is zero if there is none.
+func (c *markCell) peek(ctx context.Context) (wire.Mark, blob.Version, error) {
+	value, version, err := c.Store.Load(ctx, c.key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return wire.Mark{}, "", nil
+	}
+	mark, unusable := c.decode(value)
+	return mark, version, cmp.Or(err, unusable)
 }
 
 func (c *markCell) load(ctx context.Context) (mark wire.Mark, version blob.Version, err error) {

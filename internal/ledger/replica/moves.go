@@ -74,12 +74,8 @@ func (c *markCell) checkUnmoved(fence uint64) error {
 // Unseat costs a group an election, so that no replica can write its mark before it has read it again.
 func (m Marks) Unseat(ctx context.Context, group GroupID) error {
 	c := m.cell(group)
-	value, version, err := m.Store.Load(ctx, c.key)
-	if errors.Is(err, blob.ErrNotFound) {
-		return nil
-	}
-	mark, unusable := c.decode(value)
-	if err = cmp.Or(err, unusable); err == nil {
+	mark, version, err := c.peek(ctx)
+	if err == nil && version != "" {
 		_, err = c.unseat(ctx, mark, version)
 	}
 	return err

@@ -48,6 +48,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 	operator, placers := api.NewSecret(), foundPlacers(state, plan)
 	state.Rehearse(operator.Hash())
 	config.Incarnation, config.Layout, config.PublicPlacers = newIncarnation(), state.Layout(), plan.PlacerAddrs()
+	config.Resumes = nil
 	var first bytes.Buffer
 	if err := state.Snapshot()(&first); err != nil {
 		return err
@@ -55,7 +56,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 	states[layout.Directory] = first.Bytes()
 	return WriteFolder(dir, func(dir string) error {
 		return errors.Join(
-			writeLedgers(dir, config, states, newStore),
+			writeLedgers(dir, config, states, nil, newStore),
 			writePlacers(dir, config, plan, placers),
 			config.writeToken(filepath.Join(dir, OperatorTokenName), api.Operator, operator),
 		)

@@ -122,7 +122,7 @@ func (l *Layout) bringIn(place, defaultZone string) (NodeID, error) {
 		l.Nodes[i].Leaving, l.Nodes[i].Zone = false, cmp.Or(zone, l.Nodes[i].Zone, defaultZone)
 		return l.Nodes[i].ID, nil
 	}
-	err = l.appendNode(zone, addr)
+	err = l.appendNode(cmp.Or(zone, defaultZone), addr)
 	return l.LastNode, err
 }
 

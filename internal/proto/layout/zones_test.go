@@ -37,6 +37,7 @@ func TestANewClusterOutlastsAnyZoneAndIsEvenWithinEach(t *testing.T) {
 	for letters, replicas := range map[string]int{"abc": 3, "aabbcc": 3, "aaabbcc": 3, "aaaabc": 3, "abcabcabc": 3, "aabbccdd": 3, "aabbc": 5, "aaaabbbbcccc": 5, "aaabcd": 5} {
 		l := must.Get(New(inZones(letters), replicas))
 		checkRule(t, l)
+		checkRule(t, must.Get(l.Replace(1, "x:1")))
 		for _, a := range l.Nodes {
 			for _, b := range l.Nodes {
 				if a.Zone == b.Zone && l.held(a.ID) > l.held(b.ID)+1 || l.led(a.ID) > l.led(b.ID)+2 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/wire"
 )
 
 // Salvaged says how far a folder's log went.
@@ -12,6 +13,8 @@ type Salvaged struct {
 	Term, Index uint64
 	// Damage says why the folder is known to have held more.
 	Damage string
+	// Tail has the last entry that is known to be committed, and all after it. So the log holds the mark if that is among them.
+	Tail []wire.Point
 }
 
 // Salvage loads into machine all that a folder holds, changing nothing on disk. Unless it is to take only what is
@@ -40,5 +43,10 @@ func Salvage[T any](fs store.FS, machine Machine[T], committed bool) (Salvaged, 
 		a.apply(entries, nil)
 		next += uint64(len(entries))
 	}
-	return Salvaged{last.Term, last.Index, disk.Lost}, nil
+	found := Salvaged{Term: last.Term, Index: last.Index, Damage: disk.Lost}
+	for index := max(disk.Snapshot.Index, disk.Hard.Commit); index <= end; index++ {
+		term, _ := disk.Log.Term(index)
+		found.Tail = append(found.Tail, wire.Point{Position: wire.Position{Term: term, Index: index}, Digest: disk.Log.Digest(index)})
+	}
+	return found, nil
 }

@@ -35,7 +35,7 @@ func TestASalvageTellsWhatIsSurelyCommittedFromTheRest(t *testing.T) {
 	}
 	for committed, want := range map[bool]string{true: "deal ", false: "deal cancel"} {
 		var machine commands
-		if found, err := Salvage(dir, &machine, committed); err != nil || machine.applied != want || found != (Salvaged{term, first.Index + 2, ""}) {
+		if found, err := Salvage(dir, &machine, committed); err != nil || machine.applied != want || found.Term != term || found.Index != first.Index+2 || found.Damage != "" {
 			t.Errorf("the salvage gives %q, %+v and %v, and not %q", machine.applied, found, err, want)
 		}
 	}

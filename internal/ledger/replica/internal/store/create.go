@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -21,6 +22,11 @@ const FirstIndex = 1
 // Create writes a group's first snapshot. The lineage is a hash of what it holds,
 // so members that were created differently refuse each other.
 func Create(fs FS, members []wire.Member, initial io.Reader) error {
+	return CreateAt(fs, members, initial, wire.Point{})
+}
+
+// CreateAt is Create for a group whose log goes on from a point, unless that is zero.
+func CreateAt(fs FS, members []wire.Member, initial io.Reader, from wire.Point) error {
 	if err := checkMembers(members); err != nil {
 		return err
 	}
@@ -32,8 +38,8 @@ func Create(fs FS, members []wire.Member, initial io.Reader) error {
 		return ErrExists
 	}
 	members = slices.SortedFunc(slices.Values(members), func(a, b wire.Member) int { return int(a.Node) - int(b.Node) })
-	start := wire.Position{Term: 1, Index: FirstIndex}
-	first := Snapshot{Position: start, Membership: wire.Membership{Position: start, Voters: members}}
+	start := cmp.Or(from.Position, wire.Position{Term: 1, Index: FirstIndex})
+	first := Snapshot{Position: start, Digest: from.Digest, Membership: wire.Membership{Position: start, Voters: members}}
 	// The header needs the hash, and initial can be read only once.
 	const spoolName = partialPrefix + "initial"
 	spool, err := fs.Create(spoolName)

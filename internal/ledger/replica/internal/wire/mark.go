@@ -15,6 +15,12 @@ type Mark struct {
 	Digest Digest
 }
 
+// A Point names one entry of one history.
+type Point struct {
+	Position
+	Digest Digest
+}
+
 // A Digest covers an entry and the earlier ones of its term. A leader that is resumed from a snapshot of its machine
 // can write two entries at one position, and only their digests tell them apart.
 //

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"capline/internal/ledger/replica"
+	"capline/internal/ledger/restore"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// A salvage whose every log reaches its mark has all that the cluster ever confirmed. Restoring it branches no history,
+// so it founds no incarnation and ends no job: see setup.Resumption.
+
+const marksWithin = time.Minute
+
+// tails has, by group, the entries at which its mark may stand if the salvage lacks nothing.
+type tails map[ident.Shard][]replica.Point
+
+func (f folder) tailsFile() sealedFile {
+	return sealedFile{f.vault, filepath.Join(f.dir, "tails.sealed"), fmt.Sprintf("backup %s, tails of %s", f.ID, f.vault.Incarnation())}
+}
+
+func (f folder) saveTails(t tails) error {
+	return f.tailsFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(t) })
+}
+
+// reachedMarks returns the marks of the next layout's groups, or why the salvage cannot be shown to reach them.
+func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (map[ident.Shard]replica.Point, error) {
+	var held tails
+	if err := r.folder.tailsFile().load(func(text io.Reader) error { return json.NewDecoder(text).Decode(&held) }); err != nil {
+		return nil, errors.New("the salvage is damaged, or a restore has come between it and this config")
+	}
+	if !r.directory.HasBegun() || r.directory.Closed() || r.directory.IsRolledBack() {
+		return nil, errStopped
+	}
+	store, err := config.OpenStore()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), marksWithin)
+	defer cancel()
+	marks, err := setup.ReadMarks(ctx, restore.Marks(store, config.Vault()), next)
+	if errors.Is(err, replica.ErrRetired) {
+		return nil, errors.New("the cluster has been restored since this config was written")
+	} else if err != nil {
+		return nil, fmt.Errorf("the blob store does not show what was confirmed in %w", err)
+	}
+	for _, group := range r.folder.Groups {
+		if !slices.Contains(held[group], marks[group]) {
+			return nil, fmt.Errorf("the salvage lacks what was last confirmed in %s", layout.GroupName(group))
+		}
+	}
+	return marks, nil
+}
+
+var errStopped = errors.New("the cluster had been rolled back, or had yet to open")
+
+// prepareToResume takes the shards' states as they are, and returns their marks. Its error says why the jobs cannot go on.
+func (r *restorer) prepareToResume(config setup.LedgerConfig, next layout.Layout) (map[ident.Shard]replica.Point, error) {
+	marks, err := r.reachedMarks(config, next)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range next.ReadyShards() {
+		shard := emptyShard() // One that the salvage lacks has never had a job.
+		if slices.Contains(r.folder.Groups, group) {
+			if shard, err = r.loadShard(group); err != nil {
+				return nil, err
+			}
+		}
+		if shard.kernel.RolledBack() {
+			return nil, errStopped
+		}
+		if err := r.keep(group, shard.kernel.Snapshot()); err != nil {
+			return nil, err
+		}
+	}
+	return marks, nil
+}
+
+func (r *restorer) resume(dir string, config setup.LedgerConfig, next layout.Layout, marks map[ident.Shard]replica.Point) (Restored, error) {
+	former := r.directory.Layout()
+	next = next.Succeeding(former)
+	r.directory.Resume(next)
+	err := r.keep(layout.Directory, r.directory.Snapshot())
+	if err == nil {
+		err = setup.Resume(dir, config, former.Nodes, next, r.states, marks)
+	}
+	if err != nil {
+		return Restored{}, err
+	}
+	return Restored{Taken: r.folder.Taken, Layout: next, Registered: true, Resumed: true}, r.folder.handOutCopies(dir)
+}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"context"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/rpc"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/keys"
+)
+
+// mendKey gives the ledgers a running job's secret again, if the blob store has lost its key.
+func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.SubmitRequest) error {
+	id := bound.Order.ID
+	if bound.Place != directory.Live {
+		return nil
+	}
+	if has, err := c.Vault.HasKey(ctx, id); has || err != nil {
+		return err
+	}
+	var input []keys.JobSecret
+	if rerun := bound.Order.Rerun; rerun != nil {
+		if input = append(input, keys.JobSecret(request.Input)); input[0].ID() != rerun.Input {
+			return api.Errorf(api.Invalid, "the rerun does not fit the documents of job %s", rerun.Input)
+		}
+	}
+	if ended, err := c.hasEnded(ctx, id); ended || err != nil {
+		return err
+	}
+	if err := c.Vault.Mend(ctx, keys.JobSecret(request.Secret), input...); err != nil {
+		return err
+	}
+	c.Logger.Warn("the blob store had lost a job's key, and its customer has given the secret again", "job", id)
+	ended, err := c.hasEnded(ctx, id)
+	if ended { // Its shard may have destroyed its keys just before this one came.
+		return c.Vault.DestroyKey(ctx, id)
+	}
+	return err
+}
+
+func (c *caller) hasEnded(ctx context.Context, id ident.Job) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
+	defer cancel()
+	_, found, err := c.ask(ctx, id, query{})
+	return err == nil && found.Status.State.Ended(), err
+}

@@ -1,0 +1,103 @@
+//go:build unix
+
+package ledger_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/cli/localcluster"
+)
+
+func (r *rig) salvage() (backup string) {
+	backup = filepath.Join(r.t.TempDir(), "backup")
+	args := []string{"backup", backup}
+	for _, p := range r.Ledgers {
+		p.Kill()
+		args = append(args, "--salvage", p.Config)
+	}
+	r.capline(args...)
+	return backup
+}
+
+func (r *rig) checkRefusesToStart(folder, because string) {
+	r.t.Helper()
+	if out, code := r.try("ledger", "--config", folder, "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"); code == 0 || !strings.Contains(out, because) {
+		r.t.Errorf("%s exits with %d:\n%s", folder, code, out)
+	}
+}
+
+func TestASalvageThatReachesItsMarksLosesNoJobAndServesOnlyOnce(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	job, seen := r.halfRun()
+	backup, former := r.salvage(), filepath.Join(t.TempDir(), "former")
+	check(t, os.CopyFS(former, os.DirFS(filepath.Dir(r.Ledgers[0].Config))))
+	twin := r.writeRestored(backup)
+	r.restore(backup)
+	r.finish(job)
+	r.checkEndedWith(job, seen, client.Finished)
+
+	r.checkRefusesToStart(former, "has moved to another host")
+	r.checkRefusesToStart(filepath.Join(twin, "ledger-1"), "have run since")
+	if r.restore(r.salvage()); !r.resumed() {
+		t.Error("a second salvage was not resumed")
+	}
+	if r.restore(backup); r.resumed() {
+		t.Error("a salvage that the marks have passed was resumed")
+	}
+	r.checkEndedWith(job, seen, client.Finished)
+}
+
+func TestARestoredSalvageLeavesAloneTheLedgersThatRanOn(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	restored := r.writeRestored(r.salvage())
+	r.whileDown(func() {})
+	r.startFleet()
+	r.checkRefusesToStart(filepath.Join(restored, "ledger-1"), "have run since")
+	r.whileDown(func() {})
+	_, err := r.runJob()
+	check(t, err)
+}
+
+func TestASalvageHidesNoRollback(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	job := r.waitingJob()
+	var rollBack func()
+	r.whileDown(func() { rollBack = r.keep(append(r.disks(), blobs)...) })
+	r.finish(job)
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	rollBack()
+	since := time.Now()
+	if r.startRestored(r.writeRestored(r.salvage())); !r.resumed() {
+		t.Fatal("the salvage was not resumed")
+	}
+	r.awaitStatus("a machine has proved")
+	r.checkHalted(job, since, "a machine has proved")
+}
+
+func TestARepeatedSubmitMendsALostKeyUntilTheJobEnds(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	job := r.waitingJob()
+	repeat := func() {
+		_, err := r.customer.Submit(t.Context(), job, documents(rigGroups), nil)
+		check(t, err)
+	}
+	noKey := func() bool { return len(must.Get(filepath.Glob(filepath.Join(blobs, "keys/*/*/*/*")))) == 0 }
+	r.whileDown(func() { check(t, os.RemoveAll(filepath.Join(blobs, "keys"))) })
+	if repeat(); noKey() {
+		t.Fatal("the store has no key")
+	}
+	r.finish(job)
+	r.await("the new key to be destroyed", noKey)
+	if repeat(); !noKey() {
+		t.Error("an ended job has a key again")
+	}
+}
