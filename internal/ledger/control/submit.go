@@ -87,7 +87,9 @@ func (c *caller) submit(ctx context.Context, request api.SubmitRequest) (api.Job
 	switch {
 	case err != nil:
 	case bound != nil:
-		err = bound.Repeats(c.id, request.Manifest)
+		if err = bound.Repeats(c.id, request.Manifest); err == nil {
+			err = c.mendKey(ctx, bound, request)
+		}
 	default:
 		err = c.bind(ctx, id, request)
 		if refusal, sure := errors.AsType[*api.Error](rpc.Coded(err)); sure && refusal.Code != api.Unavailable {
