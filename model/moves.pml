@@ -13,7 +13,7 @@
  *
  * Each of these removes one part of the rule, and must make the check fail.
  *   NO_GENERATION  a host uses a mark without looking for a later generation of its number
- *   LOOK_FIRST     it looks before it reads the mark, and not after
+ *   LOOK_ONCE      it looks as it starts, and not after each new fence
  *   NO_UNSEAT      a move leaves the mark as it is
  *   NO_REFUSAL     peers hear a generation that they know to be old
  *   ANY_LOG        a new host leads before its log reaches the mark
@@ -32,59 +32,65 @@
 #define LEN(p)        ((p) == 0 -> 0 : ((p) < 4 -> 1 : 2))
 #define EXTENDS(p, q) (((p) & ((1 << 2 * LEN(q)) - 1)) == (q))
 
-/* In the blob store. The fence and the log together are the mark's version. */
-byte fence, marked;
-byte claimed;
+/* In the blob store. */
+byte marked, claimed;
 
 byte moved;                /* the numbers whose moves are complete */
-byte committed, elections;
+byte elections;
 
 byte log[HOSTS];
 byte leads[HOSTS];         /* the election that it won */
 byte knows[HOSTS];         /* the moves that it has heard of */
-byte seenFence[HOSTS], seenLog[HOSTS];
-bool looked[HOSTS];        /* for a later generation, since it saw that fence */
-bool stopped[HOSTS];
 
-#define RUNS(h)     (!stopped[h] && ((h) < 3 || (moved & BIT(NUMBER(h)))))
+/* Sets of hosts: those that have seen the mark's version, and its fence, and have looked for a later generation since. */
+byte hasVersion, hasFence, looked;
+
+#define RUNS(h)     ((h) < 3 || (moved & BIT(NUMBER(h))))
 #define SHUT_OUT(h, by) (IS_OLD(h) && ((by) & BIT(h)))
-#define MAY_SWAP(h) (looked[h] && seenFence[h] == fence && seenLog[h] == marked)
+#define MAY_SWAP(h) (looked & hasVersion & BIT(h))
 #ifdef NO_REFUSAL
 #define HEARS(h, g) (RUNS(h) && RUNS(g))
 #else
 #define HEARS(h, g) (RUNS(h) && RUNS(g) && !SHUT_OUT(g, knows[h]))
 #endif
 #ifdef ANY_LOG
-#define HOLDS_MARK(h) ((h) > 2 || EXTENDS(log[h], seenLog[h]))
+#define HOLDS_MARK(h) ((h) > 2 || EXTENDS(log[h], marked))
 #else
-#define HOLDS_MARK(h) EXTENDS(log[h], seenLog[h])
+#define HOLDS_MARK(h) EXTENDS(log[h], marked)
 #endif
+#ifdef NO_GENERATION
+#define UNMOVED(h) true
+#else
+#define UNMOVED(h) !SHUT_OUT(h, claimed)
+#endif
+
+inline fence(writers) {
+  hasVersion = writers; hasFence = writers;
+#ifndef LOOK_ONCE
+  looked = looked & (writers);   /* its next read would clear it, so this only merges states */
+#endif
+}
 
 proctype alone(byte h) {
   do
-  :: d_step {   /* read the mark */
-       RUNS(h) ->
+  :: d_step {   /* read the mark; only an old host's look can fail, so the others take that step with the next */
+       IS_OLD(h) ->
        if
-       :: seenFence[h] != fence ->
-#ifndef LOOK_FIRST
-            looked[h] = false;
+       :: !(hasFence & BIT(h)) ->
+#ifndef LOOK_ONCE
+            looked = looked & ~BIT(h);
 #endif
             leads[h] = 0
        :: else
        fi;
-       seenFence[h] = fence; seenLog[h] = marked }
+       hasVersion = hasVersion | BIT(h); hasFence = hasFence | BIT(h) }
 
-  :: d_step {   /* look for a later generation */
-       RUNS(h) && !looked[h] ->
-#ifndef NO_GENERATION
-       stopped[h] = SHUT_OUT(h, claimed);
-#endif
-       looked[h] = true }
+  :: d_step { IS_OLD(h) && UNMOVED(h) -> looked = looked | BIT(h) }
 
   :: d_step {   /* win an election, and fence the mark */
-       RUNS(h) && elections < ELECTIONS && HOLDS_MARK(h) && MAY_SWAP(h) ->
+       RUNS(h) && elections < ELECTIONS && HOLDS_MARK(h) && (!IS_OLD(h) || MAY_SWAP(h)) ->
        assert(!SHUT_OUT(h, moved));
-       elections++; fence++; leads[h] = elections; seenFence[h] = fence }
+       elections++; leads[h] = elections; looked = looked | BIT(h); fence(BIT(h)) }
 
   :: d_step { leads[h] != 0 && LEN(log[h]) < ENTRIES -> log[h] = log[h] | leads[h] << 2 * LEN(log[h]) }
 
@@ -93,7 +99,7 @@ proctype alone(byte h) {
   :: d_step {   /* unseat the group, which completes the move */
        h > 2 && (claimed & ~moved & BIT(NUMBER(h))) ->
 #ifndef NO_UNSEAT
-       fence++;
+       fence(0);
 #endif
        moved = moved | BIT(NUMBER(h)); knows[h] = BIT(NUMBER(h)) }
 
@@ -108,8 +114,8 @@ proctype pair(byte h; byte g) {
   :: d_step {   /* mark the log on a second number's word, and so commit it */
        leads[h] != 0 && HEARS(h, g) && log[h] != marked && EXTENDS(log[g], log[h]) && MAY_SWAP(h) ->
        assert(!SHUT_OUT(h, moved) && !SHUT_OUT(g, knows[h]));
-       assert(EXTENDS(log[h], committed));
-       committed = log[h]; marked = log[h]; seenLog[h] = marked }
+       assert(EXTENDS(log[h], marked));
+       marked = log[h]; hasVersion = BIT(h) }
   od
 }
 
