@@ -35,6 +35,7 @@ The function and the terms are JOB's, but for those that you give. With --failed
 label are run, and the rerun's results include JOB's for the rest.
 ` + jobHelp,
 		Example: `  capline rerun mail --function second.wasm --name mail-2 --wait
+  capline rerun mail --params better-prompt.json
   capline rerun mail --dry-run
   capline rerun mail-2 --failed --function mended.wasm
   capline rerun mail-2 --failed --function-memory 1024`,
@@ -70,7 +71,8 @@ label are run, and the rerun's results include JOB's for the rest.
 	set.BoolVar(&flags.dryRun, "dry-run", false, "only say whether the owners have room for it")
 	flags.run.addTo(cmd)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
-	cmd.MarkFlagsMutuallyExclusive("function", "built-in")
+	cmd.MarkFlagsMutuallyExclusive("function", "built-in", "model")
+	cmd.MarkFlagsMutuallyExclusive("params", "built-in")
 	cmd.MarkFlagsMutuallyExclusive("data", "built-in")
 	a.addTokenFlag(cmd)
 	return cmd
@@ -126,8 +128,12 @@ func (f rerunFlags) optionsFor(job *jobdir.Job) (options submit.RerunOptions, er
 	if options = f.options; f.given("no-combine") {
 		options.NoCombine = &f.noCombine
 	}
-	options.Function = f.run.changes(f.given)
-	if switched := f.builtIn || f.given("cost"); switched || f.run.path == "" && job.Terms().Function.IsBuiltIn() {
+	named, err := f.run.open()
+	if err != nil {
+		return options, err
+	}
+	options.Function, options.Module, options.Data, options.Params = changesOf(named), named.Module, named.Data, named.Params
+	if switched := f.builtIn || f.given("cost"); switched || !f.run.namesModule() && job.Terms().Function.IsBuiltIn() {
 		if err := f.run.checkBuiltIn(); err != nil {
 			return options, err
 		} else if options.Function != nil {
@@ -136,6 +142,5 @@ func (f rerunFlags) optionsFor(job *jobdir.Job) (options submit.RerunOptions, er
 			options.Function = &client.Function{Cost: f.run.cost}
 		}
 	}
-	options.Module, options.Data, err = f.run.open()
-	return options, err
+	return options, nil
 }

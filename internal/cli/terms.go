@@ -88,7 +88,7 @@ func (f termsFlags) jobOptions(ctx context.Context, input *inputFlags) (jobdir.O
 		return options, err
 	}
 	input.readFor(chosen.program)
-	options.Function, options.Module, options.Data = chosen.Spec, chosen.Module, chosen.Data
+	options.Function, options.Module, options.Data, options.Params = chosen.Spec, chosen.Module, chosen.Data, chosen.Params
 	_, err = options.Terms(1)
 	return options, err
 }

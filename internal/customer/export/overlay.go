@@ -64,6 +64,8 @@ func runOf(label results.Label) string {
 // FunctionOf is empty for a label that an earlier release made on this machine, since it did not note the module.
 func FunctionOf(label results.Label, own spec.Spec) string {
 	switch {
+	case label.Params != ident.Hash{}:
+		return label.Module.String() + "+" + label.Data.String() + "+" + label.Params.String()
 	case label.Data != ident.Hash{}:
 		return label.Module.String() + "+" + label.Data.String()
 	case label.Module != ident.Hash{}:

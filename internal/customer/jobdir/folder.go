@@ -29,8 +29,8 @@ type Scanned struct {
 }
 
 // IsFor reports whether the job was made for this input, on these terms. An input with no Fingerprint fits none.
-func (j *Job) IsFor(in Input, terms job.Terms, noCombine bool) bool {
-	return in.Fingerprint != [32]byte{} && in.Fingerprint == j.record.Fingerprint && Meets(j.record.Terms, terms, noCombine)
+func (j *Job) IsFor(in Input, terms job.Terms, options Options) bool {
+	return in.Fingerprint != [32]byte{} && in.Fingerprint == j.record.Fingerprint && Meets(j.record.Terms, j.WithParams(terms, options.Params), options.NoCombine)
 }
 
 // Furnish writes all that the folder has from the job's input and function, but for what Submit adds.

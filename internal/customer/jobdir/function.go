@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
@@ -32,6 +33,7 @@ type Function struct {
 	Spec   spec.Spec
 	Module []byte
 	Data   function.DataFile
+	Params []byte
 }
 
 // Pin loads a function that no job has yet, and completes its terms with the files' hashes and the sizes that the module declares.
@@ -46,8 +48,10 @@ func (f Function) Pin(ctx context.Context, stderr io.Writer) (_ Function, progra
 	if stderr != nil {
 		loader = newLoader(stderr)
 	}
-	f.Spec, program, err = loader.LoadNew(ctx, f.Spec, f.Module, f.Data, nil)
-	if err != nil && !errors.Is(err, function.ErrSandbox) && ctx.Err() == nil {
+	f.Spec, program, err = loader.LoadNew(ctx, f.Spec, f.Module, f.Data, f.Params)
+	if refusal, isOwn := errors.AsType[function.Refusal](err); isOwn {
+		err = api.Errorf(api.Invalid, "%s", refusal.Reason)
+	} else if err != nil && !errors.Is(err, function.ErrSandbox) && ctx.Err() == nil {
 		err = api.Errorf(api.Invalid, "%v", err)
 	}
 	return f, program, err
@@ -57,7 +61,7 @@ var errNoModule = api.Errorf(api.Invalid, "the function names a module, but the 
 
 // Load loads a function whose terms are complete.
 func (f Function) Load(ctx context.Context) (function.Program, error) {
-	program, err := modules.LoadWithData(ctx, f.Spec, func(context.Context) ([]byte, error) { return f.Module, nil }, f.Data.Path)
+	program, err := modules.LoadFor(ctx, ident.Job{}, f.Spec, func(context.Context) ([]byte, error) { return f.Module, nil }, f.Data.Path, f.Params)
 	if err != nil {
 		return nil, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -65,10 +69,10 @@ func (f Function) Load(ctx context.Context) (function.Program, error) {
 }
 
 // Revise returns the job's function, but for what is given. Whatever is left zero stays as in the job.
-func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data function.DataFile) (r Function, err error) {
+func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data function.DataFile, params []byte) (r Function, err error) {
 	own := j.record.Terms.Function
 	asked := *cmp.Or(given, &own)
-	forModule := len(module) > 0 || !data.IsZero() || !asked.IsBuiltIn() || asked.MemoryMiB|asked.Seconds|asked.SummaryBytes != 0 ||
+	forModule := len(module)+len(params) > 0 || !data.IsZero() || !asked.IsBuiltIn() || asked.MemoryMiB|asked.Seconds|asked.SummaryBytes != 0 ||
 		asked.ResultBytes != 0 && !asked.Large
 	switch {
 	case !forModule:
@@ -77,13 +81,16 @@ func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data 
 		}
 		return Function{Spec: asked}, nil
 	case len(module) == 0 && own.IsBuiltIn():
-		return r, api.Errorf(api.Invalid, "limits, sizes and data are for a module, and this would run the built-in classifier")
+		return r, api.Errorf(api.Invalid, "limits, sizes, data and parameters are for a module, and this would run the built-in classifier")
 	case len(module) == 0 && !asked.IsBuiltIn() && asked.Module != own.Module:
 		return r, errNoModule
 	case given == nil:
 		asked = spec.Spec{}
 	}
-	if r = (Function{own, module, data}); len(module) == 0 {
+	if r = (Function{own, module, data, params}); len(module) == 0 {
+		if len(params) == 0 {
+			r.Params = j.record.Params
+		}
 		if r.Module, err = j.Module(ctx); err == nil && data.IsZero() {
 			r.Data, err = j.Data()
 		}
@@ -93,8 +100,8 @@ func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data 
 	}
 	f := &r.Spec
 	f.MemoryMiB, f.Seconds = cmp.Or(asked.MemoryMiB, own.MemoryMiB), cmp.Or(asked.Seconds, own.Seconds)
-	if f.Module = function.ModuleSpec(r.Module).Module; len(module) > 0 || r.Data.Data != own.Data {
-		if *f, err = declared(ctx, *f, r.Module, r.Data); err != nil {
+	if f.Module = function.ModuleSpec(r.Module).Module; len(module) > 0 || r.Data.Data != own.Data || len(params) > 0 {
+		if *f, err = r.declared(ctx); err != nil {
 			return r, err
 		}
 		if !own.IsBuiltIn() {
@@ -107,9 +114,10 @@ func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data 
 	return r, nil
 }
 
-// declared starts a module under some limits, and returns those with the sizes that it declares for this data.
-func declared(ctx context.Context, limits spec.Spec, module []byte, data function.DataFile) (spec.Spec, error) {
-	pinned, _, err := Function{spec.Spec{MemoryMiB: limits.MemoryMiB, Seconds: limits.Seconds}, module, data}.Pin(ctx, nil)
+// declared starts a module under its limits, and returns those with the sizes that it declares for its data and parameters.
+func (f Function) declared(ctx context.Context) (spec.Spec, error) {
+	f.Spec = spec.Spec{MemoryMiB: f.Spec.MemoryMiB, Seconds: f.Spec.Seconds}
+	pinned, _, err := f.Pin(ctx, nil)
 	return pinned.Spec, err
 }
 
@@ -118,7 +126,7 @@ func (j *Job) declared(ctx context.Context) spec.Spec {
 	module, err := j.Module(ctx)
 	data, dataErr := j.Data()
 	if err == nil && dataErr == nil {
-		if f, err := declared(ctx, j.record.Terms.Function, module, data); err == nil {
+		if f, err := (Function{j.record.Terms.Function, module, data, j.record.Params}).declared(ctx); err == nil {
 			return f
 		}
 	}
@@ -143,7 +151,7 @@ func (j *Job) Program(ctx context.Context) (function.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return modules.LoadWithData(ctx, j.record.Terms.Function, j.Module, data.Path)
+	return modules.LoadFor(ctx, ident.Job{}, j.record.Terms.Function, j.Module, data.Path, j.record.Params)
 }
 
 // FittingProgram loads a function whose results go beside the job's.

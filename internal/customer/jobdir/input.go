@@ -62,6 +62,8 @@ type Options struct {
 	Module []byte
 	// Data, from OpenData, is the file that the module reads, if it reads one.
 	Data function.DataFile
+	// Params are the module's parameters, such as a prompt. Every owner who gets a task reads them, so they are not under the cap.
+	Params []byte
 	// Function sets the classifier's cost, or the module's limits and sizes. Its Module, Data and Format are filled in.
 	Function spec.Spec
 	// DiscardIDs keeps no document IDs, for a caller that reads results by group.
@@ -106,7 +108,7 @@ func (o Options) Terms(groups int) (job.Terms, error) {
 }
 
 func (o Options) load() (spec.Spec, function.Program, error) {
-	pinned, program, err := Function{o.Function, o.Module, o.Data}.Pin(context.Background(), nil)
+	pinned, program, err := Function{o.Function, o.Module, o.Data, o.Params}.Pin(context.Background(), nil)
 	return pinned.Spec, program, err
 }
 

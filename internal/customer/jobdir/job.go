@@ -75,6 +75,8 @@ type Record struct {
 	DiscardIDs  bool        `json:"discard_ids,omitempty"`
 	FreshBudget bool        `json:"fresh_budget,omitempty"`
 	SendKept    []ident.Job `json:"send_kept,omitempty"`
+	// Params are the function's parameters.
+	Params []byte `json:"params,omitempty"`
 	// Listed is unset for a job that an earlier release made.
 	Listed bool `json:"listed,omitempty"`
 	// A rerun has its documents from Input, and the results that it leaves out from the job that it Completes.
@@ -109,7 +111,7 @@ func NewJob(root string, in Input, options Options) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	record := Record{Name: options.Name, Terms: terms, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, SendKept: options.SendKept, Listed: true}
+	record := Record{Name: options.Name, Terms: terms, Params: options.Params, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, SendKept: options.SendKept, Listed: true}
 	var course Course
 	if in.Scanned != nil {
 		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true
@@ -128,6 +130,7 @@ func newJob(root string, record Record, course Course, module []byte, data funct
 	record.Format, record.Version = recordFormat, RecordVersion
 	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
 	j := &Job{dir: filepath.Join(root, record.ID.String()), id: record.ID, record: record}
+	j.record.Terms = cmp.Or(before, j).WithParams(record.Terms, record.Params)
 	if len(module) > 0 {
 		if err := safefile.Write(j.Path(moduleFile), module); err != nil {
 			return nil, fmt.Errorf("saving the job's module: %w", err)
@@ -192,7 +195,7 @@ func FindUnsubmitted(root string, in Input, options Options) (found *Job, _ erro
 		}
 		r := &j.record
 		switch {
-		case j.course.Settled || r.Fingerprint != in.Fingerprint || !Meets(r.Terms, terms, options.NoCombine) || r.Name != options.Name || r.DiscardIDs != options.DiscardIDs:
+		case j.course.Settled || r.Fingerprint != in.Fingerprint || !Meets(r.Terms, j.WithParams(terms, options.Params), options.NoCombine) || r.Name != options.Name || r.DiscardIDs != options.DiscardIDs:
 		case j.course.Opened:
 			return j, nil
 		// One that has yet to open goes by its own word on the budget.
@@ -239,6 +242,12 @@ func (j *Job) IsShuffled() bool { return j.record.Version > UnshuffledVersion }
 
 // Terms are what the job asks of the cluster.
 func (j *Job) Terms() job.Terms { return j.record.Terms }
+
+// WithParams completes the terms of any run of the job's input, whose secret keys the digest of their parameters.
+func (j *Job) WithParams(terms job.Terms, params []byte) job.Terms {
+	terms.Params = j.Keys().Params(params)
+	return terms
+}
 
 func (j *Job) String() string { return "job " + j.id.String() }
 

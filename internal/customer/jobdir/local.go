@@ -158,6 +158,7 @@ type LocalResult struct {
 	// Module is zero for the built-in classifier, and in what release 59ac79b or an earlier one saved.
 	Module ident.Hash `json:"module,omitzero"`
 	Data   ident.Hash `json:"data,omitzero"`
+	Params ident.Hash `json:"params,omitzero"`
 	// Behind is as in a maker.
 	Behind []ident.Job `json:"behind,omitempty"`
 }

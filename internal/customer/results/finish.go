@@ -27,10 +27,11 @@ type FinishOptions struct {
 	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently. It is also asked
 	// for groups that were uploaded with one that is run, since they share the checksum that shows them to be unchanged.
 	Documents func(group uint32, ids []string) ([]intake.Document, error)
-	// Function, Module and Data change the job's function, as in RerunOptions. It must keep the same fields.
+	// Function, Module, Data and Params change the job's function, as in RerunOptions. It must keep the same fields.
 	Function *spec.Spec
 	Module   []byte
 	Data     function.DataFile
+	Params   []byte
 	// NoFamilies is as in RerunOptions.
 	NoFamilies bool
 	// Progress, if set, is told how many groups have been run. It is never called concurrently.
@@ -102,14 +103,14 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 		return 0, err
 	}
 	defer unlock()
-	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data)
+	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data, options.Params)
 	if err != nil {
 		return 0, err
 	}
 	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
 		return 0, err
 	}
-	f := &finisher{job: j, options: options, function: revised.Spec, rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
+	f := &finisher{job: j, options: options, function: revised.Spec, params: jobdir.HashOfParams(revised.Params), rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
 	if f.program, err = j.FittingProgram(ctx, revised); err != nil {
 		return 0, err
 	}
@@ -159,6 +160,7 @@ type finisher struct {
 	job      *jobdir.Job
 	options  FinishOptions
 	function spec.Spec
+	params   ident.Hash
 	program  function.Program
 	check    jobdir.Check
 	rows     standing
@@ -173,7 +175,7 @@ type finisher struct {
 
 func (f *finisher) isAnotherFunction() bool {
 	own := f.job.Record().Terms.Function
-	return f.function.Module != own.Module || f.function.Data != own.Data
+	return f.function.Module != own.Module || f.function.Data != own.Data || f.params != jobdir.HashOfParams(f.job.Record().Params)
 }
 
 func (f *finisher) run(ctx context.Context, before outcome) error {
@@ -186,7 +188,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 		return err
 	}
 	result.Group, result.IDs = before.Place, checksumOfIDs(before.IDs)
-	result.Module, result.Data = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256)
+	result.Module, result.Data, result.Params = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256), f.params
 	if err := f.job.NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
 		return err
 	}

@@ -45,9 +45,9 @@ type Label struct {
 	State   LabelState
 	Failure exchange.Failure
 	// Run is the job that made the label, which is an earlier one if a rerun left the document out. Module is the hash
-	// of the module that it ran, and is zero for the built-in classifier. Data is that of the module's data, if it has any.
-	Run          ident.Job
-	Module, Data ident.Hash
+	// of the module that it ran, and is zero for the built-in classifier. Data and Params are those of the module's, if it has any.
+	Run                  ident.Job
+	Module, Data, Params ident.Hash
 }
 
 // Fields names the values that a job's function gives a document besides its label.
@@ -119,7 +119,7 @@ func (o outcome) label(document int) Label {
 	r := o.rows[document]
 	label := Label{ID: o.IDs[document], Label: r.Label, Fields: r.Fields, Group: o.Place, Kept: o.Kept, State: r.state, Failure: r.Failure}
 	if r.by != nil {
-		label.Run, label.Module, label.Data = r.by.run, r.by.module, r.by.data
+		label.Run, label.Module, label.Data, label.Params = r.by.run, r.by.module, r.by.data, r.by.params
 	}
 	return label
 }

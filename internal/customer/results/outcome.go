@@ -34,10 +34,10 @@ type row struct {
 	by *maker
 }
 
-// A maker is the run, the module and the data that made a record.
+// A maker is the run, the module, the data and the parameters that made a record.
 type maker struct {
-	run          ident.Job
-	module, data ident.Hash
+	run                  ident.Job
+	module, data, params ident.Hash
 	// behind has the later runs that had a result for the group before this was made.
 	behind []ident.Job
 }
@@ -179,7 +179,8 @@ func uncheckedPlaces(j *jobdir.Job, dependent []ident.Task) map[uint32]bool {
 }
 
 func makerOf(j *jobdir.Job) *maker {
-	return &maker{run: j.ID(), module: ident.Hash(j.Record().Terms.Function.Module), data: ident.Hash(j.Record().Terms.Function.Data.SHA256)}
+	own := j.Terms().Function
+	return &maker{run: j.ID(), module: ident.Hash(own.Module), data: ident.Hash(own.Data.SHA256), params: jobdir.HashOfParams(j.Record().Params)}
 }
 
 func judge(g jobdir.Group, result Result, unchecked bool, by *maker) outcome {
@@ -256,7 +257,7 @@ func eachKept(j *jobdir.Job, visit func(outcome) error) error {
 func checksumOfIDs(ids []string) uint32 { return crc32.ChecksumIEEE([]byte(strings.Join(ids, "\x00"))) }
 
 func localRows(l jobdir.LocalResult, run ident.Job) []row {
-	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Behind}
+	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Params, l.Behind}
 	for i, record := range l.Records {
 		if rows[i].state = Pending; record.Label != "" || record.Failure != exchange.NoFailure {
 			rows[i] = rowOf(record, Local, by)

@@ -106,8 +106,8 @@ func (rd *Reader) JoinTexts(ctx context.Context, jobs []*jobdir.Job, texts []str
 	}
 	parts, first := make([]function.Summary, len(jobs)), jobs[0].Terms().Function
 	for i, j := range jobs {
-		if parts[i].Text = texts[i]; j.Terms().Function.Module != first.Module || j.Terms().Function.Data != first.Data {
-			return "", api.Errorf(api.Invalid, "the jobs ran different modules or data")
+		if parts[i].Text = texts[i]; j.Terms().Function.Module != first.Module || j.Terms().Function.Data != first.Data || makerOf(j).params != makerOf(jobs[0]).params {
+			return "", api.Errorf(api.Invalid, "the jobs ran different modules, data or parameters")
 		}
 	}
 	program, err := jobs[0].Program(ctx)

@@ -27,6 +27,8 @@ type RerunOptions struct {
 	Module   []byte
 	// Data is what the module reads. With no Module it takes the place of the job's data, for the job's module.
 	Data function.DataFile
+	// Params are the module's parameters. As with Data, another Module does not get the job's.
+	Params []byte
 	// Failed runs only the groups that have a document whose label is missing or in doubt. The rerun's labels and summary
 	// then include the job's for the rest, so its function must have the same fields.
 	Failed bool
@@ -73,7 +75,7 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 	if rerun, err = e.findRerun(ctx, j, record, options.noCombineAfter(j)); err != nil || rerun.Existing {
 		return rerun, err
 	}
-	if err := j.CheckReading(ctx, jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}, options.NoFamilies); err != nil {
+	if err := j.CheckReading(ctx, options.functionOf(record), options.NoFamilies); err != nil {
 		return Rerun{}, err
 	}
 	manifest, err := e.rerunManifest(ctx, j, record, options)
@@ -89,21 +91,26 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 	return rerun, err
 }
 
+// functionOf takes the record that rerunRecord returned for the options.
+func (o RerunOptions) functionOf(record jobdir.Record) jobdir.Function {
+	return jobdir.Function{Spec: record.Terms.Function, Module: o.Module, Data: o.Data, Params: record.Params}
+}
+
 // rerunRecord returns all of a rerun's record but its secrets. It gives the options the job's module and data, if they keep those.
 func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (record jobdir.Record, err error) {
 	before := j.Record().Terms
-	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data)
+	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data, options.Params)
 	if err != nil {
 		return record, err
 	}
 	options.Module, options.Data = revised.Module, revised.Data
 	terms, err := jobdir.Options{
-		Name: options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, NoCombine: options.noCombineAfter(j),
+		Name: options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, Params: revised.Params, NoCombine: options.noCombineAfter(j),
 		Combine:     options.NoCombine != nil,
 		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
 	}.Terms(int(before.Groups))
 	terms.Cap = before.Cap
-	record = jobdir.Record{Name: options.Name, Terms: terms, DiscardIDs: j.Record().DiscardIDs, Input: j.Input().ID()}
+	record = jobdir.Record{Name: options.Name, Terms: j.WithParams(terms, revised.Params), Params: revised.Params, DiscardIDs: j.Record().DiscardIDs, Input: j.Input().ID()}
 	if options.Failed {
 		record.Completes = j.ID()
 	}
@@ -178,7 +185,7 @@ func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record jobdir
 	} else if !status.State.Ended() {
 		return nil, api.Errorf(api.Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
 	}
-	if _, err := j.FittingProgram(ctx, jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}); err != nil {
+	if _, err := j.FittingProgram(ctx, options.functionOf(record)); err != nil {
 		return nil, err
 	}
 	m.Skipped, err = results.NewReader(e.caller, e.tried).SoundGroups(ctx, j)
@@ -222,7 +229,7 @@ func (e *Engine) PlanRerun(ctx context.Context, j *jobdir.Job, options RerunOpti
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
-	revised := jobdir.Function{Spec: record.Terms.Function, Module: options.Module, Data: options.Data}
+	revised := options.functionOf(record)
 	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
 		return job.RerunPlan{}, err
 	}

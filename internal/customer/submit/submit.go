@@ -92,7 +92,7 @@ func (e *Engine) turnedAway(ctx context.Context, j *jobdir.Job, refusal error) e
 
 // open is safe to repeat.
 func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared) (api.JobStatus, error) {
-	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Compared: compared}
+	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Compared: compared, Params: j.Record().Params}
 	if j.Input() != j {
 		request.Input = j.Input().Record().Secret
 	}
@@ -125,6 +125,9 @@ func (e *Engine) send(ctx context.Context, j *jobdir.Job, in jobdir.Input, prepa
 		}
 		var documents sent.Source
 		if documents, err = k.Sent(in); err == nil {
+			err = jobdir.CheckParams(ctx, j.Record().Params, in, documents)
+		}
+		if err == nil {
 			status, err = e.openUpload(ctx, j, documents, cmp.Or(in.Scanned, new(jobdir.Scanned)).Clear, hash, func() error { return e.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
@@ -179,6 +182,9 @@ func (e *Engine) uploadModule(ctx context.Context, j *jobdir.Job, u *upload.Uplo
 func (e *Engine) checkFunction(ctx context.Context, input *jobdir.Job, run jobdir.Record, program function.Program) error {
 	o, err := input.Outline()
 	if err != nil {
+		return err
+	}
+	if err := input.CheckParams(run.Params); err != nil {
 		return err
 	}
 	trial, err := input.Try(ctx, program, nil, e.tried)

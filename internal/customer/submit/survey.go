@@ -24,7 +24,7 @@ func (s *submission) wish() (w Wish, err error) {
 		if err != nil {
 			return w, err
 		}
-		*hash = sha256.Sum256(encoded)
+		*hash = sha256.Sum256(append(encoded, o.Params...))
 	}
 	return w, nil
 }
@@ -171,7 +171,7 @@ func (s *submission) arrangeAs(ctx context.Context, j *Earlier) (*Arrangement, e
 		return nil, err
 	}
 	terms, err := s.Options.Terms(arranged.Sent.Groups)
-	if err != nil || !j.Folder.job.IsFor(arranged.input(ctx), terms, s.Options.NoCombine) {
+	if err != nil || !j.Folder.job.IsFor(arranged.input(ctx), terms, s.Options) {
 		return nil, err
 	}
 	return arranged, nil

@@ -2,6 +2,7 @@ package tokenizer
 
 import (
 	"container/heap"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -52,7 +53,7 @@ func (b *bpe) appendWord(tokens []uint32, data Data, word string) []uint32 {
 	}
 	before := len(tokens)
 	tokens = b.appendCharacters(tokens, data, word)
-	b.symbols = b.symbols[:0]
+	b.symbols, b.queue = slices.Grow(b.symbols[:0], len(tokens)-before), slices.Grow(b.queue, len(tokens)-before)
 	for i, token := range tokens[before:] {
 		b.symbols = append(b.symbols, symbol{token, int32(i - 1), int32(i + 1)})
 	}

@@ -8,7 +8,6 @@ package tokenizer
 import (
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
 
 // A Tokenizer is decoded from JSON, and then opened.
@@ -50,8 +49,6 @@ const (
 	usualBytes = 6
 	// A beginning of a text has the tokens of the whole, but for its last few. So it must give margin more than are wanted.
 	margin = 16
-	// longestWord is how far a beginning is extended, so as to end with a word.
-	longestWord = 64 << 10
 )
 
 // Encode returns the first tokens of a valid UTF-8 text, at most limit of them, and whether it has more. In the span
@@ -66,19 +63,12 @@ func (t *Tokenizer) Encode(text string, plain Span, limit int) (tokens []uint32,
 	}
 }
 
-// beginning returns about size bytes of text, or more.
+// beginning returns size bytes of text and the rest of the last word, whose end may change even its first token.
 func beginning(text string, size int) string {
-	if size >= len(text) {
-		return text
-	}
-	end := min(size+longestWord, len(text))
-	if gap := strings.IndexAny(text[size:end], " \n"); gap >= 0 {
+	if gap := strings.IndexAny(text[min(size, len(text)):], " \n"); gap >= 0 {
 		return text[:size+gap]
 	}
-	for end < len(text) && !utf8.RuneStart(text[end]) {
-		end++
-	}
-	return text[:end]
+	return text
 }
 
 // An encoding is one text on its way. In its methods, first tells that the piece begins the whole text.

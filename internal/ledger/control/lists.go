@@ -232,7 +232,7 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 	if err != nil {
 		return err
 	}
-	return c.admit(ctx, bind, keys.JobSecret(request.Secret))
+	return c.admit(ctx, bind, request.Params, keys.JobSecret(request.Secret))
 }
 
 // dropList removes the list of an upload that can never open.

@@ -28,7 +28,10 @@ func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.
 	if ended, err := c.hasEnded(ctx, id); ended || err != nil {
 		return err
 	}
-	if err := c.Vault.Mend(ctx, keys.JobSecret(request.Secret), input...); err != nil {
+	if err := checkParams(bound.Order.Terms, request.Params, keys.JobSecret(request.Secret), input); err != nil {
+		return err
+	}
+	if err := c.Vault.Mend(ctx, request.Params, keys.JobSecret(request.Secret), input...); err != nil {
 		return err
 	}
 	c.Logger.Warn("the blob store had lost a job's key, and its customer has given the secret again", "job", id)

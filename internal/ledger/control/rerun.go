@@ -36,7 +36,7 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manif
 		}
 	}
 	order.InputBytes = input.InputBytes
-	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
+	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, request.Params, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
 }
 
 // inputOf returns the job whose documents a rerun's manifest names, if they can be run again.

@@ -18,6 +18,7 @@ var ErrNotAdmitted = errors.New("this ledger does not hold the job's secret")
 type admitted struct {
 	sync.Pool
 	function spec.Spec
+	params   []byte
 }
 
 // jobCache holds the running jobs by ident.Job.
@@ -41,11 +42,15 @@ func (v *Vault) admit(ctx context.Context, order *job.Order) error {
 	if err != nil {
 		return err
 	}
+	params, err := v.readParams(ctx, order)
+	if err != nil {
+		return err
+	}
 	schedule := func() (made any) {
 		erase.After(func() { made = secrets[0].RerunKeys(secrets[len(secrets)-1]) })
 		return made
 	}
-	v.jobs.schedules.Store(order.ID, &admitted{sync.Pool{New: schedule}, order.Terms.Function})
+	v.jobs.schedules.Store(order.ID, &admitted{sync.Pool{New: schedule}, order.Terms.Function, params})
 	return nil
 }
 

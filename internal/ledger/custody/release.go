@@ -95,6 +95,10 @@ func (r *Releaser) addPart(grants []kernel.Grant, kept []exchange.Name) error {
 		}
 		r.grants = append(r.grants, grant)
 	}
-	r.parts = append(r.parts, exchange.Part{Job: order.ID, Input: order.Input(), Function: order.Terms.Function, Grants: r.grants[first:]})
+	part := exchange.Part{Job: order.ID, Input: order.Input(), Function: order.Terms.Function, Grants: r.grants[first:]}
+	if slices.ContainsFunc(part.Grants, func(g exchange.Grant) bool { return !g.Kept }) {
+		part.Params = schedules.params
+	}
+	r.parts = append(r.parts, part)
 	return nil
 }

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -48,10 +47,16 @@ func (v *Vault) jobKeyAt(id ident.Job, name []byte) string {
 
 // Wrap stores a new job key, and returns the job's secret under it, for job.Order. A rerun gives its input's secret too.
 func (v *Vault) Wrap(ctx context.Context, secret keys.JobSecret, input ...keys.JobSecret) ([]byte, error) {
+	return v.WrapWithParams(ctx, nil, secret, input...)
+}
+
+// WrapWithParams is Wrap for a function that may have parameters. They follow the key in its blob, sealed as the secret is.
+// So they enter no log, and are destroyed with it.
+func (v *Vault) WrapWithParams(ctx context.Context, params []byte, secret keys.JobSecret, input ...keys.JobSecret) ([]byte, error) {
 	id, name, key := secret.ID(), make([]byte, nameSize), make([]byte, jobKeySize)
 	rand.Read(name)
 	rand.Read(key)
-	if err := v.store.Put(ctx, v.jobKeyAt(id, name), bytes.NewReader(key), jobKeySize); err != nil {
+	if err := v.putKey(ctx, v.jobKeyAt(id, name), key, params); err != nil {
 		return nil, fmt.Errorf("the blob store did not take the job's key: %w", err)
 	}
 	return v.wrap(append([]byte{wrapVersion}, name...), key, secret, input), nil
@@ -78,20 +83,22 @@ func (v *Vault) HasKey(ctx context.Context, id ident.Job) (bool, error) {
 	return false, nil
 }
 
-// Mend is Wrap for a running job whose key the store has lost.
-func (v *Vault) Mend(ctx context.Context, secret keys.JobSecret, input ...keys.JobSecret) error {
+// Mend is WrapWithParams for a running job whose key the store has lost.
+func (v *Vault) Mend(ctx context.Context, params []byte, secret keys.JobSecret, input ...keys.JobSecret) error {
 	key := make([]byte, jobKeySize)
 	rand.Read(key)
-	mended := v.wrap(key, key, secret, input)
-	return v.store.Put(ctx, v.mendedAt(secret.ID()), bytes.NewReader(mended), int64(len(mended)))
+	return v.putKey(ctx, v.mendedAt(secret.ID()), v.wrap(key, key, secret, input), params)
+}
+
+func mendedSize(order *job.Order) int {
+	if order.Rerun != nil {
+		return jobKeySize + firstWrapSize + secretSize
+	}
+	return jobKeySize + firstWrapSize
 }
 
 func (v *Vault) readMended(ctx context.Context, order *job.Order) (key, sealed []byte, found bool) {
-	size := jobKeySize + firstWrapSize
-	if order.Rerun != nil {
-		size += secretSize
-	}
-	mended := make([]byte, size)
+	mended := make([]byte, mendedSize(order))
 	err := v.store.ReadAt(ctx, v.mendedAt(order.ID), mended, 0)
 	return mended[:jobKeySize], mended[jobKeySize:], err == nil
 }

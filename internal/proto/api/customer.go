@@ -94,6 +94,8 @@ type SubmitRequest struct {
 	Name string `json:"name,omitempty"`
 	// Compared is nil for a rerun, and for an upload that takes a fresh budget.
 	Compared *Compared `json:"compared,omitempty"`
+	// Params are the function's parameters, which the manifest's terms pin.
+	Params []byte `json:"params,omitempty"`
 }
 
 // MaxStoredPacks is the most packs in a StoreRequest.

@@ -33,6 +33,8 @@ type Terms struct {
 	// Weight is the job's share of the fleet, relative to other jobs.
 	Weight   float64   `json:"weight"`
 	Function spec.Spec `json:"function"`
+	// Params is the keyed digest of the function's parameters, or zero if it has none.
+	Params ident.Hash `json:"params,omitzero"`
 }
 
 // CapGroups turns a share of a job into whole groups, rounding down.

@@ -64,6 +64,7 @@ const (
 	purposeStamp
 	purposeShuffle
 	purposeDigest
+	purposeParams
 )
 
 type deriver struct {
@@ -98,6 +99,15 @@ func (j *Job) Result(task ident.Task) ResultKey {
 
 // Digest keys a digest of the input, so that whoever can guess the documents cannot confirm the guess.
 func (j *Job) Digest(digest [32]byte) ident.Hash { return j.input.derive(purposeDigest, 0, digest[:]) }
+
+// Params is Digest for a function's parameters, and is zero for none. All runs of an input give the same, so a repeated rerun is known.
+func (j *Job) Params(params []byte) ident.Hash {
+	if len(params) == 0 {
+		return ident.Hash{}
+	}
+	digest := sha256.Sum256(params)
+	return j.input.derive(purposeParams, 0, digest[:])
+}
 
 // Shuffle returns, for each of the job's group numbers, that group's place in the customer's input.
 // The steps are spelled out because results are matched to their documents only while they never change.

@@ -48,7 +48,7 @@ const (
 	// MaxRequestFrame bounds what a placer reads from a machine, and a ledger node from a placer.
 	MaxRequestFrame = exchange.MaxRequest + 256<<10
 	// MaxReplyFrame bounds what travels the other way: all that a machine may hold, in full combines.
-	MaxReplyFrame = exchange.MaxHeld*exchange.MaxFanIn*(exchange.MaxSealedResult+64) + 64<<10
+	MaxReplyFrame = exchange.MaxHeld*(exchange.MaxFanIn*(exchange.MaxSealedResult+64)+spec.MaxParamsBytes) + 64<<10
 	// MaxInput bounds a record or a module.
 	MaxInput = spec.MaxGroupBytes + 1<<20
 )

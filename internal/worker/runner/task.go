@@ -20,6 +20,7 @@ type Task struct {
 	exchange.Grant
 	Job, Input ident.Job
 	Function   spec.Spec
+	Params     []byte
 	Shard      ident.Shard
 	Machine    ident.Machine
 	Holder     Holder

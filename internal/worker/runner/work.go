@@ -252,7 +252,7 @@ func (r *run) load() error {
 		data, r.keptData, err = m.supplies.Data(r.ctx, t.Job, t.Function.Data)
 	}
 	if err == nil {
-		program, err = m.config.Loader.LoadFor(r.ctx, t.Job, t.Function, func(ctx context.Context) ([]byte, error) { return m.supplies.Module(ctx, t.Job, t.Function.Module) }, data, nil)
+		program, err = m.config.Loader.LoadFor(r.ctx, t.Job, t.Function, func(ctx context.Context) ([]byte, error) { return m.supplies.Module(ctx, t.Job, t.Function.Module) }, data, t.Params)
 	}
 	switch {
 	case r.ctx.Err() != nil:

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func tinyModel(task string) string { return "../../internal/inference/testdata/" + task + ".model" }
+
+func promptFile(t *testing.T, prompt string) (path, content string) {
+	content = fmt.Sprintf(`{"prompt": %q, "labels": ["A", "B"], "reason": true}`, prompt)
+	return fileOf(t, "params.json", content), content
+}
+
+func TestAModelGivesOnWorkersWhatItGivesHereAndItsPromptReachesNoDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("workers compile the module for each run")
+	}
+	t.Parallel()
+	p := newCluster(t)
+	workers, mail := p.addWorkers("owner", 4), folderOf(t, documents(20))
+	first, firstContent := promptFile(t, "Is this about Operation Larkspur?")
+	second, _ := promptFile(t, "Is this about Operation Foxglove?")
+	matches := func(job string, function ...string) string {
+		t.Helper()
+		got := p.ok("results", job, "--wait", "--with", "function")
+		if want := p.ok(append([]string{"try", mail, "--with", "function"}, function...)...); got != want {
+			t.Errorf("job %s gave\n%.700s\nand this machine\n%.700s", job, got, want)
+		}
+		return p.ok("results", job)
+	}
+	submit := []string{"submit", mail, "--cap", "100%", "--model", tinyModel("prompt"), "--params"}
+	id := p.ok(append(submit, first)...)
+	rows := matches(id, "--model", tinyModel("prompt"), "--params", first)
+	if again, other := p.ok(append(submit, first)...), p.run(append(submit, second)...); again != id || other.code == 0 {
+		t.Errorf("the same command gave job %s after %s, and another prompt %+v", again, id, other)
+	}
+	rerun := p.ok("rerun", id, "--params", second)
+	if matches(rerun, "--model", tinyModel("prompt"), "--params", second) == rows || p.ok("rerun", id, "--params", second) != rerun {
+		t.Error("another prompt changed no row, or its rerun was not known again")
+	}
+	if kept := p.ok("rerun", id); kept == rerun || p.ok("results", kept, "--wait") != rows {
+		t.Error("a rerun did not keep the prompt")
+	}
+	matches(p.ok("rerun", id, "--model", tinyModel("embed")), "--model", tinyModel("embed"))
+	p.ok("audit", rerun)
+
+	homes := []string{filepath.Join(p.home, "cluster")}
+	for _, w := range workers {
+		homes = append(homes, w.home)
+	}
+	traces := []string{"Larkspur", base64.StdEncoding.EncodeToString([]byte(firstContent)), fmt.Sprintf("%x", sha256.Sum256([]byte(firstContent)))}
+	for _, home := range homes {
+		must(t, filepath.WalkDir(home, func(path string, entry fs.DirEntry, _ error) error {
+			if !entry.Type().IsRegular() {
+				return nil
+			}
+			content, _ := os.ReadFile(path) // The servers may just have removed it.
+			for _, trace := range traces {
+				if bytes.Contains(content, []byte(trace)) {
+					t.Errorf("%s holds %s", path, trace)
+				}
+			}
+			return nil
+		}))
+	}
+}
+
+func TestFinishRunsTheJobsPromptOrAnother(t *testing.T) {
+	t.Parallel()
+	for _, changes := range []bool{false, true} {
+		p, mail := newCluster(t), folderOf(t, documents(5))
+		prompt, _ := promptFile(t, "Well?")
+		id := p.run("submit", mail, "--cap", "100%", "--model", tinyModel("prompt"), "--params", prompt).stdout
+		finish := []string{"finish", strings.TrimSpace(id), mail}
+		if changes {
+			prompt, _ = promptFile(t, "And now?")
+			finish = append(finish, "--params", prompt)
+		}
+		p.ok(finish...)
+		if got, want := p.ok("results", finish[1], "--with", "function"), p.ok("try", mail, "--with", "function", "--model", tinyModel("prompt"), "--params", prompt); got != want {
+			t.Errorf("finish gave\n%s\nand try\n%s", got, want)
+		}
+	}
+}
+
+func TestParametersThatQuoteADocumentAreRefused(t *testing.T) {
+	t.Parallel()
+	p, texts := newCluster(t), documents(10)
+	passage := strings.Repeat("example", 29) // The tiny model has room for few tokens.
+	texts[7] += passage
+	quoting, _ := promptFile(t, "Like "+passage+"?")
+	plain, _ := promptFile(t, "Like "+passage[:199]+"?")
+	submit := []string{"submit", folderOf(t, texts), "--name", "mail", "--cap", "100%", "--model", tinyModel("prompt"), "--params"}
+	p.exits(2, "the parameters quote", append(submit, quoting)...)
+	p.run(append(submit, plain)...) // It is held for want of owners.
+	p.ok("cancel", "mail")
+	p.exits(2, "the parameters quote", "rerun", "mail", "--params", quoting)
+}
+
+func TestAModelThatCannotRunIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	p, mail := newPerson(t), folderOf(t, documents(2))
+	prompt, _ := promptFile(t, "Well?")
+	p.exits(2, "python -m capline convert", "try", mail, "--model", prompt)
+	p.exits(2, "python -m capline convert", "try", mail, "--model", mail)
+	p.exits(2, "needs a prompt", "try", mail, "--model", tinyModel("prompt"))
+	p.exits(2, "--params needs", "try", mail, "--params", prompt)
+	p.exits(2, "at most 32 KiB", "try", mail, "--model", tinyModel("prompt"), "--params", fileOf(t, "long", strings.Repeat(" ", 32<<10+1)))
+	p.exits(2, `declares "params"`, "try", mail, "--function", "../../internal/lab/drill/customer/lookup.wasm", "--data", prompt, "--params", prompt)
+}

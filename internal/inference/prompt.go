@@ -1,0 +1,179 @@
+package inference
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"capline/internal/inference/tokenizer"
+)
+
+// A chat is the model's template for a conversation, as the texts around the messages.
+type chat struct {
+	// BeforeUser opens a conversation, unless it has a system message, which goes between the next two.
+	BeforeUser                string
+	BeforeSystem, AfterSystem string
+	// BeforeAnswer follows the user's message, and AfterAnswer leads to the user's next.
+	BeforeAnswer, AfterAnswer string
+	// Trims drops the white space around a message.
+	Trims bool
+	// Stop is the token that the template puts after an answer, and Ends are those after which nothing follows.
+	Stop uint32
+	Ends []uint32
+}
+
+// A prompter asks a language model which label answers a prompt. A label's score is the probability that the answer
+// begins with all of its tokens, as a share of the sum for all labels.
+type prompter struct {
+	*contents
+	params params
+	// before and after are the text of the conversation around the document. The latter ends with the first label.
+	before, after string
+	// opens and closes tell that nothing but white space is on that side of the document in the user's message.
+	opens, closes bool
+	// closing are the tokens of after, up to where the labels differ, and answers those of each label from there.
+	closing []uint32
+	answers [][]uint32
+	// firstAnswer counts the tokens of after that are not closing.
+	firstAnswer int
+	// room is the most tokens before an answer.
+	room int
+	// why asks for a reason.
+	why []uint32
+}
+
+// leastDocument is the fewest tokens that a prompt must leave for a document.
+const leastDocument = 16
+
+func newPrompter(model *contents, given params) (*prompter, error) {
+	p := &prompter{contents: model, params: given}
+	if given.System != "" && p.Chat.AfterSystem == "" {
+		return nil, errors.New(`this model takes no "system" message: put it in "prompt"`)
+	}
+	p.layOut()
+	if err := p.findAnswers(); err != nil {
+		return nil, err
+	}
+	p.after += given.Labels[0]
+	p.room = p.Decoder.Tokens - len(slices.MaxFunc(p.answers, func(a, b []uint32) int { return len(a) - len(b) }))
+	if given.Reason {
+		p.why = p.encode(p.Chat.AfterAnswer + whyQuestion + strings.TrimRight(p.Chat.BeforeAnswer, " ")) // A word brings its own space.
+		p.room -= len(p.why) + reasonTokens
+	}
+	opening := p.encode(p.before)
+	if len(opening)+leastDocument+len(p.closing) > p.room {
+		return nil, fmt.Errorf("the prompt leaves no room for a document in this model's %d tokens: shorten it, or convert the model with more --max-tokens", p.Decoder.Tokens)
+	}
+	if len(opening) > 0 {
+		p.Decoder.predict(opening) // Every document then finds these in the caches.
+	}
+	return p, nil
+}
+
+func (p *prompter) encode(text string) []uint32 {
+	tokens, _ := p.Tokenizer.Encode(text, tokenizer.Span{}, MostBytes)
+	return tokens
+}
+
+func (p *prompter) layOut() {
+	before, after, found := strings.Cut(p.params.Prompt, placeholder)
+	if !found {
+		before += "\n\n"
+	}
+	system, opening := p.params.System, p.Chat.BeforeUser
+	if p.Chat.Trims {
+		system, before, after = strings.TrimSpace(system), strings.TrimLeftFunc(before, unicode.IsSpace), strings.TrimRightFunc(after, unicode.IsSpace)
+		p.opens, p.closes = before == "", after == ""
+	}
+	if system != "" {
+		opening = p.Chat.BeforeSystem + system + p.Chat.AfterSystem
+	}
+	p.before, p.after = opening+before, after+p.Chat.BeforeAnswer
+}
+
+// findAnswers tokenizes each label where it will stand, since it may join the white space before it.
+func (p *prompter) findAnswers() error {
+	p.closing = p.encode(p.after)
+	var wholes [][]uint32
+	for _, label := range p.params.Labels {
+		whole := p.encode(p.after + label)
+		p.closing, wholes = p.closing[:sharedLength(p.closing, whole)], append(wholes, whole)
+	}
+	p.firstAnswer = len(wholes[0]) - len(p.closing)
+	for i, whole := range wholes {
+		if len(whole) == len(p.closing) || slices.ContainsFunc(wholes[:i], func(other []uint32) bool { return slices.Equal(other, whole) }) {
+			return fmt.Errorf("label %d has no tokens of its own in this model", i+1)
+		}
+		// A label that begins another would always be the likelier, so the answer must end with it.
+		if slices.ContainsFunc(wholes, func(other []uint32) bool { return len(other) > len(whole) && sharedLength(other, whole) == len(whole) }) {
+			whole = append(whole, p.Chat.Stop)
+		}
+		p.answers = append(p.answers, whole[len(p.closing):])
+	}
+	return nil
+}
+
+func (p *prompter) labels() []string { return p.params.Labels }
+
+func (p *prompter) columns() []column {
+	columns := scoreColumns(len(p.answers), p.params)
+	if p.params.Reason {
+		columns = append(columns, column{"reason", len(`,""`) + reasonBytes, func(a answer) any { return a.reason }})
+	}
+	return columns
+}
+
+func (p *prompter) run(text string) (a answer) {
+	a.tokens, a.truncated = p.tokenize(text)
+	a.scores = make([]float32, len(p.answers))
+	all := make([]int, len(p.answers))
+	for i := range all {
+		all[i] = i
+	}
+	p.score(a.scores, a.tokens, all, 0)
+	a.label = highest(a.scores)
+	softmax(a.scores)
+	if p.params.Reason {
+		a.reason = p.explain(a.tokens, p.answers[a.label])
+	}
+	return a
+}
+
+// tokenize returns the conversation up to the answer. It is the document that gives way, and never the prompt.
+func (p *prompter) tokenize(text string) (tokens []uint32, truncated bool) {
+	if p.opens {
+		text = strings.TrimLeftFunc(text, unicode.IsSpace)
+	}
+	if p.closes {
+		text = strings.TrimRightFunc(text, unicode.IsSpace)
+	}
+	// A document must not be able to end the user's turn.
+	plain := tokenizer.Span{Start: len(p.before), End: len(p.before) + len(text)}
+	if tokens, truncated = p.Tokenizer.Encode(p.before+text+p.after, plain, p.room+p.firstAnswer); truncated {
+		return append(tokens[:p.room-len(p.closing)], p.closing...), true
+	}
+	return tokens[:len(tokens)-p.firstAnswer], false
+}
+
+// score adds the logarithm of each token's probability to the sums of some labels, whose first depth tokens end the text.
+func (p *prompter) score(sums []float32, text []uint32, labels []int, depth int) {
+	logits := p.Decoder.predict(text)
+	total := logTotal(logits)
+	var next []uint32
+	longer := map[uint32][]int{}
+	for _, label := range labels {
+		token := p.answers[label][depth]
+		sums[label] += float32(float64(logits[token]) - total)
+		if len(p.answers[label]) == depth+1 {
+			continue
+		}
+		if longer[token] = append(longer[token], label); len(longer[token]) == 1 {
+			next = append(next, token)
+		}
+	}
+	for _, token := range next {
+		p.score(sums, append(text, token), longer[token], depth+1)
+	}
+}

@@ -1,0 +1,48 @@
+// Package shipped has the module that --model stands for, ready built, so that users need no compiler.
+//
+// Build it again after any change to the packages that it is made from. .ci/run checks that it is what they build to.
+package shipped
+
+//go:generate go run ./build
+
+import (
+	"bytes"
+	_ "embed"
+	"io"
+	"os"
+
+	"github.com/klauspost/compress/zstd"
+
+	"capline/internal/base/must"
+	"capline/internal/inference/header"
+)
+
+//go:embed module.wasm.zst
+var compressed []byte
+
+// Module returns the WASI module, whose data is a converted model.
+func Module() []byte {
+	reader := must.Get(zstd.NewReader(bytes.NewReader(compressed)))
+	defer reader.Close()
+	return must.Get(io.ReadAll(reader))
+}
+
+// Limits are those under which a model can read its longest document.
+type Limits struct{ MemoryMiB, Seconds uint32 }
+
+// LimitsOf refuses a file that is no converted model.
+func LimitsOf(path string) (limits Limits, _ error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return limits, err
+	} else if !info.Mode().IsRegular() {
+		return limits, header.ErrNotAModel
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return limits, err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	err = header.Read(file, info.Size(), &limits)
+	return limits, err
+}
