@@ -1,0 +1,55 @@
+"""Translates models of Llama's kind, for internal/inference/decoder.go."""
+
+from typing import Any
+
+import torch
+
+from .modelfile import Json
+from .weights import Weights, activation
+
+KINDS = ("llama", "mistral", "qwen2", "qwen3", "smollm3")
+MOST_AT_ONCE = 512
+
+
+def decoder_needs(model: Any, tokens: int) -> tuple[int, int]:
+    layers, config = model.model.layers, model.config
+    queries, keys = layers[0].self_attn.q_proj.out_features, layers[0].self_attn.k_proj.out_features
+    floats = len(layers) * tokens * 2 * keys + MOST_AT_ONCE * (2 * config.hidden_size + 2 * queries + 2 * keys + config.intermediate_size)
+    return 4 * floats, tokens * sum(p.numel() for p in layers.parameters())
+
+
+def write_decoder(weights: Weights, model: Any, tokens: int) -> Json:
+    body, config, attention = model.model, model.config, model.model.layers[0].self_attn
+    # The model makes its own table, so every way of scaling positions is right.
+    cosines, sines = (turns[0, :, : attention.head_dim // 2] for turns in body.rotary_emb(torch.zeros(1), torch.arange(tokens)[None]))
+    return {
+        "Width": config.hidden_size,
+        "Inner": config.intermediate_size,
+        "Tokens": tokens,
+        "Attention": {"HeadSize": attention.head_dim, "Scale": attention.scaling, "Causal": True},
+        "Activation": activation(config.hidden_act),
+        "Queries": attention.q_proj.out_features,
+        "Keys": attention.k_proj.out_features,
+        "Turns": weights.floats(torch.cat([cosines, sines], 1)),
+        "Words": weights.table(body.embed_tokens.weight),
+        "Layers": [write_layer(weights, layer) for layer in body.layers],
+        "LastNorm": weights.norm(body.norm),
+        "Output": weights.matrix(model.lm_head),
+        "Vocabulary": model.lm_head.out_features,
+    }
+
+
+def write_layer(weights: Weights, layer: Any) -> Json:
+    attention = layer.self_attn
+    return {
+        "AttentionNorm": weights.norm(layer.input_layernorm),
+        "Project": weights.matrix(attention.q_proj, attention.k_proj, attention.v_proj),
+        "QueryNorm": weights.norm(attention.q_norm) if hasattr(attention, "q_norm") else None,
+        "KeyNorm": weights.norm(attention.k_norm) if hasattr(attention, "k_norm") else None,
+        "Unturned": not getattr(attention, "use_rope", True),
+        "Mix": weights.matrix(attention.o_proj),
+        "FeedNorm": weights.norm(layer.post_attention_layernorm),
+        "Gate": weights.matrix(layer.mlp.gate_proj),
+        "Up": weights.matrix(layer.mlp.up_proj),
+        "Down": weights.matrix(layer.mlp.down_proj),
+    }

@@ -1,0 +1,48 @@
+"""The task embed."""
+
+from typing import Any
+
+from sentence_transformers import SentenceTransformer
+
+from . import Refusal
+from .encoder import KINDS, Encoder
+from .modelfile import Json
+from .source import Expected, check_kind, reading
+from .weights import Weights
+
+POOLINGS = ("cls", "mean", "max", "mean_sqrt_len_tokens")
+
+
+class Embedder:
+    def __init__(self, source: str, max_tokens: int | None = None, prefix: str | None = None) -> None:
+        self.params: Json = {}
+        with reading(source):
+            self.model = SentenceTransformer(source, device="cpu").float()
+        parts: list[Any] = list(self.model)
+        names = [type(part).__name__ for part in parts]
+        self.unit_length = names[-1] == "Normalize"
+        self.dense = parts[2 : len(parts) - self.unit_length]
+        if names != ["Transformer", "Pooling"] + ["Dense"] * len(self.dense) + ["Normalize"] * self.unit_length:
+            raise Refusal(f"its modules are {', '.join(names)}, and Capline has only Transformer, Pooling, any of Dense, and Normalize, in that order")
+        check_kind(parts[0].auto_model.config, "embed", KINDS)
+        if self.model.tokenizer.chat_template:
+            raise Refusal("it puts each text in a chat template, which Capline's encoders cannot")
+        if prefix is None:
+            prefix = self.model.prompts.get(self.model.default_prompt_name) or ""
+        self.pooling = parts[1].pooling_mode
+        if self.pooling not in POOLINGS:
+            raise Refusal(f"its pooling is {self.pooling}, and Capline has only {', '.join(POOLINGS)}")
+        if prefix and not parts[1].include_prompt:
+            raise Refusal("its pooling leaves out the prefix, which Capline's cannot")
+        self.encoder = Encoder(parts[0].auto_model, self.model.tokenizer, max_tokens, prefix)
+        self.model.max_seq_length = self.encoder.tokens
+
+    def needs(self) -> tuple[int, int]:
+        return self.encoder.needs()
+
+    def write(self, weights: Weights) -> Json:
+        head = [(part.linear, type(part.activation_function).__name__.lower()) for part in self.dense]
+        return self.encoder.write(weights, self.pooling, head) | {"UnitLength": self.unit_length}
+
+    def expect(self, text: str) -> Expected:
+        return Expected(*self.encoder.tokenize(text), self.model.encode(text, prompt=self.encoder.prefix).astype(float))

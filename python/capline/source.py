@@ -1,0 +1,85 @@
+"""What every kind of model offers the converter, and how one is read."""
+
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import numpy as np
+import transformers
+from numpy.typing import NDArray
+
+from . import Refusal
+from .modelfile import Json
+from .weights import Weights
+
+Numbers = NDArray[np.float64]
+
+LEAST_TOKENS = 8
+
+
+@dataclass(frozen=True)
+class Expected:
+    """What the original model makes of a text."""
+
+    tokens: list[int]
+    truncated: bool
+    # The labels' scores, or the embedding.
+    numbers: Numbers
+
+
+class Source(Protocol):
+    # The parameters with which it is compared.
+    params: Json
+
+    def needs(self) -> tuple[int, int]:
+        """Returns the bytes of activations, and the number of products, for its longest document."""
+
+    def write(self, weights: Weights) -> Json:
+        """Writes its tables and weights, and returns its part of the header."""
+
+    def expect(self, text: str) -> Expected:
+        """Runs the original, in float32."""
+
+
+@contextmanager
+def reading(source: str) -> Iterator[None]:
+    try:
+        yield
+    except Refusal:
+        raise
+    except Exception as problem:  # The libraries have a dozen kinds for a model that is missing or damaged.
+        raise Refusal(f"cannot read {source}: {problem}") from problem
+
+
+def check_kind(config: transformers.PretrainedConfig, task: str, kinds: Collection[str]) -> None:
+    if config.model_type not in kinds:
+        raise Refusal(f"its architecture is {config.model_type}, and for --task {task} Capline has only {', '.join(kinds)}")
+    if getattr(config, "quantization_config", None):
+        raise Refusal("its weights are quantized already: convert the model that they were made from")
+
+
+def read_model(source: str, task: str, kinds: Collection[str], loader: Any, dtype: Any) -> tuple[Any, Any]:
+    """Returns a model and its tokenizer. It runs no code of the model's own."""
+    with reading(source):
+        check_kind(transformers.AutoConfig.from_pretrained(source, trust_remote_code=False), task, kinds)
+        model, report = loader.from_pretrained(source, dtype=dtype, output_loading_info=True, trust_remote_code=False)
+        if report["missing_keys"]:  # The library has made them up at random.
+            raise Refusal(f"it was not trained for --task {task}: it lacks {', '.join(sorted(report['missing_keys'])[:4])}")
+        return model, transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+
+
+def check_tokenizer(tokenizer: Any, model: Any) -> None:
+    if not tokenizer.is_fast:
+        raise Refusal(f"its tokenizer, {type(tokenizer).__name__}, is not one of the tokenizers library")
+    tokens, rows = set(tokenizer.get_vocab().values()), model.get_input_embeddings().num_embeddings
+    if tokens <= set(tokenizer.all_special_ids):
+        raise Refusal("it lacks its tokenizer's files, such as tokenizer.json")
+    if max(tokens) >= rows:
+        raise Refusal(f"its tokenizer has {max(tokens) + 1} tokens, and its weights have only {rows}")
+
+
+def choose_tokens(asked: int | None, usual: int, most: int) -> int:
+    if asked is not None and not LEAST_TOKENS <= asked <= most:
+        raise Refusal(f"--max-tokens must be {LEAST_TOKENS} to {most} for this model")
+    return asked or min(usual, most)

@@ -1,0 +1,81 @@
+import pytest
+import tiny
+from capline import convert, weights
+from capline.__main__ import main
+from tokenizers import Regex, pre_tokenizers
+
+
+@pytest.fixture
+def refused(tmp_path, capsys):
+    def attempt(source, task, *flags):
+        (tmp_path / "out").mkdir()
+        assert main(["convert", source, "--task", task, "-o", str(tmp_path / "out" / "model"), *flags]) == 2
+        assert not list((tmp_path / "out").iterdir())
+        return capsys.readouterr().err
+
+    return attempt
+
+
+@pytest.mark.parametrize(
+    "kind, made_for, task, settings, words",
+    [
+        ("bert", "embed", "classify", {}, "lacks classifier.bias"),
+        ("bert", "classify", "prompt", {}, "architecture is bert"),
+        ("mpnet", "embed", "embed", {}, "architecture is mpnet"),
+        ("bert", "classify", "classify", {"is_decoder": True}, "causal attention"),
+        ("bert", "classify", "classify", {"hidden_act": "mish"}, "activation is mish"),
+        ("bert", "classify", "classify", {"id2label": {0: "", 1: "a", 2: "b"}}, "1 to 255 bytes"),
+    ],
+)
+def test_what_a_model_lacks_is_named(kind, made_for, task, settings, words, tmp_path, refused):
+    assert words in refused(tiny.save(tmp_path, kind, made_for, **settings), task)
+
+
+@pytest.mark.parametrize(
+    "splitter, words", [(pre_tokenizers.UnicodeScripts(), "UnicodeScripts"), (pre_tokenizers.Split(Regex("(ab)+"), "isolated"), "(ab)+")]
+)
+def test_a_step_that_the_tokenizer_lacks_is_named(splitter, words, tmp_path, refused):
+    tokenizer = tiny.byte_tokenizer()
+    tokenizer.backend_tokenizer.pre_tokenizer = splitter
+    assert words in refused(tiny.save(tmp_path, "llama", "prompt", tokenizer), "prompt")
+
+
+def test_a_model_that_reads_the_end_of_a_text(tmp_path, refused):
+    tokenizer = tiny.byte_tokenizer()
+    tokenizer.init_kwargs["truncation_side"] = tokenizer.truncation_side = "left"
+    assert "the end of a long text" in refused(tiny.save(tmp_path, "bert", "classify", tokenizer), "classify")
+
+
+def test_an_embedder_with_a_chat_template(tmp_path, refused):
+    assert "chat template" in refused(tiny.save(tmp_path, "bert", "embed", tiny.byte_tokenizer(tiny.TEMPLATE)), "embed")
+
+
+def test_weights_that_are_cut_short(tmp_path, refused):
+    source, file = tiny.save(tmp_path, "bert", "classify"), tmp_path / "model.safetensors"
+    file.write_bytes(file.read_bytes()[:-9])
+    assert "cannot read" in refused(source, "classify")
+
+
+def test_more_tokens_than_it_has_positions_for(tmp_path, refused):
+    assert "8 to 254" in refused(tiny.save(tmp_path, "roberta", "classify"), "classify", "--max-tokens", "255")
+
+
+@pytest.mark.parametrize("kind, task", [("bert", "classify"), ("bert", "embed"), ("llama", "prompt")])
+def test_a_wrong_conversion_is_caught(kind, task, tmp_path, refused, monkeypatch):
+    monkeypatch.setattr(weights, "ACTIVATIONS", dict.fromkeys(weights.ACTIVATIONS, 0))
+    said = refused(tiny.save(tmp_path, kind, task), task)
+    assert "With 16 bits" in said and "does not match" in said
+
+
+def test_wrong_tokens_are_caught(tmp_path, refused, monkeypatch):
+    monkeypatch.setattr("capline.splitters.GPT2_WORDS", r"\S")
+    assert "does not give the tokens" in refused(tiny.save(tmp_path, "bert", "classify"), "classify")
+
+
+def test_only_a_converted_model_is_replaced(tmp_path, capsys):
+    source, notes = tiny.save(tmp_path, "bert", "classify"), tmp_path / "notes.txt"
+    notes.write_text("mine")
+    assert main(["convert", source, "--task", "classify", "-o", str(notes)]) == 2
+    assert notes.read_text() == "mine" and "--overwrite" in capsys.readouterr().err
+    convert.write(convert.read(source, "classify"), "classify", notes, 8)
+    assert main(["convert", source, "--task", "classify", "-o", str(notes)]) == 0
