@@ -109,6 +109,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
 | [sandbox-memory.md](sandbox-memory.md) | Sandboxes are measured against the worker's memory, and confined by seccomp. |
 | [miscompilations.md](miscompilations.md) | Modules are rewritten around the compiler's bugs, and compared with an interpreter before a job opens. |
+| [agent-split.md](agent-split.md) | The worker's protocol, runner and fetcher have their own state, and share one lock. |
+| [pieces-and-saved-work.md](pieces-and-saved-work.md) | A machine spreads a task's documents over its cores, and saves the finished ones, bound to their input. |
 | [each.md](each.md) | A function that declares `each` is called on one document at a time, and groups have room for their records. |
 | [function-data.md](function-data.md) | A model's weights are fetched before any charge, with what input leaves over, and mapped once for all cores. |
 | [transformer.md](transformer.md) | The example transformer multiplies 16-bit integers, in twice its native time. |

@@ -12,7 +12,7 @@
 A module that minds can leave `each` out.
 
 - **It is a format of the job,** number 2. Earlier releases ignored unknown keys in a description, so a running job of theirs must go on in whole groups, and their workers must not take a new one.
-- **Each document has the time limit,** or a row would depend on its group after all. A group still ends after an hour.
+- **Each document has the time limit,** or a row would depend on its group after all. A group at first ended after an hour, and now has [no limit of its own](pieces-and-saved-work.md#the-time-limit).
   The policy at first still wrote an attempt off at twice one limit: with documents that took 50 s of their 60, it blamed sound machines and dealt 238 cards where 160 do.
   Allowing every group its hour would let a machine sit on a task for two. Ledgers do not know a group's size, so they allow an average group's time. A slow family of over twice that size can still be dealt again.
 - **Room still depends on the group.** Five records of 5,200 bytes never fitted in 16 KiB, and the job spent its budget before it was held. Refusing every group past its declared room would have refused

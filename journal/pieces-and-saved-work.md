@@ -1,0 +1,75 @@
+# Pieces and saved work
+
+**The problem.** A model's task is five documents and minutes of a core, and a laptop stays for twenty minutes. With a task on each core, every departure lost all of them, and each loss cost the job a read for good.
+
+## Pieces
+
+Under `each`, any free core takes the next document of the oldest task, the longest first. The bound on a task's time falls from the sum of its documents to the longest of them, or to the sum over the cores.
+A machine bids for the tasks that its idle cores need, so twelve cores hold three tasks and not twelve.
+
+| choice | not chosen | why |
+|---|---|---|
+| the task gives up its core, and gets that of its last piece to assemble on | it keeps a core and others help | that core would idle until the slowest helper ends |
+| a task's memory covers one call, and each further one starts only if its own is free | reserve for all cores at the start | every task can always go on, and a small machine spreads as far as it can |
+| a combine takes the next free core | it starts at once, beyond `--cores` | the number is a promise to the volunteer, and in a drill it would be free capacity |
+| always spread, but for the built-in at cost 1 | spread only if the job's last task was long | one long group among short ones would then run whole, and save nothing |
+
+Each letter tells how far its tasks have got. The machine foresees their ends by dealing what is left to its cores, at the rate of the task's finished documents.
+The independent checker at once found that requests' lengths now varied. An entry now has a fixed length, so a placer learns only how many tasks a machine holds, which it dealt.
+
+## What each gains
+
+A third of `short-sessions`: 500 laptops and 4,000 groups, whose online floor is 77 s. One run each at `472ceef`, side by side on a busy host, with the policy that retries as soon as a connection closes.
+
+| | seconds | reads a group |
+|---|---|---|
+| whole groups | 197 | 5.44 |
+| whole groups, results saved | 201 | 5.47 |
+| pieces | 136 | 4.63 |
+| pieces, saved | 132 | 4.63 |
+
+**Saving gains nothing by itself,** which was not expected. By the time a laptop is back, its task has been dealt again and often finished. It pays only under a policy that waits.
+
+## Saved work
+
+An entry holds pieces with their places. Its key comes from the run's result key, the machine's number and **the input's witness**. The last is easy to miss: an owner who has a group's key can forge its record, with a placer's help.
+The ledger refuses that report by its witness, and the machine fetches the true record. Pieces of the forgery would then have been reported under the true witness, by an honest owner.
+A piece is saved only after its data's file is found unchanged, for the same reason.
+
+| choice | not chosen | why |
+|---|---|---|
+| a file for each entry | one log for each task | a torn file spoils no other, and nothing is ever repaired |
+| one rule: write when 250 ms of finished work is unsaved, and sync at 5 s | a write for each piece | tasks of milliseconds never touch the disk. A result is saved by the same rule, so not when its pieces already are |
+| a saved result goes through the same path, so its record is fetched again | report it from the disk | the witness then comes from the record, as always |
+| entries are padded to a result's length | | a file's size would give a label's length |
+| leftovers go when their own shard has listed what the machine holds | when all known shards have | built first. After an outage a placer may hear of the shards one by one |
+
+On tasks of 100 to 600 ms, a grant took a drill's fleet 101 to 106 µs before, 99 to 113 with pieces and progress, and 110 to 116 with saving to memory. The servers' cost was within its spread.
+
+A restart had one more way to lose a task. One waited two minutes for its data, and checking a model on a slow disk takes longer. It now waits for the check, and only a download is bounded.
+
+## The time limit
+
+A limit by the clock ended a long document whenever the machine was stopped, or busy with its owner's programs. On Linux the worker now reads the sandbox's CPU clock each second. Elsewhere it counts the seconds in which it was awake.
+`RLIMIT_CPU` was not used, since a process serves many calls. One that gets no processor time for five minutes is ended as the machine's fault.
+A group under `each` had an hour in all. That limit is gone, since a family's time is the sum of its documents'.
+
+## `each` on tiny documents is still dear
+
+A call costs about 75 µs for a module that does nothing, and about 550 µs for `examples/topics`. Six calls for a group therefore take six times one.
+
+| how the image is restored | five documents of 250 bytes, under `each` |
+|---|---|
+| **mapped afresh** | 2.9 to 3.6 ms |
+| copied if under 4 MiB, with grown memory given back ([patch](../experiments/cheap-each)) | 2.7 to 2.9 ms |
+| copied, with grown memory kept and cleared | 2.0 ms |
+
+The first gains too little for a third kind of image, in the code that [once leaked a call's memory](bug-one-calls-memory-reaches-the-next.md). The second leaves an idle sandbox holding the most that any call took. Neither was taken.
+
+## Tests
+
+`scripts/long-tasks` runs real workers at true speed, through a reboot, a sleep and ten minutes with every server down.
+In its first run, tasks of 602 and 666 s were finished with no document computed twice, also by a worker that was killed again while its result waited.
+The two workers were not charged again, but that policy dealt a copy to an idle third machine a second after they were killed, so the script failed.
+
+In the simulator half of the jobs have `each`, and disks fill, tear entries, and crash their machines after a write. Reboots at random times had taken up one task in 24 seeds. With those crashes it is 220 in 60, and no seed failed.
