@@ -23,6 +23,8 @@ const (
 	usualUploads = 8
 	// pooledUpload is the size of the buffers that are reused, which hold a usual pack.
 	pooledUpload = pack.TargetBytes + 1<<20
+	// An upload of up to smallUpload takes only its own size, so that hundreds of small jobs can wait for the store at once.
+	smallUpload = 1 << 20
 	// slowAfter is how long an upload may take to arrive before it leaves the memory to others, whose senders
 	// take a long wait for a dead placer. spoolBytes bounds the temporary files in which such uploads gather.
 	slowAfter  = time.Second
@@ -103,13 +105,16 @@ func whole(data []byte, release func(), err error) ([]byte, func(), error) {
 func (r *receiver) allocate(ctx context.Context, size int64) (data []byte, release func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
 	defer cancel()
-	weight := max(size, uploadBytes/usualUploads)
+	weight := size
+	if size > smallUpload {
+		weight = max(size, uploadBytes/usualUploads)
+	}
 	r.waiting.Add(1)
 	defer r.waiting.Add(-1)
 	if r.memory.Acquire(ctx, weight) != nil {
 		return nil, nil, errUploadsBusy
 	}
-	if size > pooledUpload {
+	if size <= smallUpload || size > pooledUpload {
 		return make([]byte, size), func() { r.memory.Release(weight) }, nil
 	}
 	pooled := r.buffers.Get().(*[pooledUpload]byte)

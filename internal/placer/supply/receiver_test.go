@@ -68,3 +68,17 @@ func TestASlowUploadArrivesWithNoRoomForAFile(t *testing.T) {
 		expectEmpty(t, d, scratch)
 	})
 }
+
+func TestHundredsOfSmallUploadsAreHeldAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, small := newReceiver(), make([]byte, 64<<10)
+		defer expectEmpty(t, d, t.TempDir())
+		for held := range 500 {
+			_, release, err := d.receive(t.Context(), bytes.NewReader(small), int64(len(small)))
+			if err != nil {
+				t.Fatalf("with %d held: %v", held, err)
+			}
+			defer release()
+		}
+	})
+}
