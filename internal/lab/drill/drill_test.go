@@ -135,6 +135,9 @@ func realismTakesEffect(u user) {
 	summary, out := u.drill(0, u.file("real.json", `{"cluster": {"cache_mib": 64, "store_ms": 5},
 		"fleet": [{"name": "home", "owners": 30, "cores": 4, "rtt_ms": 100, "down_mbit": 50, "up_mbit": 5}],
 		"jobs": [{"name": "j", "groups": 300, "cap": 1, "checks": 2, "text": "mail", "doc_bytes": 2000, "work_ms_per_kb": 10, "upload_mbit": 8}]}`), "--keep")
+	if job := summary.Jobs[0]; job.Seconds <= 0 || job.ReadySeconds < job.Seconds {
+		u.Errorf("the job ended after %v s, and was ready after %v", job.Seconds, job.ReadySeconds)
+	}
 	uploadSeconds := float64(summary.StoredBytes) / 1e6
 	if summary.InputBytes != 3e6 || summary.StoredBytes < 1e6 || summary.Seconds < uploadSeconds-0.1 || *summary.StoreReadBytes < 1e6 || *summary.StoreReads == 0 {
 		u.Errorf("the bytes are off in %+v", summary)

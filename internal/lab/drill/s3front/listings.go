@@ -3,6 +3,7 @@ package s3front
 import (
 	"encoding/xml"
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -18,10 +19,13 @@ type entry struct {
 }
 
 func (s *Store) present(prefix string) (entries []entry) {
-	for key, o := range s.objects {
-		if strings.HasPrefix(key, prefix) {
-			entries = append(entries, entry{Key: key, Size: o.size, ETag: o.etag(), VersionID: o.name, IsLatest: true})
+	first, _ := slices.BinarySearch(s.keys, prefix)
+	for _, key := range s.keys[first:] {
+		if !strings.HasPrefix(key, prefix) {
+			break
 		}
+		o := s.objects[key]
+		entries = append(entries, entry{Key: key, Size: o.size, ETag: o.etag(), VersionID: o.name, IsLatest: true})
 	}
 	return entries
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -95,6 +96,9 @@ func (s *Store) commit(r *http.Request, key string, o object) error {
 	case match != "" && match != "*" && match != old.name, exists && r.Header.Get("If-None-Match") != "":
 		return errCondition
 	}
+	if i, listed := slices.BinarySearch(s.keys, key); !listed {
+		s.keys = slices.Insert(s.keys, i, key)
+	}
 	if s.objects[key], unwanted = o, old; exists && s.rules.Load().ObjectLock {
 		s.replaced[old.name] = key
 	}
@@ -151,6 +155,9 @@ func (s *Store) delete(w http.ResponseWriter, key, version string) {
 	delete(s.replaced, version)
 	if old := s.objects[key]; version == "" || version == old.name {
 		delete(s.objects, key)
+		if i, listed := slices.BinarySearch(s.keys, key); listed {
+			s.keys = slices.Delete(s.keys, i, i+1)
+		}
 		s.discard(old)
 	}
 	w.WriteHeader(http.StatusNoContent)
