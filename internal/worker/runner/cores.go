@@ -92,6 +92,9 @@ func (m *Runner) Room(cores int) int {
 			spare -= m.width(r.task.inPieces) - 1
 		}
 		spare -= len(r.waiting)
+		for _, p := range r.active {
+			spare += p.cores - 1 // It has those only for want of other work.
+		}
 	}
 	for _, t := range m.queue {
 		spare -= m.width(t.inPieces)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
+	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
 	"capline/internal/worker/saved"
 )
@@ -33,10 +36,11 @@ type spread struct {
 	stopPieces context.CancelFunc
 }
 
-// A piece is one document on one core.
+// A piece is one document, as a rule on one core. Its Took is summed over its cores.
 type piece struct {
 	saved.Piece
 	run   *run
+	cores int
 	began loop.Moment
 	err   error
 }
@@ -46,7 +50,7 @@ func (r *run) divide(docs [][]byte, found []saved.Piece) {
 	r.docs, r.made, r.runner.lastDocs = docs, make([][]byte, len(docs)), len(docs)
 	for _, p := range found {
 		if p.Place < len(docs) && r.made[p.Place] == nil {
-			r.count(p)
+			r.count(p, 1)
 		}
 	}
 	for place := range docs {
@@ -57,9 +61,9 @@ func (r *run) divide(docs [][]byte, found []saved.Piece) {
 	slices.SortStableFunc(r.waiting, func(a, b int) int { return len(docs[b]) - len(docs[a]) })
 }
 
-func (r *run) count(p saved.Piece) {
+func (r *run) count(p saved.Piece, cores int) {
 	r.made[p.Place] = p.Bytes
-	r.worked, r.longest, r.doneBytes = r.worked+p.Took, max(r.longest, p.Took), r.doneBytes+weight(r.docs[p.Place])
+	r.worked, r.longest, r.doneBytes = r.worked+p.Took, max(r.longest, p.Took/time.Duration(cores)), r.doneBytes+weight(r.docs[p.Place])
 }
 
 // runPieces has the machine's cores make the pieces that are lacking, and assembles all.
@@ -115,14 +119,32 @@ func (r *run) nextPiece() *piece {
 		r.calls, m.workspaceBytes = append(r.calls, call), m.workspaceBytes+call
 		m.pressLoader()
 	}
-	p := &piece{Piece: saved.Piece{Place: r.waiting[0]}, run: r, began: m.loop.Now()}
-	r.waiting, r.active, m.busy = r.waiting[1:], append(r.active, p), m.busy+1
+	p := &piece{Piece: saved.Piece{Place: r.waiting[0]}, run: r, cores: r.coresForPiece(), began: m.loop.Now()}
+	r.waiting, r.active, m.busy = r.waiting[1:], append(r.active, p), m.busy+p.cores
 	return p
+}
+
+// wideModelBytes is the least data whose tensor operations are large enough to keep several cores busy.
+const wideModelBytes = 256 << 20
+
+// coresForPiece shares the idle cores among the run's waiting pieces, once its job waits for it. A piece keeps its cores
+// to its end, and wastes some of each. So while further tasks are coming, those make better use of them.
+func (r *run) coresForPiece() int {
+	m, t := r.runner, r.task
+	othersWait := len(m.queue) > 0 || slices.ContainsFunc(m.runs, func(o *run) bool { return o != r && (o.docs == nil || len(o.waiting) > 0) })
+	if !t.Prompt || othersWait || t.Function.Needs&spec.Tensors == 0 || t.Function.Data.Bytes < wideModelBytes {
+		return 1
+	}
+	return 1 + (m.config.Cores-m.busy-1)/len(r.waiting)
+}
+
+func (p *piece) worked(now loop.Moment) time.Duration {
+	return (now - p.began) * time.Duration(p.cores)
 }
 
 func (p *piece) perform() {
 	r, m := p.run, p.run.runner
-	compute := func() { p.Bytes, p.err = r.program.RunPiece(r.piecesCtx, r.docs[p.Place]) }
+	compute := func() { p.Bytes, p.err = r.program.RunPiece(function.WithCores(r.piecesCtx, p.cores), r.docs[p.Place]) }
 	if hook := m.config.Piece; hook != nil {
 		p.err = context.Canceled
 		hook(r.piecesCtx, r.task.Job, r.task.Task, r.docs, p.Place, compute)
@@ -136,8 +158,8 @@ func (p *piece) perform() {
 		return
 	}
 	m.loop.Lock()
-	p.Took = m.loop.Now() - p.began
-	r.count(p.Piece)
+	p.Took = p.worked(m.loop.Now())
+	r.count(p.Piece, p.cores)
 	due := r.addUnsaved(p.Piece)
 	m.loop.Unlock()
 	r.save(due)
@@ -149,7 +171,8 @@ func (p *piece) perform() {
 func (p *piece) conclude(now loop.Moment) {
 	r, m := p.run, p.run.runner
 	r.active = without(r.active, p)
-	m.totals.Busy += now - p.began
+	m.totals.Busy += p.worked(now)
+	m.busy -= p.cores - 1
 	m.freeCore(now)
 	if last := len(r.calls) - 1; last >= 0 {
 		r.calls, m.workspaceBytes = r.calls[:last], m.workspaceBytes-r.calls[last]

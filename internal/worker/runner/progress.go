@@ -83,8 +83,11 @@ func (m *Runner) Foresee(now loop.Moment) {
 		}
 		for _, p := range r.active {
 			if r.made[p.Place] == nil {
-				t.worked += now - p.began
-				t.left = max(t.left, cores.deal((pace.timeFor(weight(r.docs[p.Place])) - (now - p.began)).Abs()))
+				t.worked += p.worked(now)
+				rest := (pace.timeFor(weight(r.docs[p.Place])) - p.worked(now)).Abs()
+				for range p.cores {
+					t.left = max(t.left, cores.deal(rest/time.Duration(p.cores)))
+				}
 			}
 		}
 	}
