@@ -64,6 +64,7 @@ The added work is bounded whatever the input's size: the sample is made once for
 Seven forms of prompt and seven pairs of encodings were all missed before. All are found now, and none of the 14 other matters is held up.
 
 The part marks the jobs that kept something, and not those that kept nothing, so that an ordinary submit makes no further write. A store that loses the part reopens the gap for that job.
+At first every job with a kept row was marked. An existing test showed that an ordinary `--only-new` batch then stopped a colleague, since it keeps copies of what was sent. Those no longer count.
 
 ## The combine's default
 

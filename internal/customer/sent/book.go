@@ -193,9 +193,10 @@ func (b *Book) writeIDs(ctx context.Context, path string, job ident.Job, ids ite
 
 // Contents are what a job's list says of it, besides its input's documents.
 type Contents struct {
-	// Request and Kinship are as in an Entry.
-	Request ident.Hash
-	Kinship uint64
+	// Request, Kinship and KeptOnlyKnown are as in an Entry.
+	Request       ident.Hash
+	Kinship       uint64
+	KeptOnlyKnown bool
 	// Fates has each row's, or is nil if all are sent.
 	Fates []Fate
 }
@@ -209,7 +210,7 @@ func (c Contents) fateOf(row uint32) Fate {
 
 // WriteList writes a job's list to a file outside the book.
 func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Index, c Contents) (err error) {
-	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, Key: b.fingerprintKey()}
+	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, KeptOnlyKnown: c.KeptOnlyKnown, Key: b.fingerprintKey()}
 	if b.key == (api.Secret{}) {
 		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
 			return err

@@ -66,7 +66,7 @@ func isNotStored(err error) bool { return errors.As(err, new(notStored)) }
 
 // Publish gives a list to the cluster. That takes only the public half of the account's key.
 func (b *Book) Publish(ctx context.Context, l List) error {
-	if l.Kept > 0 {
+	if l.Kept > 0 && !l.KeptOnlyKnown {
 		if err := b.markKeeper(ctx, l.Job); err != nil {
 			return err
 		}

@@ -105,3 +105,13 @@ func (h *History) fatesOfNew() []sent.Fate {
 	}
 	return fates
 }
+
+// knowsAllKept reports whether some rows are kept, and none of them is new.
+func (h *History) knowsAllKept(fates []sent.Fate) bool {
+	for row, fate := range fates {
+		if fate == sent.Keep && h.Likeness[row] == sent.New {
+			return false
+		}
+	}
+	return slices.Contains(fates, sent.Keep)
+}
