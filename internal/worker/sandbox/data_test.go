@@ -53,7 +53,7 @@ func TestImagesUndoWritesToData(t *testing.T) {
 			for range 1 + round%3 {
 				space[random.IntN(limit)]++
 			}
-			if err := kept.restore(limit); err != nil || !bytes.Equal(space, want) {
+			if err := kept.restore(limit, someWarm(random, size)); err != nil || !bytes.Equal(space, want) {
 				t.Fatalf("%s image, round %d: %v", name, round, err)
 			}
 		}

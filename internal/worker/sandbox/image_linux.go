@@ -72,14 +72,31 @@ func (m *mappedImage) sharedBytes() int { return m.filled }
 
 // restore replaces every mapping, and asks nothing about which pages were written. The system's word on that, and its
 // advice to drop pages, depend on whether they are huge, locked or swapped. A new mapping's content depends on nothing.
-func (m *mappedImage) restore(int) error {
-	if err := mapOver(m.space[:m.size], m.file, 0, unix.MAP_PRIVATE); err != nil {
-		return err
+//
+// A warm page is instead read from the file again, whole, which depends on as little. That spares the next call a fault.
+func (m *mappedImage) restore(_ int, warm []bool) error {
+	isWarm := func(at int) bool { return at/wasmPage < len(warm) && warm[at/wasmPage] }
+	for start, end := 0, 0; start < m.size; start = end {
+		for end < m.size && isWarm(end) == isWarm(start) {
+			end = min(end+wasmPage, m.size)
+		}
+		if err := m.restorePart(m.space[start:end], start, isWarm(start)); err != nil {
+			return err
+		}
 	}
 	if err := m.data.renew(m.space); err != nil {
 		return err
 	}
 	return mapZeros(m.space[m.size:])
+}
+
+func (m *mappedImage) restorePart(part []byte, offset int, warm bool) error {
+	if warm {
+		if n, _ := unix.Pread(m.file, part, int64(offset)); n == len(part) {
+			return nil
+		}
+	}
+	return mapOver(part, m.file, offset, unix.MAP_PRIVATE)
 }
 
 func mapZeros(space []byte) error {

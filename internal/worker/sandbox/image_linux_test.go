@@ -33,7 +33,7 @@ func TestAnImageUndoesWritesHoweverTheSystemKeepsItsPages(t *testing.T) {
 					t.Skip("this system refuses:", err)
 				}
 				copy(space[used-wasmPage:], "a document")
-				if err := kept.restore(used); err != nil || !bytes.Equal(space, want) {
+				if err := kept.restore(used, []bool{used/wasmPage%3 == 0}); err != nil || !bytes.Equal(space, want) {
 					t.Fatalf("a call that used %d bytes left its document at %d (%v)", used, bytes.Index(space, []byte("a document")), err)
 				}
 			}

@@ -19,12 +19,15 @@ type linearMemory struct {
 	image           image
 	refused         bool
 	shrinking       bool
+	// warm has the pages of the image that this call's tensor operations used, as the next call's will.
+	warm []bool
 }
 
 // An image is what a memory held at some moment.
 type image interface {
 	// restore undoes every write to the memory, none of which was beyond its first used bytes.
-	restore(used int) error
+	// The pages that warm marks will be written again. That is a hint, which changes only the time.
+	restore(used int, warm []bool) error
 	// sharedBytes is the memory that it takes outside the process's own.
 	sharedBytes() int
 }
@@ -69,12 +72,20 @@ func (m *linearMemory) Free() {}
 // keep makes the present content the image.
 func (m *linearMemory) keep(data placedData) {
 	m.image, m.imageSize = newImage(m.space, m.size, data), m.size
+	m.warm = make([]bool, m.size/wasmPage)
+}
+
+func (m *linearMemory) markWarm(start, end uint64) {
+	for page := start / wasmPage; page < min((end+wasmPage-1)/wasmPage, uint64(len(m.warm))); page++ {
+		m.warm[page] = true
+	}
 }
 
 func (m *linearMemory) rewind() error {
 	used := m.size
 	m.size, m.refused = m.imageSize, false
-	return m.image.restore(used)
+	defer clear(m.warm)
+	return m.image.restore(used, m.warm)
 }
 
 // shrink tells an instance that outlives a rewind its size. wazero has no call for that, but takes whatever buffer
@@ -102,7 +113,7 @@ func newCopiedImage(space []byte, size int, data placedData) image {
 
 func (c copiedImage) sharedBytes() int { return 0 }
 
-func (c copiedImage) restore(used int) error {
+func (c copiedImage) restore(used int, _ []bool) error {
 	copy(c.space, c.before)
 	clear(c.space[c.data.end+copy(c.space[c.data.end:], c.after) : used])
 	return c.data.renew(c.space)

@@ -64,6 +64,15 @@ func run(ctx context.Context, m *Module, docs ...string) (string, error) {
 	return string(output), err
 }
 
+// someWarm marks none of the pages, all, or some.
+func someWarm(random *rand.Rand, size int) []bool {
+	warm, share := make([]bool, size/wasmPage), random.IntN(3)
+	for i := range warm {
+		warm[i] = random.IntN(2) < share
+	}
+	return warm
+}
+
 func forBothInterfaces(t *testing.T, test func(t *testing.T, probe []byte)) {
 	t.Parallel()
 	t.Run("command", func(t *testing.T) { t.Parallel(); test(t, functiontest.Build(t, functiontest.Probe)) })
@@ -181,7 +190,7 @@ func TestImagesUndoEveryWrite(t *testing.T) {
 					space[at]++
 				}
 			}
-			if err := kept.restore(used); err != nil || !bytes.Equal(space, want) {
+			if err := kept.restore(used, someWarm(random, size)); err != nil || !bytes.Equal(space, want) {
 				t.Fatalf("%s image, round %d: %v", name, round, err)
 			}
 		}

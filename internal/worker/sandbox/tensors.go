@@ -68,7 +68,7 @@ func (m *machine) openTensors() (err error) {
 // arguments reads those of one call of an import, in order. It checks only that each lies in the memory, and the host
 // checks the rest.
 type arguments struct {
-	memory []byte
+	memory *linearMemory
 	stack  []uint64
 }
 
@@ -84,14 +84,14 @@ func (a *arguments) flag() bool     { return a.word() != 0 }
 func (a *arguments) float() float32 { return api.DecodeF32(a.offset()) }
 
 func (a *arguments) bytes(start, size uint64) []byte {
-	if start > uint64(len(a.memory)) || size > uint64(len(a.memory))-start {
+	if start > uint64(a.memory.size) || size > uint64(a.memory.size)-start {
 		panic(tensorhost.ErrPlace)
 	}
-	return a.memory[start:][:size:size]
+	return a.memory.space[start:][:size:size]
 }
 
 func (a *arguments) words(start, count uint64) []uint32 {
-	if start%4 != 0 || count > uint64(len(a.memory)) {
+	if start%4 != 0 || count > uint64(a.memory.size) {
 		panic(tensorhost.ErrPlace)
 	}
 	return simd.View[uint32](a.bytes(start, 4*count))
@@ -104,7 +104,9 @@ func (a *arguments) rows() tensor.Rows {
 	if count == 0 {
 		return tensor.Rows{}
 	}
-	return tensor.Rows{Data: simd.View[float32](a.words(start, (count-1)*pitch+width)), Count: int(count), Width: int(width), Pitch: int(pitch)}
+	extent := a.words(start, (count-1)*pitch+width)
+	a.memory.markWarm(start, start+4*uint64(len(extent)))
+	return tensor.Rows{Data: simd.View[float32](extent), Count: int(count), Width: int(width), Pitch: int(pitch)}
 }
 
 func (a *arguments) matrix() tensor.Matrix {
@@ -149,7 +151,7 @@ func (m *machine) exportTensors(host wazero.HostModuleBuilder) {
 			parameters = append(parameters, types[letter])
 		}
 		host.NewFunctionBuilder().WithGoFunction(api.GoFunc(func(_ context.Context, stack []uint64) {
-			*a = arguments{m.memory.space[:m.memory.size], stack}
+			*a = arguments{m.memory, stack}
 			operation.do(m.tensors, a)
 		}), parameters, nil).Export(operation.name)
 	}

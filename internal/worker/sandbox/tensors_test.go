@@ -100,8 +100,8 @@ func FuzzTensorImports(f *testing.F) {
 	}
 	h := tensorhost.New(make([]byte, 32<<10))
 	f.Fuzz(func(t *testing.T, which uint8, given, views []byte) {
-		a := &arguments{memory: make([]byte, 4096), stack: make([]uint64, 8)}
-		copy(a.memory, views)
+		a := &arguments{memory: &linearMemory{space: make([]byte, 4096), size: 4096}, stack: make([]uint64, 8)}
+		copy(a.memory.space, views)
 		must(binary.Decode(append(given[:len(given):len(given)], make([]byte, 64)...), binary.LittleEndian, a.stack))
 		defer func() {
 			if reason := recover(); reason != nil {

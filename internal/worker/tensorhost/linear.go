@@ -23,6 +23,7 @@ type product struct {
 	block *block
 	// A rounded input takes inputBytes, and a row of them pitch.
 	inputBytes, pitch int
+	aheadStep         int
 }
 
 type productScratch struct {
@@ -88,10 +89,13 @@ func (h *Host) multiply(to, from tensor.Rows) {
 	for top := 0; top < from.Count; top += most {
 		rows := min(most, from.Count-top)
 		p.to, p.from = to.Slice(top, top+rows), from.Slice(top, top+rows)
+		p.aheadStep = min(64, count(p.panelBytes, p.tileSteps()*count(rows, vector.TileRows)))
 		h.run((*rounding)(p), count(rows, vector.TileRows), int64(rows*from.Width)*roundingWork)
 		h.run(p, count(to.Width, lanes), int64(max(rows, fetchRows))*int64(len(p.panels)+len(p.ups)))
 	}
 }
+
+func (p *product) tileSteps() int { return len(p.gains) * p.Bits / 32 * p.set.Passes }
 
 func (p *product) do(c *core, panel int) {
 	columns := min(lanes, p.to.Width-panel*lanes)
@@ -132,9 +136,8 @@ func (p *product) tile(c *core, to []float32, pitch int, panels []byte, panel, t
 	t.Biases, t.Scales, t.Right = (*vector.Line)(numbers), numbers[lanes:], own[4*len(numbers):]
 	t.Groups, t.Steps = p.groups, p.Group*p.Bits/32
 
-	steps := t.Groups * t.Steps * p.set.Passes
-	t.AheadStep = min(64, count(p.panelBytes, steps*count(p.to.Count, vector.TileRows)))
-	t.Ahead = &panels[min(len(panels)-1, (panel+1)*p.panelBytes+top/vector.TileRows*steps*t.AheadStep)]
+	t.Ahead = &panels[min(len(panels)-1, (panel+1)*p.panelBytes+top/vector.TileRows*p.tileSteps()*p.aheadStep)]
+	t.AheadStep = p.aheadStep
 	if p.Bits == 8 {
 		p.set.MultiplyBytes(t)
 	} else {
