@@ -62,6 +62,8 @@ type shelf struct {
 	freeBytes func(dir string) (int64, error)
 	refused   atomic.Pointer[refusal]
 
+	// creating lets one draft be made at a time. The system does no more in one folder, and its waiters spin.
+	creating sync.Mutex
 	// mu also covers renames and removals, so that the files and the items agree.
 	mu    sync.Mutex
 	items map[string]*item
