@@ -21,6 +21,12 @@ func (p person) rowsSince(id string, cursor client.Cursor) ([]string, client.New
 	return strings.Split(strings.TrimSpace(string(text)), "\n")[1:], news
 }
 
+func (p person) checkSinceGivesAll(id string) {
+	if !slices.Equal(sortedLines(p.ok("results", id, "--since", "start")), sortedLines(p.ok("results", id))) {
+		p.t.Errorf("job %s has other rows since its start than in all", id)
+	}
+}
+
 func (e *estate) segmentBytes(id string) (total int64) {
 	segments, _ := os.ReadDir(filepath.Join(e.founded, "blobs", "archives", "results", id))
 	for _, segment := range segments {

@@ -121,6 +121,7 @@ func (k keepsake) checkRestart() {
 		newPerson(t).start("worker", invitation, "--cores", "1", "--normal-priority").awaitOutput()
 	}
 	k.same("all-labels", customer.ok("results", "halfway", "--wait"))
+	customer.checkSinceGivesAll("halfway")
 	// One read more would mean that today's function or sealing disagrees with a report made before the upgrade.
 	if end := ask[jobStatus](customer, "status", "halfway"); end.Reads != 4*keptGroups || end.LargestExposure != keptCap {
 		t.Errorf("the job ended as %+v", end)
@@ -164,6 +165,7 @@ func (k keepsake) checkAccountsAndEndedJob() {
 	k.same("owners", ownersOf(k.person("operator")))
 	customer := k.person("customer")
 	k.same("ended-labels", customer.ok("results", "ended"))
+	customer.checkSinceGivesAll("ended")
 	if was, is := decode[summaryReport](k.t, k.said("ended-summary")), ask[summaryReport](customer, "results", "ended", "--summary"); !reflect.DeepEqual(was, is) {
 		k.t.Errorf("the summary was %+v, and is now %+v", was, is)
 	}
