@@ -118,10 +118,11 @@ func (a *attention) transpose(c *core, lines []float32, rows tensor.Rows, q aske
 	row, sharer := q.first/a.sharers, q.first%a.sharers
 	for lane := 0; lane < q.count; lane += side {
 		for i := range side {
-			heads[i], strips[i] = c.nowhere[:], lines[:cap(lines)][i*lanes+lane:]
+			head := c.nowhere[:]
 			if lane+i < q.count {
-				heads[i] = rows.Row(row)[(q.head*a.sharers+sharer)*a.HeadSize:][:a.HeadSize]
+				head = rows.Data[row*rows.Pitch+(q.head*a.sharers+sharer)*a.HeadSize:][:a.HeadSize]
 			}
+			heads[i], strips[i] = head, lines[:cap(lines)][i*lanes+lane:]
 			if sharer++; sharer == a.sharers {
 				row, sharer = row+1, 0
 			}

@@ -107,6 +107,7 @@ func (p *product) do(c *core, panel int) {
 		if columns < lanes {
 			last, pitch = outputs, lanes
 		}
+		c.tile.Home, c.tile.HomePitch = &to[0], p.to.Pitch
 		switch {
 		case p.ups != nil:
 			p.tile(c, outputs, lanes, p.panels, panel, top)

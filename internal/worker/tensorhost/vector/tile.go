@@ -27,6 +27,9 @@ type Tile struct {
 	// That is a hint, which can neither fault nor change a result.
 	Ahead     *byte
 	AheadStep int
+	// Home is where the outputs will end up, in rows HomePitch numbers apart. It is such a hint too.
+	Home      *float32
+	HomePitch int
 
 	// A row's floats are LeftStep bytes apart. Only the first Columns are wanted, and the others may be left alone.
 	LeftStep, Columns int

@@ -154,14 +154,14 @@ func (t avxTile) passOfFloats(rows int) {
 	for j := range t.vectors {
 		t.emit("VMOVUPS %d(R11), %s", 4*t.width*j, t.register(t.right()+j))
 	}
-	t.eachOutput(rows, "R13", func(i, j int, at string) { t.emit("VFMADD231PS %s, %s, %s", at, t.register(t.right()+j), t.sum(i, j)) })
+	t.eachOutput(rows, "R13", "To", func(i, j int, at string) { t.emit("VFMADD231PS %s, %s, %s", at, t.register(t.right()+j), t.sum(i, j)) })
 	t.label("store%d", rows)
-	t.eachOutput(rows, "DX", func(i, j int, at string) { t.emit("VMOVUPS %s, %s", t.sum(i, j), at) })
+	t.eachOutput(rows, "DX", "To", func(i, j int, at string) { t.emit("VMOVUPS %s, %s", t.sum(i, j), at) })
 }
 
 // eachOutput walks a register down the rows of the output.
-func (t avxTile) eachOutput(rows int, register string, do func(row, vector int, address string)) {
-	t.emit("MOVQ Tile_ToPitch(DI), CX")
+func (t avxTile) eachOutput(rows int, register, field string, do func(row, vector int, address string)) {
+	t.emit("MOVQ Tile_%sPitch(DI), CX", field)
 	for i := range rows {
 		for j := range t.outputs() {
 			do(i, j, fmt.Sprintf("%d(%s)", 4*t.width*j, register))
@@ -172,6 +172,8 @@ func (t avxTile) eachOutput(rows int, register string, do func(row, vector int, 
 
 // passOfIntegers adds the first group to the biases, and each later one to the output.
 func (t avxTile) passOfIntegers(rows int) {
+	t.atColumns("Home", "DX")
+	t.eachOutput(rows, "DX", "Home", func(_, _ int, at string) { t.emit("PREFETCHT0 %s", at) })
 	t.emit("MOVQ Tile_Roundings(DI), R10")
 	t.atColumns("Scales", "R11")
 	t.atColumns("Biases", "R13")
@@ -181,7 +183,7 @@ func (t avxTile) passOfIntegers(rows int) {
 	t.steps(rows, fmt.Sprint("$", 4*t.vectors/t.outputs()))
 	lowest, offset, scale, spare := t.register(t.right()), t.register(t.right()+1), t.register(t.left()), t.register(t.left()+1)
 	t.emit("VBROADCASTSS constants<>+%d(SB), %s", t.constant(negativeInfinity), lowest)
-	t.eachOutput(rows, "DX", func(i, j int, at string) {
+	t.eachOutput(rows, "DX", "To", func(i, j int, at string) {
 		sum := t.sum(i, j)
 		if j == 0 {
 			t.emit("VBROADCASTSS %d(R10), %s", 8*i, scale)
