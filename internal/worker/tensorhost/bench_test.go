@@ -81,3 +81,31 @@ func BenchmarkNormalize(b *testing.B) {
 		return func() { h.Normalize(state, state, change, tensor.Norm{Centred: true}) }
 	})
 }
+
+// BenchmarkCores is a decoder's layer of each width, on the second half of 512 tokens. Its weights come from memory.
+func BenchmarkCores(b *testing.B) {
+	for _, s := range []struct{ width, inner, keys int }{{576, 1536, 192}, {896, 4864, 128}, {2048, 8192, 512}} {
+		random := rand.New(rand.NewPCG(1, 1))
+		up, down := tensor.Matrix{Bits: 8, Group: s.width, Rotation: lanes}, tensor.Matrix{Bits: 8, Group: s.inner, Rotation: lanes}
+		h := New(vector.View[byte](slices.Repeat([]float32{1e-3}, 32<<20)))
+		next := func(m tensor.Matrix) tensor.Matrix {
+			m.Offset = 64 * random.Uint64N(h.DataSize()/100)
+			return m
+		}
+		state, mixed, inner, keys := dense(random, 256, s.width), dense(random, 256, s.width), dense(random, 256, s.inner), dense(random, 512, s.keys)
+		queries := tensor.Dense(inner.Data, 256, s.width)
+		for _, cores := range []int{1, 2, 4} {
+			b.Run(fmt.Sprintf("width=%d,cores=%d", s.width, cores), func(b *testing.B) {
+				h.UseCores(cores)
+				for b.Loop() {
+					h.Linear(queries, state, next(up), tensor.Identity)
+					h.Attend(mixed, queries, keys, keys, tensor.Attention{HeadSize: 64, Scale: 0.125, Causal: true})
+					h.Linear(queries, mixed, next(up), tensor.Identity)
+					h.Normalize(mixed, state, tensor.Rows{}, tensor.Norm{})
+					h.Gated(inner, state, next(up), next(up), tensor.SiLU)
+					h.Linear(mixed, inner, next(down), tensor.Identity)
+				}
+			})
+		}
+	}
+}
