@@ -3,6 +3,7 @@ package runner
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -93,9 +94,18 @@ func (h *held) check(t *testing.T, program function.Function) {
 	t.Helper()
 	<-h.ended
 	want := must.Get(program.Run(t.Context(), h.sample.docs))
-	if got, err := h.resultKey().Open(h.Job, h.Grant.Task, h.report.Sealed); err != nil || !bytes.Equal(got, want) {
+	if got, err := h.open(); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("the result is %x, not %x: %v, %v", got, want, h.report.Failure, err)
 	}
+}
+
+func (h *held) open() ([]byte, error) {
+	if h.report.Chunk == nil {
+		return h.resultKey().Open(h.Job, h.Grant.Task, h.report.Sealed)
+	}
+	records, recordsErr := h.resultKey().OpenRecords(h.Job, h.Grant.Task, h.report.Chunk.Bytes)
+	summary, err := h.resultKey().Open(h.Job, h.Grant.Task, exchange.Stub(h.report.Sealed).Summary())
+	return append(records, summary...), errors.Join(recordsErr, err)
 }
 
 func (b *bench) checkAllIsFree(t *testing.T) {
@@ -203,8 +213,8 @@ func TestAModulesResultIsTheSameHoweverItIsSpread(t *testing.T) {
 	must.Get(0, err)
 	for range 12 {
 		var docs [][]byte
-		for range 1 + dice.IntN(9) { // Some crash, and some find no room in the result.
-			docs = append(docs, []byte([]string{"panic", "", "a", fmt.Sprint(dice.Int()), fmt.Sprintf("%5000d", dice.Int())}[dice.IntN(5)]))
+		for range 1 + dice.IntN(9) { // Some crash, and some are too long for the result.
+			docs = append(docs, []byte([]string{"panic", "", "a", fmt.Sprint(dice.Int()), fmt.Sprintf("%5000d", dice.Int()), fmt.Sprintf("%6000d", 1)}[dice.IntN(6)]))
 		}
 		var calls atomic.Int64
 		fitting := 1 + dice.Int64N(3)
