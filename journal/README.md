@@ -140,6 +140,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [baseline.md](baseline.md) | The first complete version and its figures. |
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
 | [cost-of-the-rules.md](cost-of-the-rules.md) | The fixes after `73d01d6` make `capacity` 30% slower, nearly all through the lists of documents. |
+| [small-jobs.md](small-jobs.md) | Small jobs waited in queues of eight, and for keys destroyed one at a time. A burst may use the room that others leave. |
+| [history.md](history.md) | The directory remembers which rows changed, and sketches each archive's readers, so that history and merges cost little. |
 | [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
 | [ledger-alone.md](ledger-alone.md) | Why the ledger misses 8 times PostgreSQL at one task a request, and the trials that did not change that. |
 | [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -37,7 +38,7 @@ func BenchmarkCalls(b *testing.B) {
 	s.await(finished, archived)
 	held := s.submit(1000, 0.005)
 	names := ownerNames(220_000)[16:]
-	invitations := s.invite(api.Owner, names...)
+	s.invite(api.Owner, names...)
 
 	b.Run("status", func(b *testing.B) {
 		concurrently(b, 64, func(int) error { return errOf(s.customer.Status(s.ctx, held.ID())) })
@@ -48,16 +49,23 @@ func BenchmarkCalls(b *testing.B) {
 		})
 		b.ReportMetric(groups*float64(b.N)/b.Elapsed().Seconds(), "results/s")
 	})
-	b.Run("enroll", func(b *testing.B) {
-		concurrently(b, 128, func(i int) error {
-			owner := api.NewCallerWith(invitations[i%len(invitations)].Token, s.operator.Caller().HTTP())
-			return errOf(owner.Enroll(s.ctx, api.NewSecret()))
-		})
-	})
 	b.Run("merge", func(b *testing.B) {
 		for b.Loop() {
 			s.check(errOf(s.operator.Merge(s.ctx, names[0], names[1])))
 			names = names[2:]
 		}
+	})
+}
+
+// BenchmarkEnrolling times the machines of half a million owners. Each placer has only so many enrollments on their way, so it takes ten.
+func BenchmarkEnrolling(b *testing.B) {
+	s := &site{t: b, ctx: b.Context(), Cluster: clustertest.Start(b, localcluster.Options{Binary: clustertest.Binary(b), Placers: 10})}
+	s.operator = s.connect(s.OperatorToken)
+	invitations := s.invite(api.Owner, ownerNames(500_000)...)
+	b.Run("enroll", func(b *testing.B) {
+		concurrently(b, 1024, func(i int) error {
+			owner := api.NewCallerWith(invitations[i%len(invitations)].Token, s.operator.Caller().HTTP())
+			return errOf(owner.Enroll(s.ctx, api.NewSecret()))
+		})
 	})
 }

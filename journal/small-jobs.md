@@ -1,0 +1,52 @@
+# What a small job waits for
+
+## The problem
+In `two-thousand-jobs` the floor is 12 s. At `4403e50` the last job opened at 50 s, ended at 90 s and was ready at 116 s. One small job alone took 66 round trips' time to submit, and 26 to archive.
+
+All figures are from a 32-core host with a load of 30 to 340, one run each. Counts and processor time say more than seconds do.
+
+## Where the time went
+Profiles showed the processor time, and dumps of goroutines the queues. The queues mattered more, and no profile showed them.
+
+| cause | change | by itself |
+|---|---|---|
+| A shard destroyed ended jobs' keys one at a time, at seven round trips each, and looked for no new ended job meanwhile | each job has its own task, 16 at a time | of 1,000 jobs, the last was archived 17.4 s after the last ended, and then 1.3 s |
+| A ledger held one of 8 slots for manifests through six round trips and two synced copies | the slot covers one read. Claim, spare manifest, header and list are then checked side by side | 66 trips a submit, and then 60. It did not speed a burst, which the next row bound |
+| A placer gave each upload one of 8 buffers, even a manifest of a kilobyte. Of 2,000 submits, 1,774 waited there | up to 1 MiB, an upload weighs its own size | 300 waited there. The host was too busy to time the burst |
+| Each write first checked the store's identity | in a bucket, a check covers a second of new blobs | 60 trips, and then 53 |
+| Lists were fetched one by one | twelve at a time, and one at a time if over 1 MiB | a new profile's first submit after 200 uploads, 20 ms from the store: 12.1 s, and then 2.5 s |
+| Copies that arrived together spun for their folder's lock, for an eighth of the ledgers' time | one draft is created at a time | 3,000 copies: 8.9, 4.2 and 7.5 s of system time, and then 4.7, 4.3 and 4.5 |
+
+The first guess was the archives, which were already written side by side. The second was the ledger's slots. The drill's own store also passed over all its objects for each listing, and no longer does.
+
+**Why a second of trust is safe.** The check is for a share that is not mounted, and a folder still has it before each change. If a bucket is exchanged within the second, the cluster's store has lost its last writes,
+which [the copies](../docs/blob-stores.md) mend, and no entry commits without its mark. Deletions, listings and misses keep their own checks.
+
+## The lists of large jobs
+[`capacity` had lost 30%](cost-of-the-rules.md) to its lists. Sending them beside the packs was not needed. A part went as base64 inside two layers of JSON, which scanned it seven times, and the drill computed each list on the clock.
+With a quarter of that drill's fleet and groups:
+
+| | half of the jobs open by, s | ledgers' CPU, s | requests, thousands |
+|---|---|---|---|
+| `73d01d6`, with one digest for a job | 0.8 | 32.4 | 193 |
+| `4403e50` | 2.8 | 38.1 | 230 |
+| parts follow the JSON as they are, with the first two rows above | 1.3 | 35.0 | 232 |
+| and the drill computes lists while it seals, with the policy of that hour | 0.5 | 31.8 | 214 |
+
+The last row is no gain for a customer. It moves work off the drill's clock, where sealing already is. The upload stays on it.
+
+## A burst
+A customer's share was nine tenths of the room over the number of customers, whatever they used. Two ways out:
+
+| option | cost |
+|---|---|
+| a queue of jobs that are accepted and not open | a new state for every command, restore and backup. Packs can be recorded only by a shard, so `submit` would have to wait anyway |
+| **a customer may use what the others leave** | a newcomer may find only the last tenth, as it did beside a lone customer |
+
+The shards divide the fleet by customer, so a burst takes turns on one share. A customer that is refused has its share kept for an hour, as before. One with 1,000 jobs begun and not open is told to wait while they are still opening.
+
+## Not done
+- **The drill's limits, 40 s and 60 ms, are not shown.** With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.
+  With jobs of ten groups, which leaves little but opening and archiving, they took 64 to 82 ms.
+- **A small archive still goes up in parts,** which is five round trips more than one write. Its size is known once it is spooled, so the change is one line in `escrow.Put`. The scripts that test uploads in parts all use small archives, and would lose their subject.
+- **53 round trips remain.** Each of six calls reads a mark first, the register takes five, and the feed six. Fewer would take fewer calls: the list and the second ticket could ride with the submit.
