@@ -68,6 +68,11 @@ func TestALedgerCannotLeaveShardsThatHaveNoQuorum(t *testing.T) {
 	if code != 6 || !strings.Contains(out, "ledger 5 at "+lost[1].Addr) || !strings.Contains(out, "empty data folders") {
 		t.Fatalf("remove exits with %d:\n%s", code, out)
 	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	if out, code := r.try("backup", backup, "--config", r.Ledgers[0].Config); code != 1 || !strings.Contains(out, "all but shards [2 3 8 9]") {
+		t.Errorf("backup exits with %d:\n%s", code, out)
+	}
+	r.writeRestored(backup)
 	r.join("replace", "4") // Its new host never starts, so this changes nothing.
 	for _, p := range lost {
 		check(t, p.Start())

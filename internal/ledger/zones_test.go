@@ -8,6 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/pki"
+	"capline/internal/proto/wire"
+
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
@@ -98,4 +102,24 @@ func TestNoNumberMovesFromTheOnlyHostsThatHaveAnEntry(t *testing.T) {
 	if code != 6 || !strings.Contains(out, "all that was confirmed in the directory") {
 		t.Errorf("it exits with %d:\n%s", code, out)
 	}
+}
+
+func TestAPlacerWhoseLedgersLeadNothingSendsItsMachinesElsewhere(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	root := must.Get(setup.LoadPlacer(r.Placers[0].Config)).Root
+	says := func(serving bool) bool {
+		conn, err := root.Client().Dial(t.Context(), r.Placers[0].Addr, pki.Placer, wire.MachineProtocol)
+		check(t, err)
+		defer func() { _ = conn.Close() }()
+		must.Get(conn.Write((&wire.Hello{Machine: 1, Enrollment: 1}).Append(nil)))
+		frames := must.Get(wire.NewReader(conn, wire.LinkBuffer, wire.MaxReplyFrame).Next())
+		kind, body := frames.Pop()
+		var notice wire.Notice
+		return kind == wire.KindNotice && notice.Decode(body) == nil && notice.Serving == serving
+	}
+	r.Ledgers[1].Kill()
+	r.Ledgers[2].Kill()
+	r.await("the placer to send machines away", func() bool { return says(false) })
+	check(t, r.Ledgers[1].Start())
+	r.await("the placer to serve again", func() bool { return says(true) })
 }

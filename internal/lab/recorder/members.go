@@ -43,6 +43,9 @@ func changeMembers(kind string, ledgers []*server) {
 		down := ledgers[:len(ledgers)/2+1]
 		each(down, (*server).kill)
 		done = command()
+		if successor, err := setup.LoadLedger(folder); done && err == nil && successor.Move != nil {
+			down = down[1:] // A number moves only from a host that stays away.
+		}
 		each(down, (*server).start)
 	}
 	if !done && !await(2*time.Minute, command) {

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/ledger/replica/internal/wire"
+)
+
+func TestAnOldHostCannotWriteTheMarkOfAGroupThatAMoveHasUnseated(t *testing.T) {
+	c, verdict := newCluster(t, 1, 0, 0), error(nil)
+	old := must.Get(NewHost(Config{Node: 1, Dir: t.TempDir(), Dial: c.dial, Marks: c.marks, CheckUnmoved: func(context.Context) error { return verdict }}))
+	defer func() { _ = old.Close() }()
+	cell := old.markCell(1)
+	c.await("the store's trial", func() bool { _, _, err := cell.Load(); return err == nil })
+	version := must.Get(cell.Swap("", wire.Mark{Fence: 2, Boot: 1}))
+
+	verdict = ErrMoved
+	c.must(c.marks.Unseat(t.Context(), 1))
+	if _, err := cell.Swap(version, wire.Mark{Fence: 2, Boot: 1, Position: wire.Position{Term: 2, Index: 2}}); err == nil {
+		t.Error("it commits from the version that it knew")
+	}
+	c.await("the old host to stop", func() bool {
+		if _, _, err := cell.Load(); err == nil {
+			t.Fatal("it learns the new version")
+		}
+		return errors.Is(old.Err(), ErrMoved)
+	})
+}
+
+func TestAConnectionFromAnOlderGenerationIsHeardNoMore(t *testing.T) {
+	var h Host
+	hears := func(generation uint32) bool {
+		sent := bytes.NewReader(appendMessage(greeting{from: 1, to: 2, generation: generation}.encode(), &wire.Message{Report: new(wire.Report)}))
+		_, err := h.readFrom(sent, must.Get(readGreeting(sent, 2)))
+		return err == nil
+	}
+	before := hears(0)
+	if h.NoteMove(1, Move{Addr: "new:1", Generation: 1}); !before || hears(0) || !hears(1) {
+		t.Errorf("it hears the old host before: %v, and after: %v, and the new one: %v", before, hears(0), hears(1))
+	}
+}
