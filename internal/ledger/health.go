@@ -18,7 +18,7 @@ import (
 // health is what this node can say of itself without any other.
 func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
-		Node: layout.Node{ID: n.config.Node}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.escrow.Problem(), n.writes.problem()),
+		Node: layout.Node{ID: n.config.Node, Generation: n.config.Generation()}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.escrow.Problem(), n.writes.problem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
 		Protocol: replica.Protocol, Outdated: n.control.Presence.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Archives.Unreadable(),
 	}

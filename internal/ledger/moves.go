@@ -35,7 +35,7 @@ func (n *node) takeOver(ctx context.Context) error {
 func (n *node) tryTakingOver(ctx context.Context) error {
 	switch {
 	case n.config.Resumes != nil:
-		return n.config.ClaimResumption(ctx, n.store, n.host.Marks())
+		return n.tryResuming(ctx)
 	case n.config.Move == nil:
 		return nil
 	case !n.hasMoved():
@@ -47,6 +47,21 @@ func (n *node) tryTakingOver(ctx context.Context) error {
 		return replica.ErrMoved // Another host was given the same generation, and started first.
 	}
 	return nil
+}
+
+// tryResuming does not go by the store alone, which may have lost the claims. A peer answers only once they were made.
+func (n *node) tryResuming(ctx context.Context) error {
+	err := n.config.ClaimResumption(ctx, n.store, n.host.Marks())
+	if err == nil || errors.Is(err, replica.ErrRetired) {
+		return err
+	}
+	if n.hearsAPeer(n.mesh.Survey(ctx)) {
+		return nil
+	}
+	if held, _ := replica.Groups(n.config.GroupsDir()); len(held) == 0 {
+		return nil // With no data it can take no group from anybody.
+	}
+	return err
 }
 
 // hasMoved is also true of a number that has been removed, which leaves as any other does.

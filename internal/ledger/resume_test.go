@@ -12,6 +12,8 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/restore"
+	"capline/internal/ledger/setup"
 )
 
 func (r *rig) salvage() (backup string) {
@@ -44,7 +46,7 @@ func TestASalvageThatReachesItsMarksLosesNoJobAndServesOnlyOnce(t *testing.T) {
 	r.checkEndedWith(job, seen, client.Finished)
 
 	r.checkRefusesToStart(former, "has moved to another host")
-	r.checkRefusesToStart(filepath.Join(twin, "ledger-1"), "have run since")
+	r.whileDown(func() { r.checkRefusesToStart(filepath.Join(twin, "ledger-1"), "have run since") })
 	if r.restore(r.salvage()); !r.resumed() {
 		t.Error("a second salvage was not resumed")
 	}
@@ -63,6 +65,16 @@ func TestARestoredSalvageLeavesAloneTheLedgersThatRanOn(t *testing.T) {
 	r.whileDown(func() {})
 	_, err := r.runJob()
 	check(t, err)
+}
+
+func TestASalvageWhoseResumptionWasBegunAndDroppedStillRestores(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	backup := r.salvage()
+	dropped := must.Get(setup.LoadLedger(filepath.Join(r.writeRestored(backup), "ledger-1")))
+	store := must.Get(dropped.OpenStore())
+	check(t, dropped.ClaimResumption(t.Context(), store, restore.Marks(store, dropped.Vault())))
+	r.restore(backup)
+	invite(t, r.operator, 1)
 }
 
 func TestASalvageHidesNoRollback(t *testing.T) {

@@ -36,6 +36,9 @@ func (n *node) lifeLed() (life rollcall.Life) {
 // findPeers learns the newest layout that it can. It returns false if it could ask neither another ledger nor the blob store.
 func (n *node) findPeers(ctx context.Context) bool {
 	known := n.mesh.Survey(ctx)
-	return n.store.FindLedgers(ctx, n.mesh, known) == nil ||
-		slices.ContainsFunc(known.Nodes, func(peer layout.NodeHealth) bool { return peer.ID != n.config.Node && peer.Error == "" })
+	return n.store.FindLedgers(ctx, n.mesh, known) == nil || n.hearsAPeer(known)
+}
+
+func (n *node) hearsAPeer(known layout.Health) bool {
+	return slices.ContainsFunc(known.Nodes, func(peer layout.NodeHealth) bool { return peer.ID != n.config.Node && peer.Error == "" })
 }

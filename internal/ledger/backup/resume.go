@@ -59,7 +59,7 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 			return nil, fmt.Errorf("the salvage lacks what was last confirmed in %s", layout.GroupName(group))
 		}
 	}
-	return marks, nil
+	return marks, config.CheckUnresumed(ctx, store, r.directory.Layout().Nodes)
 }
 
 var errStopped = errors.New("the cluster had been rolled back, or had yet to open")

@@ -60,7 +60,7 @@ func (m *Mesh) Ask(ctx context.Context, node layout.Node) layout.NodeHealth {
 	switch {
 	case err != nil:
 		return layout.NodeHealth{Node: node, Error: err.Error()}
-	case report.Health.ID != node.ID:
+	case report.Health.ID != node.ID || report.Health.Generation < node.Generation:
 		return layout.NodeHealth{Node: node, Error: "another ledger's config is running at " + node.Addr}
 	}
 	m.Learn(report.Layout)

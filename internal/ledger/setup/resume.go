@@ -70,6 +70,20 @@ func (c LedgerConfig) ClaimResumption(ctx context.Context, s *Store, marks repli
 	return safefile.Write(done, nil)
 }
 
+// CheckUnresumed reports a resumption that has shut these ledgers out already, and that a further one could not shut out.
+func (c LedgerConfig) CheckUnresumed(ctx context.Context, s *Store, former []layout.Node) error {
+	for generation := former[0].Generation + 1; ; generation++ {
+		switch holder, err := s.readMove(ctx, c.moveKey(s, former[0].ID, generation)); {
+		case errors.Is(err, blob.ErrNotFound):
+			return nil
+		case err != nil:
+			return err
+		case holder.Resumption != "":
+			return errors.New("restored ledgers have taken over from the ones that were salvaged, so it is their disks that need salvaging")
+		}
+	}
+}
+
 // shutOut takes a number's next free generation. Once a mark has moved, it only sees that a peer did so before.
 func (c LedgerConfig) shutOut(ctx context.Context, s *Store, node layout.Node, mayClaim bool) (err error) {
 	own := move{Format: moveFormat, Resumption: c.Resumes.ID}
