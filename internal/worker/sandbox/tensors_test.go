@@ -99,14 +99,14 @@ func FuzzTensorImports(f *testing.F) {
 		f.Add(uint8(i), encode(stack), views)
 	}
 	h := tensorhost.New(make([]byte, 32<<10))
-	f.Fuzz(func(t *testing.T, which uint8, given, views []byte) {
+	f.Fuzz(func(_ *testing.T, which uint8, given, views []byte) {
 		a := &arguments{memory: &linearMemory{space: make([]byte, 4096), size: 4096}, stack: make([]uint64, 8)}
 		copy(a.memory.space, views)
 		must(binary.Decode(append(given[:len(given):len(given)], make([]byte, 64)...), binary.LittleEndian, a.stack))
 		defer func() {
 			if reason := recover(); reason != nil {
 				if _, is := reason.(tensorhost.Misuse); !is {
-					t.Fatal(reason)
+					panic(reason)
 				}
 			}
 		}()

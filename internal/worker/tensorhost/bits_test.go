@@ -172,7 +172,7 @@ func TestHostileArgumentsGiveTheSameBitsEverywhere(t *testing.T) {
 	if len(outcomes) < 7 || outcomes[""] < 500 {
 		t.Errorf("the trials are too much alike: %v", outcomes)
 	}
-	if got := hex.EncodeToString(digest.Sum(nil)); got != "c4bd7d29e48f607f2d076d2047e2cffc788d418a7c0aa82a1d2977fd15aa5caf" {
+	if got := hex.EncodeToString(digest.Sum(nil)); got != "36c6e8a91fb55c4e94ace5c0859cb1873f1586a97bfe6751a501c41fc674d669" {
 		t.Errorf("the results of %s have changed, to %s", tensor.Set, got)
 	}
 }
@@ -183,7 +183,7 @@ func FuzzOperations(f *testing.F) {
 	f.Fuzz(func(t *testing.T, seed uint64) { _, _ = b.try(t, seed) })
 }
 
-func TestAnOutputMayNotOverlapAnInput(t *testing.T) {
+func TestOperandsMustMatchAndNotOverlap(t *testing.T) {
 	memory, m, a := make([]float32, 1024), tensor.Matrix{Bits: 8, Group: lanes}, tensor.Attention{HeadSize: lanes}
 	h := New(make([]byte, m.Bytes(lanes, lanes)))
 	at := func(start int) tensor.Rows { return tensor.Dense(memory[start:], 2, lanes) }
@@ -199,6 +199,11 @@ func TestAnOutputMayNotOverlapAnInput(t *testing.T) {
 		"keys":             func(x tensor.Rows) { h.Attend(to, far, x, far, a) },
 		"values":           func(x tensor.Rows) { h.Attend(to, far, far, x, a) },
 	} {
+		for _, rows := range []int{1, 3} {
+			if got := misuseOf(func() { operation(tensor.Dense(memory, rows, lanes)) }); got != ErrShape {
+				t.Errorf("%s with %d rows: %q", name, rows, got)
+			}
+		}
 		for start, want := range map[int]Misuse{128: "", 129: ErrOverlap, 257: ErrOverlap, 383: ErrOverlap, 384: ""} {
 			if got := misuseOf(func() { operation(at(start)) }); got != want {
 				t.Errorf("%s at %d: %q, not %q", name, start, got, want)

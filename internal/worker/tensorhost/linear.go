@@ -51,6 +51,7 @@ func (h *Host) Gated(to, from tensor.Rows, gate, up tensor.Matrix, then tensor.A
 
 func (h *Host) prepare(to, from tensor.Rows, m tensor.Matrix, then tensor.Activation) {
 	checkApart(to, from)
+	require(to.Count == from.Count, ErrShape)
 	require(m.Bits == 8 || m.Bits == 16, ErrOption)
 	require(m.Group > 0 && m.Group <= tensor.MaxWidth && m.Group%lanes == 0, ErrOption)
 	require(m.Rotation == 0 || m.Rotation >= lanes && bits.OnesCount(uint(m.Rotation)) == 1 && m.Group%m.Rotation == 0, ErrOption)
