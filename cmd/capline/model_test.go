@@ -116,3 +116,12 @@ func TestAModelThatCannotRunIsRefusedByName(t *testing.T) {
 	p.exits(2, "at most 32 KiB", "try", mail, "--model", tinyModel("prompt"), "--params", fileOf(t, "long", strings.Repeat(" ", 32<<10+1)))
 	p.exits(2, `declares "params"`, "try", mail, "--function", "../../internal/lab/drill/customer/lookup.wasm", "--data", prompt, "--params", prompt)
 }
+
+func TestADemoRunsAModel(t *testing.T) {
+	t.Parallel()
+	p, mail, saved := newPerson(t), folderOf(t, documents(10)), filepath.Join(t.TempDir(), "labels.csv")
+	p.ok("demo", mail, "--model", tinyModel("classify"), "--cap", "50%", "--results", saved)
+	if got, err := os.ReadFile(saved); err != nil || !strings.Contains(string(got), p.ok("try", mail, "--model", tinyModel("classify"))) {
+		t.Errorf("the demo's rows differ from try's (%v):\n%s", err, got)
+	}
+}

@@ -96,7 +96,7 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 		return nil, err
 	}
 	d.stage, err = stage.Open(ctx, d.Cast, stage.Options{
-		Dir: d.dir, Throttle: options.Job.Module != nil, Records: func(int, history.Log) {}, Failed: options.Failed,
+		Dir: d.dir, Throttle: options.Job.Module != nil, DataAtHand: options.Job.Data.Path, Records: func(int, history.Log) {}, Failed: options.Failed,
 	})
 	if err != nil {
 		return nil, err

@@ -54,8 +54,11 @@ type download struct {
 	path  string
 }
 
-// Hold implements fetcher.Store. The machine downloads and checks every part for itself.
+// Hold implements fetcher.Store. The machine downloads and checks every part for itself, unless the data is at hand.
 func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (string, error) {
+	if m.slice.DataAtHand != "" {
+		return m.slice.DataAtHand, nil
+	}
 	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(data.Index))
 	if err != nil {
 		return "", err

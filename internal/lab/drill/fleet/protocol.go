@@ -42,6 +42,7 @@ type setup struct {
 	ClockOffset time.Duration
 	NewsEvery   time.Duration
 	Throttle    bool
+	DataAtHand  string
 	// Arrivals bounds the machines that enroll or first connect at one time.
 	Arrivals int
 }

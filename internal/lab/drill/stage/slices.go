@@ -32,7 +32,7 @@ func (c *child) end() {
 
 func (s *Stage) gatherFleet(ctx context.Context) (err error) {
 	o := s.options
-	options := fleet.Options{Slices: o.Slices, Secret: o.Secret, Records: o.Records, Failed: o.Failed}
+	options := fleet.Options{Slices: o.Slices, Secret: o.Secret, DataAtHand: o.DataAtHand, Records: o.Records, Failed: o.Failed}
 	options.Throttle = o.Throttle || slices.ContainsFunc(s.cast.Jobs, func(class scenario.JobClass) bool { return class.DataMB > 0 || class.ResultBytes.High > 0 })
 	if o.Listen == "" {
 		o.Listen, options.Secret, options.OneClock = "127.0.0.1:0", rand.Text(), true

@@ -45,9 +45,10 @@ type Options struct {
 	// Listen, if set, is where Slices slices from other hosts join, showing the Secret.
 	Listen, Secret string
 	Slices         int
-	// Throttle and Records are the fleet's.
-	Throttle bool
-	Records  func(job int, records history.Log)
+	// Throttle, DataAtHand and Records are the fleet's.
+	Throttle   bool
+	DataAtHand string
+	Records    func(job int, records history.Log)
 	// Failed is told when a server crashes or part of the fleet is lost.
 	Failed func(error)
 }
