@@ -18,7 +18,7 @@ A placer keeps one call open at each ledger that it has a link to, renewed every
 is not renewed. The placer gives only its port, so an untrusted one cannot put words in the operator's terminal. It is down only if no ledger has it,
 so a placer that ledgers see at different addresses raises no alarm.
 
-The list never expires, because a report that heals with time is the fault that this mends. The price is `cluster forget` when a placer is retired.
+The list never expires, because a report that heals with time is the fault that this mends. The price is `cluster forget` when a placer dies for good. One that is stopped signs off.
 
 ## Measured
 One drill of 100,000 groups on 4,329 machines and 3 placers, on one busy host, with `cluster status` run 391 times:
