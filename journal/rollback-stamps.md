@@ -118,7 +118,7 @@ In fact the job had opened on shard 1 in the lost history, and its customer's re
 | **wait for every shard, without limit** | Chosen. |
 
 So after a cold start a shard with no leader holds every job, and the status says why. A shard that dies while the others are warm holds nothing.
-A warm shard answers only once a placer has spoken on an old link, which adds up to 0.5 s to a cold start or a rerun. A cluster that knows no owner asks nobody.
+A warm shard answers a cold one only once a placer has spoken on an old link, which adds up to 0.5 s to a cold start. A cluster that knows no owner asks nobody.
 Reruns keep their own wait, since a ledger that the rollback spared holds no muster.
 
 ## What is left

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,7 +27,14 @@ func (f *Feed) takeVerdict(ctx context.Context, d *dirlog.Log) (err error) {
 // askAgainAfter spares a cluster that has stopped, whose shards refuse at once.
 const askAgainAfter = time.Second
 
-var musteredRPC = rpc.Path[ident.Shard, struct{}]("/v1/control/mustered")
+// A musterQuery asks a shard's leader what its muster found.
+type musterQuery struct {
+	Shard ident.Shard
+	// Cold tells that the asker has had a cold start, which a ledger that resumed from a snapshot may not have noticed yet.
+	Cold bool
+}
+
+var musteredRPC = rpc.Path[musterQuery, struct{}]("/v1/control/mustered")
 
 // endMusters ends each muster of a shard that this node leads, once every shard's has heard enough.
 func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
@@ -36,7 +44,7 @@ func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 		if call == 0 || !sh.Muster().HeardEnough() {
 			continue
 		}
-		switch err := f.awaitMusters(ctx); {
+		switch err := f.awaitMusters(ctx, musterQuery{Cold: true}); {
 		case err == nil:
 			sh.Muster().End(call)
 		case ctx.Err() != nil:
@@ -51,13 +59,13 @@ func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 
 // awaitMusters fails unless every shard soon says that its muster has heard enough, and found nothing.
 // A muster speaks only for its own shard's history, while the runs of one upload go to any shard.
-func (f *Feed) awaitMusters(ctx context.Context) error {
+func (f *Feed) awaitMusters(ctx context.Context, query musterQuery) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	var asking errgroup.Group
 	for _, id := range f.Mesh.Layout().ReadyShards() {
 		asking.Go(func() error {
-			if _, err := musteredRPC.Call(ctx, f.Mesh, id, id); err != nil {
+			if _, err := musteredRPC.Call(ctx, f.Mesh, id, musterQuery{id, query.Cold}); err != nil {
 				return fmt.Errorf("shard %d has not shown that it lost no run: %w", id, err)
 			}
 			return nil
@@ -66,10 +74,13 @@ func (f *Feed) awaitMusters(ctx context.Context) error {
 	return asking.Wait()
 }
 
-func (f *Feed) serveMustered(ctx context.Context, id ident.Shard) (none struct{}, err error) {
-	sh, err := f.Shards.Leading(id)
+func (f *Feed) serveMustered(ctx context.Context, query musterQuery) (none struct{}, err error) {
+	sh, err := f.Shards.Leading(query.Shard)
 	if err != nil {
 		return none, err
+	}
+	if query.Cold && !sh.ConfirmMuster(ctx) {
+		return none, errors.New("its leader hears from no placer")
 	}
 	rolledBack, err := sh.AwaitMuster(ctx)
 	if err == nil && rolledBack {

@@ -82,12 +82,16 @@ func (s *Shard) advanceMuster(p *policy.Policy, conditions policy.Conditions) {
 	}
 }
 
+// ConfirmMuster reports whether the shard's muster is of this history.
+// One that is over may date from before a snapshot from which this ledger has just resumed.
+func (s *Shard) ConfirmMuster(ctx context.Context) bool {
+	return s.muster.Call() != 0 || s.gate.AwaitContinuity(ctx)
+}
+
 // AwaitMuster waits until the shard's muster has heard enough, and reports whether the shard has been proved to be rolled back.
 // Its errors are Do's.
 func (s *Shard) AwaitMuster(ctx context.Context) (rolledBack bool, err error) {
-	// A muster that is over may date from before the snapshot from which this ledger has just resumed.
-	current := func() bool { return s.muster.Call() != 0 || s.gate.AwaitContinuity(ctx) }
-	for !current() || !s.muster.HeardEnough() {
+	for !s.muster.HeardEnough() {
 		if !s.IsLeader() {
 			return false, &replica.NotLeaderError{}
 		}

@@ -44,6 +44,7 @@ type Shard interface {
 	ID() ident.Shard
 	Group
 	Muster() *muster.Muster
+	ConfirmMuster(ctx context.Context) bool
 	AwaitMuster(ctx context.Context) (rolledBack bool, err error)
 	// Do commits steps, and runs read on the state that results. Either may be nil.
 	Do(ctx context.Context, steps []byte, read func(*kernel.Kernel, *policy.Policy)) error
