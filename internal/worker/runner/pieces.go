@@ -125,7 +125,7 @@ func (r *run) nextPiece() *piece {
 }
 
 // wideModelBytes is the least data whose tensor operations are large enough to keep several cores busy.
-const wideModelBytes = 256 << 20
+const wideModelBytes = 512 << 20
 
 // coresForPiece shares the idle cores among the run's waiting pieces, once its job waits for it. A piece keeps its cores
 // to its end, and wastes some of each. So while further tasks are coming, those make better use of them.
