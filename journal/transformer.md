@@ -1,5 +1,7 @@
 # A transformer in the sandbox
 
+[Converted models](models.md) have replaced this example. It and its experiments are in release `73d01d6`.
+
 ## The problem
 A six-layer BERT of MiniLM's shape takes 1.3 billion multiplications for 128 tokens, and an 8-bit build had run at 6.3 times its native time. The aim was 3.
 No trained weights were at hand, so they are random, with MiniLM's own vocabulary for the check of accuracy. Time does not depend on them.

@@ -21,8 +21,8 @@ type decoder struct {
 	logits              tensor.Rows
 }
 
-// mostAtOnce tokens go through the layers together. Fewer would fetch the weights more often, and more take more memory.
-const mostAtOnce = 512
+// mostAtOnce tokens go through the layers together. Fewer would fetch the weights more often, and more leave the processor's cache.
+const mostAtOnce = 256
 
 func (d *decoder) open(host tensor.Host) {
 	d.host = host

@@ -22,7 +22,7 @@ OTHER_MIB = 192
 MOST_MIB = 2048
 # The time limit allows for a core this slow, which is about a fiftieth of a fast one.
 SLOW_PRODUCTS_A_SECOND = 5 * 10**9
-LEAST_SECONDS, MOST_SECONDS = 60, 3600
+LEAST_SECONDS, MOST_SECONDS = 60, 24 * 3600
 
 
 def read(source: str, task: str, max_tokens: int | None = None, prefix: str | None = None) -> Source:

@@ -5,10 +5,11 @@ from typing import Any
 import torch
 
 from .modelfile import Json
+from .smoothing import Smoothing
 from .weights import Weights, activation
 
 KINDS = ("llama", "mistral", "qwen2", "qwen3", "smollm3")
-MOST_AT_ONCE = 512
+MOST_AT_ONCE = 256
 
 
 def decoder_needs(model: Any, tokens: int) -> tuple[int, int]:
@@ -18,7 +19,7 @@ def decoder_needs(model: Any, tokens: int) -> tuple[int, int]:
     return 4 * floats, tokens * sum(p.numel() for p in layers.parameters())
 
 
-def write_decoder(weights: Weights, model: Any, tokens: int) -> Json:
+def write_decoder(weights: Weights, smoothing: Smoothing, model: Any, tokens: int) -> Json:
     body, config, attention = model.model, model.config, model.model.layers[0].self_attn
     # The model makes its own table, so every way of scaling positions is right.
     cosines, sines = (turns[0, :, : attention.head_dim // 2] for turns in body.rotary_emb(torch.zeros(1), torch.arange(tokens)[None]))
@@ -32,24 +33,27 @@ def write_decoder(weights: Weights, model: Any, tokens: int) -> Json:
         "Keys": attention.k_proj.out_features,
         "Turns": weights.floats(torch.cat([cosines, sines], 1)),
         "Words": weights.table(body.embed_tokens.weight),
-        "Layers": [write_layer(weights, layer) for layer in body.layers],
+        "Layers": [write_layer(weights, smoothing, layer) for layer in body.layers],
         "LastNorm": weights.norm(body.norm),
-        "Output": weights.matrix(model.lm_head),
+        "Output": weights.matrix(model.lm_head, gains=smoothing.gains(model.lm_head)),
         "Vocabulary": model.lm_head.out_features,
     }
 
 
-def write_layer(weights: Weights, layer: Any) -> Json:
-    attention = layer.self_attn
+def write_layer(weights: Weights, smoothing: Smoothing, layer: Any) -> Json:
+    def matrix(*parts: torch.nn.Linear) -> Json:
+        return weights.matrix(*parts, gains=smoothing.gains(*parts))
+
+    attention, gains = layer.self_attn, smoothing.gains(layer.mlp.gate_proj, layer.mlp.up_proj)
     return {
         "AttentionNorm": weights.norm(layer.input_layernorm),
-        "Project": weights.matrix(attention.q_proj, attention.k_proj, attention.v_proj),
+        "Project": matrix(attention.q_proj, attention.k_proj, attention.v_proj),
         "QueryNorm": weights.norm(attention.q_norm) if hasattr(attention, "q_norm") else None,
         "KeyNorm": weights.norm(attention.k_norm) if hasattr(attention, "k_norm") else None,
         "Unturned": not getattr(attention, "use_rope", True),
-        "Mix": weights.matrix(attention.o_proj),
+        "Mix": matrix(attention.o_proj),
         "FeedNorm": weights.norm(layer.post_attention_layernorm),
-        "Gate": weights.matrix(layer.mlp.gate_proj),
-        "Up": weights.matrix(layer.mlp.up_proj),
-        "Down": weights.matrix(layer.mlp.down_proj),
+        "Gate": weights.matrix(layer.mlp.gate_proj, gains=gains),
+        "Up": weights.matrix(layer.mlp.up_proj, gains=gains),
+        "Down": matrix(layer.mlp.down_proj),
     }

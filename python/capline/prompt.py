@@ -11,6 +11,7 @@ from torch.nn.utils import parametrize
 from .chat import Chat
 from .decoder import KINDS, decoder_needs, write_decoder
 from .modelfile import Json
+from .smoothing import PUBLIC_TEXT, Smoothing
 from .source import Expected, check_tokenizer, choose_tokens, read_model
 from .tokenizer import write_tokenizer
 from .weights import Weights
@@ -48,10 +49,11 @@ class Prompter:
     def write(self, weights: Weights) -> Json:
         ends = self.model.generation_config.eos_token_id
         ends = [self.tokenizer.eos_token_id, *(ends if isinstance(ends, list) else [ends])]
+        smoothing = Smoothing(self.model, self.encode(self.chat.render(("user", PUBLIC_TEXT))))
         return {
             "Chat": self.chat.describe([token for token in ends if token is not None]),
             "Tokenizer": write_tokenizer(weights.out, self.tokenizer.backend_tokenizer, spelled=self.model.lm_head.out_features),
-            "Decoder": write_decoder(weights, self.model, self.tokens),
+            "Decoder": write_decoder(weights, smoothing, self.model, self.tokens),
         }
 
     def encode(self, text: str) -> list[int]:

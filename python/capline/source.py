@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, Protocol
 
 import numpy as np
@@ -44,6 +45,8 @@ class Source(Protocol):
 
 @contextmanager
 def reading(source: str) -> Iterator[None]:
+    if source.startswith((".", "/")) and not Path(source).is_dir():
+        raise Refusal(f"{source} is not a folder")
     try:
         yield
     except Refusal:

@@ -38,8 +38,10 @@ class Weights:
         return self.out.add(raw(numbers.float()))
 
     def table(self, rows: Tensor, exact: bool = False) -> Json:
-        kind, offset = torch.float32 if exact or self.bits == 16 else torch.bfloat16, self.out.add()
-        for some in rows.split(ROWS_AT_ONCE):
+        parts = rows.split(ROWS_AT_ONCE)
+        wide = (exact or self.bits == 16) and any((some.bfloat16() != some).any() for some in parts)
+        kind, offset = torch.float32 if wide else torch.bfloat16, self.out.add()
+        for some in parts:
             self.out.extend(raw(some.to(kind)))
         return {"Offset": offset, "Rows": len(rows), "Bits": 8 * kind.itemsize}
 
@@ -48,15 +50,16 @@ class Weights:
         bias, epsilon = (norm.bias, norm.eps) if centred else (torch.zeros_like(norm.weight), norm.variance_epsilon)
         return {"Offset": self.floats(torch.cat([norm.weight, bias])), "Epsilon": epsilon, "Centred": centred}
 
-    def matrix(self, *parts: nn.Linear) -> Json:
+    def matrix(self, *parts: nn.Linear, gains: Tensor | None = None) -> Json:
         """Writes one matrix that gives the outputs of all the parts, side by side."""
         weight = joined([part.weight for part in parts])
         bias = joined([torch.zeros(part.out_features) if part.bias is None else part.bias for part in parts])
         inputs = weight.shape[1] + -weight.shape[1] % ROTATION
-        offset = self.floats(torch.ones(inputs))
+        gains = torch.ones(weight.shape[1]) if gains is None else gains
+        offset = self.floats(nn.functional.pad(gains, (0, inputs - len(gains))))
         for rows, biases in zip(weight.split(ROWS_AT_ONCE), bias.split(ROWS_AT_ONCE), strict=True):
             missing = -len(rows) % PANEL
-            self.panels(nn.functional.pad(rows, (0, inputs - rows.shape[1], 0, missing)), nn.functional.pad(biases, (0, missing)))
+            self.panels(nn.functional.pad(rows / gains, (0, inputs - rows.shape[1], 0, missing)), nn.functional.pad(biases, (0, missing)))
         return {"Offset": offset, "Bits": self.bits, "Group": inputs, "Rotation": ROTATION}
 
     def panels(self, rows: Tensor, biases: Tensor) -> None:

@@ -1,0 +1,67 @@
+# Models with no compiler
+
+## The problem
+To run a model, a customer had to write its tokenizer again in C or Go. The one example read only BERT, needed clang, and ran at an eighth of ONNX Runtime's speed.
+The host's tensor operations mend the speed, but had seen only random weights.
+
+## Rounding
+`experiments/models/rounding.py` simulates each way in trained models, on SpamAssassin's mail, half of it without headers.
+
+| | MiniLM's least cosine, 202 mails | DistilBERT's mean error in log odds, 152 | SmolLM2-135M's, 41 |
+|---|---|---|---|
+| one scale for all of a matrix's inputs, as in ONNX Runtime | 0.9836 | 0.179 | 0.570 |
+| one scale a row | 0.9959 | 0.074 | 0.158 |
+| one for each 64 inputs | 0.9987 | 0.036 | 0.096 |
+| **one a row, after a Hadamard rotation of 64** | **0.9992** | **0.026** | **0.062** |
+| and random signs | 0.9991 | 0.027 | 0.064 |
+| and signs, with a rotation of up to 256 | 0.9991 | 0.028 | 0.086 |
+| and signs, with smoothing | 0.9993 | 0.024 | 0.070 |
+| 16 bits | 1.0000 | 0.001 | 0.002 |
+
+The rotation beats small groups, and is faster than they are. 16 bits are kept for a model that fails the converter's comparison.
+
+**From that table smoothing looked useless, which was wrong.** SmolLM2-360M then failed the comparison at 8 bits. One pair of logits on 41 mails had been too noisy a measure.
+The divergence from floats over the whole vocabulary, at 100 positions, in thousandths of a nat:
+
+| all matrices | weights alone | inputs alone | gains from the weights' lengths | from those and the norms' gains | **from inputs measured on a fixed text** |
+|---|---|---|---|---|---|
+| 2.00 | 1.24 | 1.07 | 2.19 | 1.82 | **0.81** |
+
+The last three also centred the output matrix, which by itself gained nothing. So decoders are smoothed, on a text in the converter, at no cost as they run.
+The worst of the converter's samples went from 0.093 to 0.045 for that model, and from 0.066 to 0.031 for the smaller. Two machines' conversions of one model may differ in their bytes.
+
+## Tokenizers
+Hugging Face's library mixes three versions of Unicode, and Go has a fourth. So the converter asks the original about every code point, and writes tables, and a regular
+expression becomes classes of characters that its own engine listed. Vocabularies are hash tables in the file, probed through the host, so nothing is built as the module starts.
+Only a beginning of a long document is tokenized. A mail takes 60 µs natively, and all of the module's own code is 5% of MiniLM's time.
+
+- A beginning at first ended after 64 KiB of one word. Unigram's first token depends on where a run of 200,000 `x` ends, so a word is now never cut.
+- sentence-transformers puts a text in the chat template if the tokenizer has one, which a comparison of tokens did not show. Such a model is refused.
+- No trained Qwen or Llama could be had. Their tokenizers' steps are tested over SmolLM2's vocabulary or a trained one, and their layers on random weights.
+
+## How the module ships
+| option | why not |
+|---|---|
+| built on the user's machine | needs Go |
+| inside each converted file | a fix would need every model converted again, and the Python package would hold a built file anyway |
+| **committed, and embedded in `capline`** | costs the repository 0.96 MB for each change. CI checks that it is what its source builds to |
+
+The converter compares through `capline try`, so it checks the very code that volunteers run. It leaves a decoder's weights mapped, and widens each only while it is used:
+a Llama of 8 billion weights, all zero, was written in 72 s and run in PyTorch within 2.7 GB of its own memory. That file is past the limit on data, so `capline` has not run it.
+
+## Parameters
+| where | what is wrong with it |
+|---|---|
+| sealed in the terms | the directory keeps every job's terms for good |
+| in the manifest, or a blob beside it | a placer can spoil those, and they outlive the job's key |
+| with the wrapped secret | 32 KiB a job in two logs and the feed |
+| **after the job's key, in its blob** | one more read when a leader takes the job up |
+
+They go to the ledger in the call that has the secret, and to a machine in the reply that has a key. A plain hash in the terms would let a placer confirm a guess at a prompt,
+so the digest is keyed by the upload's secret, which also lets a repeated rerun be known. A module's refusal may quote them, so its text is kept out of errors, which workers log.
+
+A quotation is 200 letters in a row. That is a guard against a slip, and a paraphrase or a shorter document passes it. A rerun has no documents but its sample.
+
+## What was given up
+The example left out a mail's headers. A converted model reads what the original would, so raw mail can spend all its tokens on them, and its row then says `truncated`.
+`scripts/bugs/worker/transformer-ignores-the-body` is that example's script, ported to `--model`.
