@@ -111,6 +111,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [result-sizes.md](result-sizes.md) | Results have a known size, and a function's failure is a result for one document. |
 | [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
 | [sandbox-memory.md](sandbox-memory.md) | Sandboxes are measured against the worker's memory, and confined by seccomp. |
+| [tensor-operations.md](tensor-operations.md) | The host does a model's arithmetic, with equal bits on every processor. |
 | [miscompilations.md](miscompilations.md) | Modules are rewritten around the compiler's bugs, and compared with an interpreter before a job opens. |
 | [agent-split.md](agent-split.md) | The worker's protocol, runner and fetcher have their own state, and share one lock. |
 | [pieces-and-saved-work.md](pieces-and-saved-work.md) | A machine spreads a task's documents over its cores, and saves the finished ones, bound to their input. |
