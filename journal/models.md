@@ -31,7 +31,7 @@ The last three also centred the output matrix, which by itself gained nothing. S
 The worst of the converter's samples went from 0.093 to 0.045 for that model, and from 0.066 to 0.031 for the smaller. Two machines' conversions of one model may differ in their bytes.
 
 ## Tokenizers
-Hugging Face's library mixes three versions of Unicode, and Go has a fourth. So the converter asks the original about every code point, and writes tables, and a regular
+Hugging Face's library takes Unicode's tables from several others, which need not agree with Go's. So the converter asks the original about every code point, and writes tables, and a regular
 expression becomes classes of characters that its own engine listed. Vocabularies are hash tables in the file, probed through the host, so nothing is built as the module starts.
 Only a beginning of a long document is tokenized. A mail takes 60 µs natively, and all of the module's own code is 5% of MiniLM's time.
 
@@ -61,6 +61,9 @@ They go to the ledger in the call that has the secret, and to a machine in the r
 so the digest is keyed by the upload's secret, which also lets a repeated rerun be known. A module's refusal may quote them, so its text is kept out of errors, which workers log.
 
 A quotation is 200 letters in a row. That is a guard against a slip, and a paraphrase or a shorter document passes it. A rerun has no documents but its sample.
+
+## Reasons
+Asked why, SmolLM2-360M repeated its label, on three mails of three. With its reply begun by "Because" it wrote a sentence for each, though one argued for the other label.
 
 ## What was given up
 The example left out a mail's headers. A converted model reads what the original would, so raw mail can spend all its tokens on them, and its row then says `truncated`.

@@ -59,7 +59,7 @@ func newPrompter(model *contents, given params) (*prompter, error) {
 	p.after += given.Labels[0]
 	p.room = p.Decoder.Tokens - len(slices.MaxFunc(p.answers, func(a, b []uint32) int { return len(a) - len(b) }))
 	if given.Reason {
-		p.why = p.encode(p.Chat.AfterAnswer + whyQuestion + strings.TrimRight(p.Chat.BeforeAnswer, " ")) // A word brings its own space.
+		p.why = p.encode(p.Chat.AfterAnswer + whyQuestion + p.Chat.BeforeAnswer + because)
 		p.room -= len(p.why) + reasonTokens
 	}
 	opening := p.encode(p.before)

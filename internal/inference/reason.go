@@ -9,6 +9,8 @@ import (
 
 const (
 	whyQuestion = "Why? Answer in one short sentence."
+	// because begins the reply for the model. A small one would otherwise just repeat its label.
+	because = "Because"
 	// A reason has at most reasonTokens, and takes at most reasonBytes in JSON.
 	reasonTokens = 48
 	reasonBytes  = 256
@@ -20,7 +22,7 @@ func (p *prompter) explain(question, answer []uint32) string {
 	if last := len(answer) - 1; answer[last] == p.Chat.Stop { // The next question begins by ending the answer.
 		answer = answer[:last]
 	}
-	tokens, text := slices.Concat(question, answer, p.why), ""
+	tokens, text := slices.Concat(question, answer, p.why), because
 	for range reasonTokens {
 		next := uint32(highest(p.Decoder.predict(tokens)))
 		if slices.Contains(p.Chat.Ends, next) {

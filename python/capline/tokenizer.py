@@ -24,8 +24,8 @@ def write_tokenizer(out: Writer, tokenizer: Tokenizer, spelled: int = 0) -> Json
         raise Refusal(f"its tokenizer is {kind}, and Capline has only {', '.join(writers)}")
     splitters = write_splitter(out, setting["pre_tokenizer"])
     return {
-        "Added": added_tokens(tokenizer, normalized=False),
-        "AddedLater": added_tokens(tokenizer, normalized=True),
+        "Added": added_tokens(tokenizer, normalized=False, chats=spelled > 0),
+        "AddedLater": added_tokens(tokenizer, normalized=True, chats=spelled > 0),
         "Normalizers": write_normalizer(out, setting["normalizer"]),
         "Splitters": splitters,
         kind: writers[kind](out, setting["model"]),
@@ -33,13 +33,14 @@ def write_tokenizer(out: Writer, tokenizer: Tokenizer, spelled: int = 0) -> Json
     }
 
 
-def added_tokens(tokenizer: Tokenizer, normalized: bool) -> Json:
+def added_tokens(tokenizer: Tokenizer, normalized: bool, chats: bool) -> Json:
+    """In a chat, special tokens are found before normalizing, while it is still known which text is the document's."""
     tokens = []
     for number, token in sorted(tokenizer.get_added_tokens_decoder().items()):
         if token.single_word:
             raise Refusal(f"its tokenizer's {token.content!r} has single_word, which Capline lacks")
         text = tokenizer.normalizer.normalize_str(token.content) if normalized and tokenizer.normalizer else token.content
-        if token.normalized == normalized and text:
+        if (token.normalized and not (chats and token.special)) == normalized and text:
             tokens.append({"Text": text, "ID": number, "Special": token.special, "TakesLeft": token.lstrip, "TakesRight": token.rstrip})
     return {"Tokens": sorted(tokens, key=lambda token: -len(token["Text"]))}
 

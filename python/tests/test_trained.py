@@ -38,6 +38,6 @@ def test_a_reason_is_what_pytorch_generates(run):
     source = convert.read("HuggingFaceTB/SmolLM2-135M-Instruct", "prompt", max_tokens=256)
     (row,) = run(source, "prompt", bits=16)(["the sky"], prompt="Is {document} blue?", labels=["Yes", "No"], reason=True)
     turns = ("user", "Is the sky blue?"), ("assistant", row["label"]), ("user", "Why? Answer in one short sentence.")
-    tokens = source.encode(source.chat.render(*turns))
+    tokens = source.encode(source.chat.render(*turns) + "Because")
     written = source.model.generate(torch.tensor([tokens]), max_new_tokens=12, do_sample=False)[0, len(tokens) :]
-    assert row["reason"].startswith(source.tokenizer.decode(written, skip_special_tokens=True)) and len(written) > 3
+    assert row["reason"].startswith("Because" + source.tokenizer.decode(written, skip_special_tokens=True)) and len(written) > 3
