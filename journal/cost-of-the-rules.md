@@ -18,7 +18,7 @@ Its neighbours were busy at times, so only figures within a pair compare. Every 
 With `Input.Digests` the drill used to record one digest for a job. It now uploads a true list, at 42 bytes a document, on the clock and before its job opens. So part of the gap is work that real customers always did, at 12 bytes.
 Why there are so many more requests was not traced. Jobs open later, so fewer cards are on offer at once.
 
-[small-jobs.md](small-jobs.md#the-lists-of-large-jobs) found the cause, and won it back. **Not tried:** sending a list's parts beside the packs, and holding back only the first key.
+[small-jobs.md](small-jobs.md#the-lists-of-large-jobs) found the cause, and won most of it back. **Not tried:** sending a list's parts beside the packs, and holding back only the first key.
 
 `two-thousand-jobs` was cut off at 140 s on both commits, which was too short, so it has no figure. In the two quiet rounds `73d01d6` had by then checked the results of 79 and 64 jobs, and `9d1ec32` those of 1,519 and 1,489.
 That fits archives being written side by side, which was not timed alone.

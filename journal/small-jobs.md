@@ -35,6 +35,9 @@ With a quarter of that drill's fleet and groups:
 
 The last row is no gain for a customer. It moves work off the drill's clock, where sealing already is. The upload stays on it.
 
+The whole drill, on a quiet host and in turn, then took 13.6, 11.7 and 10.9 s at `bbd3680`, against 12.8, 10.4 and 10.2 s at `73d01d6`, with 6 to 14% more server CPU.
+Jobs now open as soon as they did, and all calls and copies in the first four seconds are 3% of the ledgers' time. Machines still make about 14% more requests, which was not traced.
+
 ## A burst
 A customer's share was nine tenths of the room over the number of customers, whatever they used. Two ways out:
 
