@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/codec"
 	"capline/internal/base/sleep"
@@ -20,13 +21,14 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
 const (
 	// slabBytes is about how many bytes of records are fetched at a time, by callsAtOnce calls.
 	slabBytes, callsAtOnce = 24 << 20, 12
-	// largePage is reorderedPage for large results.
-	largePage = 4 << 20
+	// openingBytes bounds the records that are being opened. Their rows take several times as much.
+	openingBytes = 16 << 20
 	// mendTries is how often records that do not match their digests are asked for again, at mendWait's distance.
 	mendTries, mendWait = 5, time.Second
 )
@@ -124,15 +126,15 @@ func (p *readPlan) add(result *SealedResult) {
 	}
 }
 
-// cut divides results into stretches with about so many bytes of records.
-func cut(results []SealedResult, most int) iter.Seq[[]SealedResult] {
-	return func(yield func([]SealedResult) bool) {
+// cut divides results into stretches with about so many bytes, and yields each with its own count.
+func cut(results []SealedResult, most int) iter.Seq2[[]SealedResult, int] {
+	return func(yield func([]SealedResult, int) bool) {
 		for len(results) > 0 {
-			end := 0
-			for size := 0; end < len(results) && size < most; end++ {
+			end, size := 0, 0
+			for ; end < len(results) && size < most; end++ {
 				size += len(results[end].Sealed) + recordsLength(&results[end])
 			}
-			if !yield(slices.Clone(results[:end])) { // The whole must not keep each stretch's records in memory.
+			if !yield(slices.Clone(results[:end]), size) { // The whole must not keep each stretch's records in memory.
 				return
 			}
 			results = results[end:]
@@ -182,7 +184,7 @@ func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint3
 		defer ordered.Discard()
 		for place := from; place < j.Terms().Groups; {
 			var page []SealedResult
-			for size := 0; place < j.Terms().Groups && size < largePage && err == nil; place++ {
+			for size := 0; place < j.Terms().Groups && size < reorderedPage && err == nil; place++ {
 				var entry []byte
 				if entry, err = ordered.Get(nil, place); err != nil || len(entry) == 0 {
 					continue
@@ -195,6 +197,51 @@ func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint3
 			if !yield(page, err) || err != nil {
 				return
 			}
+		}
+	}
+}
+
+// openLarge opens pages side by side and yields them in order, so that no core waits for the slowest at the end of each.
+func openLarge(ctx context.Context, j *jobdir.Job, pages func(context.Context) iter.Seq2[[]SealedResult, error], program function.Program) iter.Seq2[[]Result, error] {
+	type opening struct {
+		results func() []Result
+		weight  int64
+		err     error
+	}
+	return func(yield func([]Result, error) bool) {
+		feeding, stop := context.WithCancel(ctx)
+		room, queue := semaphore.NewWeighted(openingBytes), make(chan opening, openingBytes/reorderedPage)
+		feed := func() error {
+			for slab, err := range pages(feeding) {
+				if err != nil {
+					return err
+				}
+				for page, size := range cut(slab, reorderedPage) {
+					next := opening{results: sync.OnceValue(func() []Result { return openAll(j, page, program) }), weight: int64(min(size, openingBytes))}
+					if err := room.Acquire(feeding, next.weight); err != nil {
+						return err
+					}
+					go next.results()
+					queue <- next
+				}
+			}
+			return nil
+		}
+		go func() {
+			defer close(queue)
+			queue <- opening{results: func() []Result { return nil }, err: feed()}
+		}()
+		defer func() {
+			stop()
+			for next := range queue {
+				next.results()
+			}
+		}()
+		for next := range queue {
+			if !yield(next.results(), next.err) {
+				return
+			}
+			room.Release(next.weight)
 		}
 	}
 }

@@ -56,11 +56,15 @@ func (rd *Reader) Results(ctx context.Context, j *jobdir.Job, from ident.Task) i
 
 // opened is Results, and also splits each result into its records if it is given the job's program.
 func (rd *Reader) opened(ctx context.Context, j *jobdir.Job, from ident.Task, program function.Program) iter.Seq2[Result, error] {
+	if !from.IsCombine() && j.Terms().Function.Large {
+		pages := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
+			return rd.largeGroupPages(ctx, j, from.Index())
+		}
+		return flatten(ctx, openLarge(ctx, j, pages, program))
+	}
 	return flatten(ctx, ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
 		pages := rd.pages(ctx, j.ID(), from)
-		if !from.IsCombine() && j.Terms().Function.Large {
-			pages = rd.largeGroupPages(ctx, j, from.Index())
-		} else if !from.IsCombine() {
+		if !from.IsCombine() {
 			pages = rd.groupPages(ctx, j, from.Index())
 		}
 		for page, err := range pages {
@@ -211,11 +215,7 @@ func openAll(j *jobdir.Job, page []SealedResult, program function.Program) []Res
 			sealed.Inputs[k] = j.InputGroup(number)
 		}
 	}
-	leastShare := 256
-	if j.Terms().Function.Large {
-		leastShare = 1
-	}
-	onAllCores(opened, leastShare, func(share []Result) {
+	onAllCores(opened, 256, func(share []Result) {
 		jobKeys := j.Keys()
 		for i := range share {
 			result := &share[i]

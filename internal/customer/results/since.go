@@ -100,19 +100,8 @@ func (rd *Reader) showRows(ctx context.Context, j *jobdir.Job, batch []SealedRes
 		return err
 	}
 	own, whole := makerOf(j), func(yield func([]SealedResult, error) bool) { yield(batch, nil) }
-	for result, err := range flatten(ctx, ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
-		for slab, err := range rd.withRecords(ctx, j.ID(), whole) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for page := range cut(slab, largePage) {
-				if !yield(openAll(j, page, program), nil) {
-					return
-				}
-			}
-		}
-	})) {
+	slabs := func(ctx context.Context) iter.Seq2[[]SealedResult, error] { return rd.withRecords(ctx, j.ID(), whole) }
+	for result, err := range flatten(ctx, openLarge(ctx, j, slabs, program)) {
 		if err != nil {
 			return err
 		}
