@@ -108,6 +108,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [overlays.md](overlays.md) | Results go back under the input's own names, and owners' names must look different. |
 | [client.md](client.md) | A pack is noted before it is uploaded. [upload-while-dealing.md](upload-while-dealing.md) has since changed how it resumes, and [summary-from-rows.md](summary-from-rows.md) its final fold. |
 | [summary-from-rows.md](summary-from-rows.md) | The summary is made from the rows, a module's own too, and combines are only compared with it. |
+| [large-results.md](large-results.md) | Large results go beside the log, only the report that completes a quorum is stored, and the transcript is the cursor. |
 | [result-sizes.md](result-sizes.md) | Results have a known size, and a function's failure is a result for one document. |
 | [sandbox.md](sandbox.md) | A module runs in a process that goes back to an image of its memory. |
 | [sandbox-memory.md](sandbox-memory.md) | Sandboxes are measured against the worker's memory, and confined by seccomp. |
