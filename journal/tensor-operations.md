@@ -4,8 +4,8 @@
 WebAssembly's vectors have 128 bits and no fused or 8-bit product. A module made at most 36 billion products a second, on a core that can make 435.
 Two owners' results must be equal byte for byte, which rules out the usual libraries: their sums follow the width of a register.
 
-All figures are from one core of an AMD EPYC (Zen 5) VM whose load average was 45 to 230 on 32 cores. Variants ran document by document in turn, so their
-ratios hold. The times themselves are too long, and none is from a quiet host.
+Unless it says otherwise, a figure is from one core of an AMD EPYC (Zen 5) VM whose load average was 45 to 230 on 32 cores. Variants ran document by document in turn, so their
+ratios hold. The times themselves are too long.
 
 ## What was chosen
 One frozen set, `capline_tensor_1` ([docs/tensors.md](../docs/tensors.md)). Loops in Go define it, and a generator writes them for four sets of instructions.
@@ -41,7 +41,9 @@ A product of one row reads weights at 15 to 20 GB/s, where a plain loop read 26.
 
 **Several cores** split the outputs, and never a sum. They sleep between operations, since a time limit counts every thread. On the busy host they gained little:
 a decoder's layer of width 576, 896 and 2,048 ran 1.2, 1.3 and 1.5 times as fast on two, and 1.1, 1.5 and 1.8 on four, in the better of two runs (`BenchmarkCores`).
-SmolLM2 took 47% more processor time on four. So a document borrows only idle cores, only near its job's end, and only for 512 MiB of data. Measure that again on idle cores.
+SmolLM2 took 47% more processor time on four. On a quiet machine, whose one core was four times slower and whose instructions were not recorded, the two wider layers
+ran about 1.7 times as fast on two, and 2.3 to 3.3 on four. The narrowest gave 1.6 and 2.1.
+So a document borrows only idle cores, only near its job's end, and only for 512 MiB of data.
 
 **Compiled modules** are kept in the user's cache folder, by module and by build of the program. `plan --model` went from 4.1 s to 0.7, up to its call to the cluster.
 
