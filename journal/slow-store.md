@@ -36,4 +36,6 @@ One run of 1,000 machines on a store 20 ms away, on a busy host. The two changes
 | 10% get 503, or `SlowDown` | 92%, 89% |
 | one gateway of three gives 503, or hangs | 91%, 91% |
 
+With no fault at all, the same phases had 90 to 95%, so most of that loss is the load's own.
+
 Repeats were not tried under load on SeaweedFS, which makes a writer that meets another wait for a second.
