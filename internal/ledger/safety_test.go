@@ -93,7 +93,7 @@ func TestNoLengthThatAPlacerSeesDependsOnAResult(t *testing.T) {
 					}
 					// All else that comes of running a task must leave a request as long as it was.
 					blank := exchange.Report{Job: report.Job, Task: report.Task, Failure: report.Failure, Sealed: report.Sealed}
-					sent := exchange.Request{Reports: []exchange.Report{report}, Pace: exchange.Pace{Time: uint16(report.WorkedMicros), Tasks: 200}}
+					sent := exchange.Request{Reports: []exchange.Report{report}, Pace: exchange.Pace{Time: uint32(report.WorkedMicros), Tasks: 200}}
 					if len(sent.Append(nil)) != len((&exchange.Request{Reports: []exchange.Report{blank}}).Append(nil)) {
 						t.Errorf("the length of a request tells of %+v", report)
 					}
@@ -101,7 +101,7 @@ func TestNoLengthThatAPlacerSeesDependsOnAResult(t *testing.T) {
 			},
 		}
 	})
-	job := r.runToEnd(client.InputOf(groups), client.JobOptions{Cap: client.Percent(50), Module: functiontest.Reactor(t, functiontest.Probe)})
+	job := r.runToEnd(client.InputOf(groups), client.JobOptions{Combine: true, Cap: client.Percent(50), Module: functiontest.Reactor(t, functiontest.Probe)})
 	summary, err := r.customer.Summary(t.Context(), job)
 	check(t, err)
 	mu.Lock()

@@ -8,9 +8,6 @@ import (
 	"capline/internal/proto/job"
 )
 
-// A job has one read for each kind of copy to each groupsPerCopy of its groups.
-const groupsPerCopy = 100
-
 // A budget is how a job's needs compare with what its owners may still read. It sets the limit.
 type budget struct {
 	setting
@@ -23,11 +20,6 @@ type budget struct {
 	readers, room, spare int64
 	// roomAt is how many reads the job had when those were worked out.
 	roomAt uint64
-	// These are the reads that copies have taken, of attempts that were overdue and far overdue. A copy of the second kind
-	// that decides its task is repaid twice, so that budget grows while machines really keep their tasks for good.
-	// It starts with what one machine may hold on top, or a few copies that were kept too would use up a small job's.
-	overdueCopies, farCopies int
-	notedAt                  Moment
 	// hopeless jobs could not finish even if every known owner came, so reading more would be exposure for nothing.
 	hopeless bool
 	// unproven jobs wait for more owners to show the memory. So many have, the last of them at provenAt.
@@ -53,16 +45,6 @@ func (b *budget) spend(id ident.Task) bool {
 		return false
 	}
 	b.spare -= reads
-	return true
-}
-
-// copyAgainst takes a copy of a task out of the spare budget, and out of one of the two for copies. Those are small,
-// so that when the servers make everyone late they are soon spent.
-func (b *budget) copyAgainst(used *int, id ident.Task) bool {
-	if *used > int(b.job.terms.Groups)/groupsPerCopy || !b.spend(id) {
-		return false
-	}
-	*used += b.job.FanIn(id)
 	return true
 }
 
@@ -145,7 +127,7 @@ func (b *budget) weigh(stalled bool) {
 		return
 	}
 	b.weighedIn = f.counts
-	b.countAt = f.now + f.passEvery()
+	b.countAt = f.now + f.passEvery()*Moment(1+f.jobs/8) // many jobs take turns
 	outlook := b.outlook()
 	if !b.lacking {
 		b.lackingSince = f.now
@@ -193,13 +175,4 @@ func (b *budget) setLimit(limit uint32) {
 	j.note.UploadLimit = limit
 	j.saveNote()
 	j.scaleLimit()
-}
-
-// noteCopies leaves what copies have taken to the next leader, or each election would allow as many again.
-func (b *budget) noteCopies() {
-	note, taken := &b.job.note, [2]int{b.overdueCopies, b.farCopies + firstHold}
-	if taken != note.Copies && b.fleet.now >= b.notedAt+beat {
-		note.Copies, b.notedAt = taken, b.fleet.now
-		b.job.saveNote()
-	}
 }

@@ -20,9 +20,8 @@ type call struct {
 	onlyReminds bool
 	// Whoever ends it early sets until to zero.
 	placedAt, until Moment
-	// A lot judges an owner by one of its machines, which has this pace and drawback.
-	pace     float32
-	drawback Moment
+	// A lot judges an owner by one of its machines, which has this drawback. alternative is the time that the next in its order would take.
+	drawback, alternative Moment
 	// answered is set once it is in a machine's turn. It then stands until that has applied.
 	answered bool
 }
@@ -85,15 +84,15 @@ func (s *switchboard) pickUp(e ident.Enrollment, takes func(*call) bool) {
 	})
 }
 
-// hopesForBetter reports whether a lot's card should not go to a machine yet, while the lot calls others. That is if it would hold up
-// the job where the one that its owner was judged by would not. Or it is in poor standing, and then for longer the more reads
+// hopesForBetter reports whether a lot's card should not go to a machine yet, while the lot calls others. That is if the next whom
+// the lot has named would be done sooner. Or it is in poor standing, and then for longer the more reads
 // are at stake and the nearer the task is to being parked.
-func (s *switchboard) hopesForBetter(c *call, m *machine) bool {
+func (s *switchboard) hopesForBetter(c *call, m *machine, idle bool) bool {
 	j, waited := c.job, s.fleet.now-c.placedAt
 	if s.fleet.excess(m) > tolerance {
 		return waited < surveyEvery*Moment(j.FanIn(c.task))+beat*Moment(max(0, j.Standing(c.task).Readers-j.terms.Quorum()))
 	}
-	return waited < slack && j.holdsUp(m.pace, max(1, c.pace)) > 0
+	return waited < slack && j.isWorthHaste(c.task) && s.fleet.timeOn(m, j, c.task, idle) > c.alternative+j.freshFor+beat
 }
 
 // isAnswering reports whether an owner is taking up its calls, so that one which waits is only queued behind others.

@@ -3,6 +3,7 @@ package policy
 import (
 	"slices"
 
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
@@ -25,10 +26,11 @@ type canvass struct {
 
 // review calls those who seem unable to run a job that lacks owners, and the others if the job is starved or wants a sign of them.
 // A roll call adds all whose last bid is growing old, with room or without.
+// Machines keep to one shard, so the end of a job with long tasks adds those whose pace this one has not heard.
 func (c *canvass) review(lacksOwners, roll bool) {
 	j, f := c.job, c.fleet
-	wantsSigns := f.now < j.signsUntil
-	if !lacksOwners && !j.starved && !wantsSigns && !roll {
+	wantsSigns, wantsPaces := f.now < j.signsUntil, j.ending() && j.awaited > 0 && j.longTask(f.stranger.pace) > exchange.StillEvery
+	if !lacksOwners && !j.starved && !wantsSigns && !roll && !wantsPaces {
 		c.called, c.nextAt = nil, 0
 		return
 	}
@@ -37,13 +39,19 @@ func (c *canvass) review(lacksOwners, roll bool) {
 	}
 	c.called, c.nextAt = nil, f.now+slack
 	most, isFresh := canvassed, func(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+rollTakes }
+	isPaced, left := func(m *machine) bool {
+		return m.saidPace > 0 || m.gone || m.bidUntil > 0 && f.now < m.bidUntil+exchange.StillEvery
+	}, len(f.reachable)
 	if roll {
 		most = max(most, len(f.reachable)/int(rollTakes/slack))
+	} else if !lacksOwners && !j.starved && !wantsSigns {
+		most, left = 4*canvassed, min(left, ownersPerSurvey)
 	}
-	for left := len(f.reachable); left > 0 && len(c.called) < most; left-- {
+	for ; left > 0 && len(c.called) < most; left-- {
 		c.next = (c.next + 1) % len(f.reachable)
 		owner := f.reachable[c.next]
-		if fits := c.willFit(owner); !fits && lacksOwners || fits && (wantsSigns || j.starved && c.hasRoom(owner)) || roll && !f.anyMachine(owner, isFresh) {
+		if fits := c.willFit(owner); !fits && lacksOwners || fits && (wantsSigns || j.starved && c.hasRoom(owner)) || roll && !f.anyMachine(owner, isFresh) ||
+			wantsPaces && !f.anyMachine(owner, isPaced) {
 			f.anyEnrollment(owner, func(e ident.Enrollment) bool {
 				c.called = append(c.called, e)
 				return false

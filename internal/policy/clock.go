@@ -21,7 +21,9 @@ const (
 	slack = 1500 * time.Millisecond
 	// KeyPatience is how long a new leader may lack a job's key before machines are made to drop its tasks.
 	KeyPatience = 5 * time.Second
-	// silentAfter is two of the messages that a machine sends while it holds work, and half of one to spare.
+	// missedAfter is when one of the messages that a machine sends while it holds work is overdue.
+	missedAfter = exchange.StillEvery + 2*slack
+	// silentAfter is two of them, and half of one to spare.
 	silentAfter = 5 * exchange.StillEvery / 2
 	// LostAfter is how long a silent machine's work is waited for, and how long a silent owner counts as reachable.
 	LostAfter = 120 * time.Second
@@ -32,6 +34,8 @@ const (
 const mostEffort, ownersPerSurvey = 1 << 17, 1000
 
 const never = time.Duration(math.MaxInt64 / 4)
+
+func scale(d time.Duration, by float32) time.Duration { return seconds(d.Seconds() * float64(by)) }
 
 func seconds(s float64) time.Duration {
 	if !(s < never.Seconds()) {

@@ -3,7 +3,9 @@ package policy
 import (
 	"slices"
 
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -18,7 +20,7 @@ const (
 )
 
 // entrants is who a job's lots are drawn among: the holders of tickets or, where those are too few, a list of the reachable owners.
-// It goes by the accounts and the directory, and never by what a machine has said.
+// A machine's word can put it on a short list, or another off it, but such a list is long enough for the bound on placement.
 type entrants struct {
 	setting
 	listed []ident.Enrollment
@@ -27,15 +29,22 @@ type entrants struct {
 	relisted bool
 	// listedWith counts the listed owners who are there by the room that they have, as of when the list was last looked over.
 	listedWith map[int]int
+	// shortUntil is set while the list has only some of the owners, to when it is made again. ofQuickest tells how they were chosen.
+	shortUntil Moment
+	ofQuickest bool
+	// Until tooFewUntil no short list is tried again.
+	tooFewUntil Moment
 }
 
 // enough is how many must be able to take a task for none to have a better chance of it than of a chosen fresh card,
 // 2 × limit / groups, even if all who are named before it are passed over.
-func (n *entrants) enough(fanIn int) int {
+func (n *entrants) enough(fanIn int) int { return min(n.needed(fanIn), tickets/2) }
+
+func (n *entrants) needed(fanIn int) int {
 	terms := n.job.terms
 	names, readers := terms.Quorum()+freePasses, fanIn*terms.Quorum()
 	least := names * int(terms.Groups) / int(2*max(1, n.job.Limit()))
-	return min(least*spareOneIn/(spareOneIn-1)+readers, tickets/2)
+	return least*spareOneIn/(spareOneIn-1) + readers
 }
 
 // names is how many a lot for so many cards names. Where few owners have room it passes over fewer, to keep to the same bound.
@@ -73,7 +82,7 @@ func (n *entrants) countListed(room int) int {
 		return there
 	}
 	for _, e := range n.listed {
-		if int(n.job.Room(e)) >= room && n.fleet.isThere(e) {
+		if int(n.job.Room(e)) >= room && n.fleet.isThere(e) && (n.shortUntil == 0 || !n.fleet.hasLeft(e)) {
 			there++
 		}
 	}
@@ -81,10 +90,83 @@ func (n *entrants) countListed(room int) int {
 	return there
 }
 
+// quickNames is how many a lot among the quickest names.
+func (n *entrants) quickNames() int { return max(1+freePasses, 1+n.job.terms.Quorum()) }
+
+// leastShort is how many of a short list must be able to afford a task. A list of the quickest is as short as the bound allows, but for a sixteenth.
+func (n *entrants) leastShort(fanIn int, haste bool) int {
+	least := n.needed(fanIn)
+	if terms := n.job.terms; haste {
+		least = n.quickNames()*int(terms.Groups)/int(2*max(1, n.job.Limit()))*17/16 + fanIn*terms.Quorum()
+	}
+	return max(least, 2*job.LeastShortList+fanIn)
+}
+
+// usualWinner is the pace of the quickest of those whom a lot names.
+func (n *entrants) usualWinner() float32 {
+	j, f := n.job, n.fleet
+	if j.awaited == 0 || len(f.quickest(j)) == 0 {
+		return f.stranger.pace
+	}
+	quickest := f.quickest(j)
+	at := min(n.leastShort(1, true), len(f.reachable)) / n.quickNames()
+	return j.paceOf(&f.machines[quickest[min(at, len(quickest)-1)].id])
+}
+
+// shortlist lists only as many owners as keep each one's chance within the bound, and reports whether the fleet has more than so many.
+// They are the quickest if the task is worth haste, and any others by chance. So a job in a large fleet makes no pass over all owners.
+func (n *entrants) shortlist(id ident.Task) bool {
+	j, f, fanIn := n.job, n.fleet, n.job.FanIn(id)
+	haste := j.isWorthHaste(id) || n.ofQuickest && f.now < n.shortUntil
+	least := n.leastShort(fanIn, haste)
+	size := 5 * least / 2
+	if haste {
+		size /= 2
+	}
+	switch {
+	case f.isFaulty() || size >= len(f.reachable) || f.now < n.tooFewUntil:
+		return false
+	case f.now < n.shortUntil && n.ofQuickest == haste && n.countListed(fanIn) >= least:
+		return true
+	}
+	var chosen []ident.Enrollment
+	affording := 0
+	choose := func(e ident.Enrollment) {
+		if n.hasRoom(e) && !f.hasLeft(e) && f.isThere(e) && n.willFit(e) {
+			if chosen = append(chosen, e); int(j.Room(e)) >= fanIn {
+				affording++
+			}
+		}
+	}
+	for i := 0; haste && affording < size && i < len(f.quickest(j)); i++ {
+		choose(f.quickest(j)[i].owner)
+	}
+	slices.Sort(chosen)
+	const stride = 2_147_483_647 // a prime, so that the walk meets no owner twice
+	quick, at := len(chosen), f.random.IntN(len(f.reachable))
+	for left := min(len(f.reachable), 8*size); affording < size && left > 0; left, at = left-1, (at+stride%len(f.reachable))%len(f.reachable) {
+		if _, has := slices.BinarySearch(chosen[:quick], f.reachable[at]); !has {
+			choose(f.reachable[at])
+		}
+	}
+	if affording < least+least/8 {
+		n.tooFewUntil = f.now + exchange.StillEvery
+		return false
+	}
+	slices.Sort(chosen)
+	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, map[int]int{}, f.now+max(silentAfter, j.long), haste
+	*j.commands = j.commands.List(j.order.ID, chosen)
+	return true
+}
+
 // relist lists the reachable owners who have room. A list costs the transcript some bytes for each, so the last one stands
 // while it has half of those that a new one would, and half of it is there, unless it is known to be of no use.
-func (n *entrants) relist(useless bool) {
+func (n *entrants) relist(id ident.Task, useless bool) {
 	j, f := n.job, n.fleet
+	if (!useless || len(n.listed) == 0) && n.shortlist(id) {
+		return
+	}
+	useless, n.shortUntil = useless || n.shortUntil > 0, 0
 	if n.relisted && !useless {
 		return
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A machine is compared with the score, and the pace, that one in bestOneIn of the fleet beat.
-	// Those are found in a sample of sampleSize, in which each machine counts once, since bad machines ask most.
+	// A machine is compared with the score that one in bestOneIn of the fleet beat.
+	// That is found in a sample of sampleSize, in which each machine counts once, since bad machines ask most.
 	bestOneIn  = 4
 	sampleSize = 256
 )
@@ -21,14 +21,20 @@ type fleet struct {
 	census
 	now    Moment
 	random *rand.Rand
+	// jobs counts the shard's.
+	jobs int
 
 	machines []machine
 	// enrolled lists, by enrollment, the machines that have come to this shard.
 	enrolled [][]ident.Machine
+	// left is set, by enrollment, from when a placer sees one of its machines go until any is heard of.
+	left []bool
 
 	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
 	// since the word of the placer that is worst off waits in the same queue as their letters.
 	crowdedUntil Moment
+	// worstDelay is the most that any has said, until it lapses at worstUntil.
+	worstDelay, worstUntil Moment
 	// expectedUntil is the latest of any holding's.
 	expectedUntil Moment
 	// mostUnheard is the answer of areMostUnheard until heardUntil.
@@ -37,17 +43,31 @@ type fleet struct {
 	// unsureAt is when the directory last could not have told of an outage: it was silent, or its leader was new.
 	unsureAt Moment
 
-	sampledAt             Moment
-	usualScore, quickPace float32
+	sampledAt  Moment
+	usualScore float32
+	// stranger stands for a machine that has not come. It has the median pace.
+	stranger machine
+	// usualSpread is the median pace for a task that spreads over cores.
+	usualSpread float32
+	rankings    [2]ranking
 }
 
 func (f *fleet) isCrowded() bool { return f.now < f.crowdedUntil }
 
+func (f *fleet) noteDelay(delay Moment) {
+	if f.crowdedUntil = f.now + silentAfter; delay >= f.worstDelay || f.now >= f.worstUntil {
+		f.worstDelay, f.worstUntil = delay, f.crowdedUntil
+	}
+}
+
 func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
 	f.machines = roster.Grow(f.machines, id)
 	m := &f.machines[id]
+	if int(e) < len(f.left) {
+		f.left[e] = false
+	}
 	if m.enrollment != e {
-		m.enrollment, m.cores, m.pace, m.heardAt = e, 1, 1, f.now
+		m.enrollment, m.cores, m.pace, m.heardAt = e, 1, f.stranger.pace, f.now
 		f.enrolled = roster.Grow(f.enrolled, e)
 		f.enrolled[e] = append(f.enrolled[e], id)
 	}
@@ -60,7 +80,12 @@ func (f *fleet) anyMachine(owner ident.Enrollment, test func(*machine) bool) boo
 	return f.anyMet(owner, func(id ident.Machine) bool {
 		met = true
 		return test(&f.machines[id])
-	}) || !met && test(&stranger)
+	}) || !met && test(&f.stranger)
+}
+
+// hasLeft goes by the placers' word, which comes two minutes before the directory's. It bears only on who is in a lot, and is called first.
+func (f *fleet) hasLeft(e ident.Enrollment) bool {
+	return int(e) < len(f.left) && f.left[e] && !f.anyMet(e, func(id ident.Machine) bool { return !f.machines[id].gone })
 }
 
 // isKeptAway reports whether an owner is unreachable for a suspension: its own, or that of a machine that has come to this shard.
@@ -77,21 +102,27 @@ func (f *fleet) anyMet(owner ident.Enrollment, test func(ident.Machine) bool) bo
 
 func (f *fleet) someMachine(e ident.Enrollment) *machine {
 	if int(e) >= len(f.enrolled) || len(f.enrolled[e]) == 0 {
-		return &stranger
+		return &f.stranger
 	}
 	return &f.machines[f.enrolled[e][f.random.IntN(len(f.enrolled[e]))]]
 }
-
-var stranger = machine{cores: 1, pace: 1}
 
 // excess is how much worse a machine scores than the better part of the fleet.
 // A broken function, or a fleet that all slips, moves that part too, and so counts against nobody.
 func (f *fleet) excess(m *machine) float32 { return max(0, m.score.at(f.now)-f.usualScore) }
 
+// isFaulty reports whether even the better part of the fleet has faults. Most machines may then always fail, and a score tells little.
+func (f *fleet) isFaulty() bool { return f.usualScore > 0.5/scoreWindow }
+
 func (f *fleet) restLeft(m *machine) Moment { return max(0, m.score.restsUntil(f.usualScore)-f.now) }
 
 // isSilent reports whether a machine that holds work has stopped saying so.
 func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > silentAfter }
+
+// isMissed reports whether a machine that holds work is late with its word, though not yet silent.
+func (f *fleet) isMissed(m *machine) bool {
+	return f.now-m.heardAt > missedAfter && slices.ContainsFunc(m.held, func(h holding) bool { return f.now-h.dealtAt > missedAfter && !h.job.over })
+}
 
 func (f *fleet) hasLatelyBid(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+LostAfter }
 
@@ -123,7 +154,8 @@ func (f *fleet) isReady(m *machine, j *liveJob) bool {
 // isStuck reports whether a further task might wait long on a machine, because each of its cores has one that it should have reported on.
 // A report is due when the machine runs out of work, or a result has waited its longest.
 func (f *fleet) isStuck(m *machine) bool {
-	gathering := min(m.waitForCore(m.load()), exchange.ResultsWait)
+	tasks, work := m.load()
+	gathering := min(m.waitForCore(m.cores-tasks, work), exchange.ResultsWait)
 	return m.cores <= m.count(func(h *holding) bool {
 		due := h.startedAt() + h.inputDelay + h.queuedFor + h.job.longTask(m.pace) + gathering
 		return h.stage != writtenOff && !h.neglected && h.job.timed() && f.now > due+beat
@@ -135,7 +167,7 @@ func (f *fleet) sample() {
 		return
 	}
 	f.sampledAt = f.now
-	var scores, paces []float32
+	var scores, paces, spreads []float32
 	for i := range min(sampleSize, len(f.machines)) {
 		if len(f.machines) > sampleSize {
 			i = f.random.IntN(len(f.machines))
@@ -144,17 +176,17 @@ func (f *fleet) sample() {
 		if m.confirmed > 0 || m.score.faults > 0 {
 			scores = append(scores, m.score.at(f.now))
 		}
-		if m.confirmed > 0 {
-			paces = append(paces, m.pace)
+		if m.confirmed > 0 && m.saidPace > 0 {
+			paces, spreads = append(paces, m.saidPace), append(spreads, m.paceAt(usualSerial))
 		}
 	}
-	f.usualScore, f.quickPace = amongBest(scores, 0), amongBest(paces, 1)
+	f.usualScore, f.stranger.pace, f.usualSpread = amongBest(scores, bestOneIn, 0), amongBest(paces, 2, 1), amongBest(spreads, 2, 1)
 }
 
-func amongBest(values []float32, ifNone float32) float32 {
+func amongBest(values []float32, oneIn int, ifNone float32) float32 {
 	if len(values) == 0 {
 		return ifNone
 	}
 	slices.Sort(values)
-	return values[len(values)/bestOneIn]
+	return values[len(values)/oneIn]
 }

@@ -85,12 +85,15 @@ type machine struct {
 	enrollment     ident.Enrollment
 	cores          int
 	memoryMiB      uint32
+	lacks          spec.Abilities
 	data, declined []spec.DataID
 	shunned        []ident.Job
 	speed          float64
 	// behave may change a report, or return false to keep the task for ever. hasty machines take no time.
 	behave func(*exchange.Report) bool
 	hasty  bool
+	// tells gives its word on a task that it holds, with each request.
+	tells func(t task) exchange.Progress
 	// insistent machines ask at every step, whatever the placers say.
 	insistent bool
 	// A machine that owesElsewhere has work from another shard.
@@ -466,8 +469,15 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 	a := &policy.Ask{Machine: m.id, Enrollment: m.enrollment, NoFresh: m.onlyLots, Urgent: exchange.UrgentRoom, Request: exchange.Request{
 		Seq: m.seq + 1, Want: uint8(min(exchange.MaxGrants, max(0, idle+ahead-len(m.queue)))), Idle: uint8(idle),
 		Drained: len(m.running)+len(m.queue) == 0 && n == len(m.reports) && !m.owesElsewhere,
-		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Data: m.data, Declined: m.declined, Shunned: m.shunned, Pace: m.pace, Reports: m.reports[:n:n],
+		Cores:   uint16(m.cores), MemoryMiB: m.memoryMiB, Lacks: m.lacks, Data: m.data, Declined: m.declined, Shunned: m.shunned, Pace: m.pace, Reports: m.reports[:n:n],
 	}}
+	if m.tells != nil {
+		for _, t := range slices.Concat(m.running, m.hoarded) {
+			progress := m.tells(t)
+			progress.Name = exchange.Name{Job: t.job, Task: t.id}
+			a.Request.Progress = append(a.Request.Progress, progress)
+		}
+	}
 	if m.restarted || m.relisting {
 		a.Request.Seq = 0
 	}

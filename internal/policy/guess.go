@@ -33,7 +33,7 @@ func (g *guess) review(f *fleet) {
 	g.times = g.times[:0]
 	for _, v := range g.reports {
 		if f.machines[v.machine].confirmed > 0 {
-			g.times = append(g.times, max(time.Duration(v.workedMicros)*time.Microsecond, time.Millisecond))
+			g.times = append(g.times, max(v.worked(), time.Millisecond))
 		}
 	}
 	slices.Sort(g.times)

@@ -10,6 +10,9 @@ import (
 	"capline/internal/proto/spec"
 )
 
+// builtInSeconds stands for the time limit of a function that has none.
+const builtInSeconds = 3600
+
 // A liveJob is what every rule may know of a job that has not ended: the kernel's record, its times, and the policy's note.
 type liveJob struct {
 	kernel.JobView
@@ -39,6 +42,7 @@ type liveJob struct {
 func newLiveJob(view kernel.JobView, out *outbox) *liveJob {
 	j := &liveJob{JobView: view, order: view.Order(), note: job.ReadNote(view.Note()), large: map[ident.Task]*tooLarge{}, outbox: out}
 	j.terms, j.dataID = &j.order.Terms, j.order.Terms.Function.Data.ID()
+	j.long = time.Duration(j.note.LongTaskMs) * time.Millisecond
 	j.reckonMemory()
 	return j
 }
@@ -48,7 +52,9 @@ func (j *liveJob) reckonMemory() {
 }
 
 // fitsAny reports whether the least that a worker may lend is enough, so that the directory's word on owners is all that it takes.
-func (j *liveJob) fitsAny() bool { return j.memoryMiB <= spec.LeastMemory>>20 }
+func (j *liveJob) fitsAny() bool {
+	return j.memoryMiB <= spec.LeastMemory>>20 && j.terms.Function.Needs == 0
+}
 
 func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
 
@@ -66,6 +72,28 @@ func (j *liveJob) knownLongTask() (long time.Duration, known bool) {
 		return j.long, true
 	}
 	return time.Duration(j.note.LongTaskMs) * time.Millisecond, j.note.LongTaskMs > 0
+}
+
+// bit stands for the job in a set that may also seem to have others.
+func (j *liveJob) bit() uint64 { return 1 << (j.Number() % 64) }
+
+// pieces is how many an average group has, since no ledger knows a group's size.
+func (j *liveJob) pieces() uint64 {
+	if groups := uint64(j.terms.Groups); j.terms.Function.Format == spec.OneByOne {
+		return max(1, (j.terms.Documents+groups-1)/groups)
+	}
+	return 1
+}
+
+// timeLimit is a group's. Each of its pieces has the function's.
+func (j *liveJob) timeLimit() time.Duration {
+	limit := uint64(cmp.Or(j.terms.Function.WithDefaults().Seconds, builtInSeconds))
+	return time.Duration(min(limit*j.pieces(), spec.MaxSeconds)) * time.Second
+}
+
+// mostPieces is as many as a group is believed to have.
+func (j *liveJob) mostPieces() uint64 {
+	return farOff * max(1, j.terms.Documents/uint64(j.terms.Groups))
 }
 
 // freshCards is how many the whole job has.

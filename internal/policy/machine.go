@@ -12,8 +12,8 @@ import (
 const (
 	// A machine may hold firstHold tasks on its own word, and holdGrowth more for each that it has delivered, up to firstHold a core.
 	firstHold, holdGrowth = exchange.FirstHeld, 4
-	// A machine's pace is taken as if it had also run paceDoubt tasks at an even one, or the quickest would be the luckiest.
-	paceDoubt = 3
+	// A pace from one task is taken to be 1+paceDoubt times nearer to the usual one, or the quickest would be the luckiest.
+	paceDoubt = 1.5
 )
 
 // A machine is what one has said of itself, what it holds, and its record. What it says bears on what it gets, and on nothing else.
@@ -22,10 +22,12 @@ type machine struct {
 	cores      int
 	memoryMiB  uint32
 	noModules  bool
+	lacks      spec.Abilities
 	// data lists what it has of jobs' data, and declined what it will not fetch.
 	data, declined []spec.DataID
-	// pace is its time for a task over the mean of the task's job.
-	pace float32
+	// pace is its core time for a task over the task's size, and saidPace its bare word on that, if any.
+	// timedPace is the least that paceAt can be, by the shard's own clock.
+	pace, saidPace, timedPace float32
 
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt Moment
@@ -33,17 +35,22 @@ type machine struct {
 	// bidUntil is for how long its last bid shows that it takes work, and idleUntil that it has an idle core.
 	bidUntil, idleUntil Moment
 	held                []holding
+	// jobs has the bits of those that it holds tasks of, and lookedAt is when the watch last came by.
+	jobs     uint64
+	lookedAt Moment
 	// holdsKeyless is set if it has a task of a job whose key the ledger has long been without.
 	holdsKeyless bool
 
 	// prompt is set if it was last told to report each result at once.
 	prompt bool
 
-	// delivered counts its results, and confirmed those that were accepted.
-	delivered, confirmed int
-	score                score
+	// delivered counts its results, confirmed those that were accepted, and timings the latest that the shard timed.
+	delivered, confirmed, timings int
+	score                         score
 	// slowAt is the last job for which it was far slower than another reader.
 	slowAt *liveJob
+	// keptAt is the last of which it kept a task too long. That job does not wait for it again.
+	keptAt *liveJob
 	// inVain counts the turns in a row in which it answered a call and drew nothing. It may answer none before deafUntil.
 	inVain    int
 	deafUntil Moment
@@ -68,9 +75,18 @@ type holding struct {
 	// Before remindAt its machine is not told again that it holds the task.
 	remindAt Moment
 	task     ident.Task
-	// workedMicros is what the report says that is on its way, if reported.
-	workedMicros uint32
-	reported     bool
+	// By its machine's word cores have spent so long on it, and it ends at saidDueAt. promisedAt is the soonest that it has said.
+	spent                 time.Duration
+	saidDueAt, promisedAt Moment
+	// awayFor is how long its machine has been seen to be away.
+	awayFor time.Duration
+	// reported is set while its report is on its way, by which serial is its longest piece's share.
+	serial   float32
+	reported bool
+	// arrived is set once its machine has told of its progress.
+	arrived bool
+	// won is set if it came by lot.
+	won bool
 	// neglected is set while the machine says that it has no work left.
 	neglected bool
 	// interrupted is set if it was awaited when a bar, a long silence or a missing key kept its machine from it, until it is awaited again.
@@ -108,22 +124,48 @@ func (h *holding) moveTo(to stage) {
 // declare takes a machine's word on what it lends.
 func (m *machine) declare(q *exchange.Request) {
 	m.cores, m.memoryMiB, m.noModules = max(1, int(q.Cores)), q.MemoryMiB, q.NoModules
-	m.data, m.declined = q.Data, q.Declined
+	m.lacks, m.data, m.declined = q.Lacks, q.Data, q.Declined
 }
 
-// believe takes a machine's word on its pace. That it is quick counts only once a result of its has been confirmed here,
-// since a lie takes no time.
-func (m *machine) believe(pace exchange.Pace) {
-	n := float32(pace.Tasks)
-	if m.pace = (float32(pace.Time)/exchange.EvenPace*n + paceDoubt) / (n + paceDoubt); m.confirmed == 0 {
-		m.pace = max(m.pace, 1)
+// believe takes a machine's word on its pace.
+func (m *machine) believe(pace exchange.Pace, usual float32) {
+	said, doubt := float32(max(1, pace.Time))/exchange.EvenPace, 1+paceDoubt/float32(pace.Tasks)
+	if m.saidPace = 0; pace.Tasks > 0 {
+		m.saidPace = said
+	}
+	if m.pace = min(max(usual, said/doubt), said*doubt); m.confirmed == 0 && m.score.faults > 0 {
+		m.pace = max(m.pace, usual) // a lie takes no time
+	}
+	// A slow machine's first tasks show that long before they end.
+	for i := 0; pace.Tasks == 0 && i < len(m.held); i++ {
+		if h := &m.held[i]; h.job.groupTime.Samples >= enoughTasks {
+			m.pace = max(m.pace, float32(h.spent)/float32(h.job.size())/(1+paceDoubt))
+		}
 	}
 }
 
-// timeFor is what a machine's time for a task adds to its job's, beside the quickest time for the same result.
+// paceAt is for a task of which some share is its longest piece. The machine's cores share the rest.
+func (m *machine) paceAt(serial float32) float32 {
+	return m.pace * (serial + (1-serial)/float32(m.cores))
+}
+
+// time adds a group that has just come back to the shard's own timing, less what it may have waited.
+// Tasks differ, so an eighth is taken off.
+func (m *machine) time(h *holding, now Moment) {
+	if j := h.job; h.dealtAt != 0 && !h.task.IsCombine() && j.groupTime.Samples > 0 {
+		took := now - h.startedAt() - h.inputDelay - h.queuedFor - h.awayFor
+		if !m.prompt && len(m.held) >= m.cores {
+			took -= exchange.ResultsWait / 2
+		}
+		m.timings = min(m.timings+1, 2*scoreWindow)
+		m.timedPace += (float32(max(0, took).Seconds()/j.size().Seconds())*7/8 - m.timedPace) / float32(m.timings)
+	}
+}
+
+// timeFor is what a machine's time for a task adds to its job's, beside the least size that any reader gave the task.
 // One that is far above that counts in full only once, so that no one machine sets a job's times.
-func (m *machine) timeFor(j *liveJob, micros, quickest uint32) time.Duration {
-	worked, most := time.Duration(micros)*time.Microsecond, farOff*time.Duration(quickest)*time.Microsecond+surveyEvery
+func (m *machine) timeFor(j *liveJob, worked, leastSize time.Duration) time.Duration {
+	most := farOff*scale(leastSize, m.pace) + surveyEvery
 	if worked > most && m.slowAt != j {
 		m.slowAt = j
 		return worked
@@ -136,11 +178,12 @@ func (m *machine) fits(j *liveJob) bool { return m.willFit(j) && m.hasDataOf(j) 
 
 // willFit reports whether it can once it has fetched the job's data.
 func (m *machine) willFit(j *liveJob) bool {
-	return (!m.noModules || j.terms.Function.IsBuiltIn()) && m.hasMemoryFor(j) && !slices.Contains(m.declined, j.dataID)
+	return (!m.noModules || j.terms.Function.IsBuiltIn()) && m.isEquippedFor(j) && !slices.Contains(m.declined, j.dataID)
 }
 
-func (m *machine) hasMemoryFor(j *liveJob) bool {
-	return m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB
+// isEquippedFor goes by what does not change from job to job: its memory and its abilities.
+func (m *machine) isEquippedFor(j *liveJob) bool {
+	return (m.memoryMiB == 0 || uint64(m.memoryMiB) >= j.memoryMiB) && m.lacks&j.terms.Function.Needs == 0
 }
 
 func (m *machine) hasDataOf(j *liveJob) bool {
@@ -161,6 +204,16 @@ func (m *machine) mostHeld() int {
 func (m *machine) find(j *liveJob, task ident.Task) *holding {
 	for i := range m.held {
 		if h := &m.held[i]; h.task == task && h.job == j {
+			return h
+		}
+	}
+	return nil
+}
+
+// named finds a task that the machine has yet to report on.
+func (m *machine) named(name exchange.Name) *holding {
+	for i := range m.held {
+		if h := &m.held[i]; h.task == name.Task && !h.reported && h.job.order.ID == name.Job {
 			return h
 		}
 	}
@@ -204,9 +257,9 @@ func (m *machine) load() (n int, work time.Duration) {
 	return n, work
 }
 
-// waitForCore is about how long a further task would wait on a machine that has such a load.
-func (m *machine) waitForCore(n int, work time.Duration) time.Duration {
-	if n < m.cores {
+// waitForCore is about how long a further task would wait on a machine that has so much work, and cores for so many more tasks.
+func (m *machine) waitForCore(idle int, work time.Duration) time.Duration {
+	if idle > 0 {
 		return 0
 	}
 	return work / time.Duration(m.cores)

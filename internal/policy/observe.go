@@ -99,13 +99,13 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 		}
 	default:
 		m.delivered++
-		// No task took longer than it was out, whatever its machine says.
-		p.observeResult(r, closed, vote{id, uint32(min(int64(h.workedMicros), (p.fleet.now - h.dealtAt + surveyEvery).Microseconds())), closed.Answer})
+		m.time(&h, p.fleet.now)
+		p.observeResult(r, closed, vote{id, float32(h.spent.Seconds()), h.serial, closed.Answer})
 		s := r.tasks.state(h.task)
 		if !awaited {
 			s.farCopies = 0 // it was only slow, so a copy has shown nothing
 		} else if closed.Accepted {
-			r.budget.farCopies -= 2 * int(s.farCopies) * r.FanIn(h.task)
+			r.copies.spent[abandoned] -= 2 * int(s.farCopies) * r.FanIn(h.task)
 		}
 		// Most tasks go as planned, and need no review while another attempt is awaited.
 		if !s.tracked && !s.troubled && (closed.Accepted || s.awaited > 0 && !closed.Answer.Faulty()) {
@@ -148,7 +148,8 @@ func (p *Policy) observeList(m *machine) {
 
 func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 	now := p.fleet.now
-	tasks, work := m.load()
+	idle := int(a.Request.Idle)
+	_, work := m.load()
 	m.held = slices.Grow(m.held, len(grants))
 	for i := range grants {
 		held := grants[i].Held()
@@ -172,8 +173,12 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 			})
 		}
 		h := p.hold(m, r, held.Task)
-		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(tasks, work), firstRelayAt
-		if tasks, work = tasks+1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
+		work = max(work, r.workInHand(m, idle))
+		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(idle, work), firstRelayAt
+		if h.won = grants[i].From() == kernel.Won; held.Task.IsCombine() { // It takes the next core.
+			h.queuedFor = min(h.queuedFor, r.usualTask(r.paceOf(m))/Moment(m.cores))
+		}
+		if idle, work = idle-1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)
 		}
 	}
@@ -187,7 +192,7 @@ func (p *Policy) wantsPrompt(m *machine) bool {
 		if j := h.job; j.over || j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores) {
 			return false
 		} else if j.timed() {
-			return j.freshFor+j.longTask(p.fleet.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
+			return j.freshFor+j.longTask(j.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
 		}
 		return h.job.FreshLeft() <= leastBurst*len(p.fleet.reachable) || h.job.ending()
 	})

@@ -1,11 +1,13 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"capline/internal/base/running"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 )
 
 const (
@@ -19,10 +21,14 @@ const (
 
 // pacing is how long a job's tasks take, by its machines' word, and how soon it will end.
 type pacing struct {
-	// Only results that were accepted are timed, since a lie takes no time. The variance is of their times at an even pace.
-	groupTime, combineTime, variance running.Mean
-	// long is the time of a long task at that pace.
+	// Only results that were accepted are timed, since a lie takes no time. These are core times.
+	groupTime, combineTime running.Mean
+	// pace and combinePace are those of their machines. variance is of the groups' times at an even one, and serial is their longest pieces' share.
+	pace, combinePace, variance, serial running.Mean
+	// long is the core time of a long task at an even pace.
 	long time.Duration
+	// quickPace is that of the usual winner of a lot among the quickest owners.
+	quickPace float32
 	// turnaround is how long the latest tasks were out, from the deal to the report. All that a machine holds ahead,
 	// its link and any overload add to that.
 	turnaround time.Duration
@@ -32,10 +38,15 @@ type pacing struct {
 
 	// These count the reports that had a result.
 	results, combineResults running.Rate
-	measuredAt              Moment
+	measuredAt, foreseenAt  Moment
 	// A fresh card was last drawn at drawnAt, and they will last for freshFor.
 	drawnAt  Moment
 	freshFor time.Duration
+	// slipped is how far their end has moved off while machines were refused as too slow, which one last was at refusedAt.
+	slipped   time.Duration
+	refusedAt Moment
+	// leeway is how many times longer than the job lasts a machine may take for a fresh card.
+	leeway float32
 }
 
 func (p *pacing) measure(now Moment) {
@@ -45,15 +56,61 @@ func (p *pacing) measure(now Moment) {
 	p.combineResults.Advance(elapsed, max(slack, seconds(p.combineTime.Value)))
 }
 
+// foresee takes the latest word on how long the fresh cards will last. If their end keeps moving off, the quick machines lack
+// the cores or the allowance for them, and to refuse the others would never end. So the leeway grows, slowly at first.
+func (p *pacing) foresee(freshFor time.Duration, now Moment) {
+	if now-p.refusedAt < silentAfter && p.refusedAt > 0 && max(freshFor, p.freshFor) < never {
+		p.slipped = max(0, p.slipped+now-p.foreseenAt+freshFor-p.freshFor)
+	}
+	p.freshFor, p.foreseenAt = freshFor, now
+	off := min(8, float64(p.slipped)/float64(p.longTask(p.quickPace)+beat))
+	p.leeway = float32(math.Exp2(off * off / 2))
+}
+
 // timeGroup takes the time of an accepted result, from a machine of some pace.
-func (p *pacing) timeGroup(worked time.Duration, pace float32) {
+func (p *pacing) timeGroup(worked time.Duration, serial, pace float32) {
 	if p.groupTime.Samples >= enoughTasks {
-		worked = min(worked, farOff*p.long+slack) // a machine that was paused says little of the job
+		worked = min(worked, farOff*scale(p.long, max(1, pace))+slack) // a machine that was paused says little of the job
+	}
+	// Its pace is a claim too, so it counts only as far as its time bears that out.
+	if borneOut := float32(worked.Seconds() / p.size().Seconds()); p.groupTime.Value > 0 && worked > 0 {
+		pace = min(max(pace, borneOut/farOff), borneOut*farOff)
 	}
 	p.groupTime.Add(worked.Seconds())
-	off := min(worked.Seconds()/float64(pace), farOff*max(worked.Seconds(), p.groupTime.Value)) - p.groupTime.Value // its pace is a claim too
+	p.pace.Add(float64(pace))
+	p.serial.Add(float64(serial))
+	off := worked.Seconds()/float64(pace) - p.size().Seconds()
 	p.variance.Add(off * off)
-	p.long = seconds(p.groupTime.Value + longDeviations*math.Sqrt(p.variance.Value))
+	p.long = p.size() + seconds(longDeviations*math.Sqrt(p.variance.Value))
+}
+
+// size is a group's mean core time at an even pace. That does not depend on which machines have reported first.
+func (p *pacing) size() time.Duration {
+	if p.groupTime.Samples == 0 {
+		return max(p.long/2, time.Microsecond) // by an earlier leader's note
+	}
+	return max(seconds(p.groupTime.Value/p.pace.Value), time.Microsecond)
+}
+
+func (p *pacing) meanSize(id ident.Task) time.Duration {
+	if id.IsCombine() && p.combineTime.Samples > 0 {
+		return seconds(p.combineTime.Value / p.combinePace.Value)
+	}
+	return p.size()
+}
+
+// serialShare is the part of a group that no further core shortens.
+func (p *pacing) serialShare() float32 { return float32(cmp.Or(p.serial.Value, 1)) }
+
+// paceOf is a machine's time from a group's start to its result, over the group's size.
+func (p *pacing) paceOf(m *machine) float32 { return m.paceAt(p.serialShare()) }
+
+// paceFor is that for any task. A combine is one piece.
+func (p *pacing) paceFor(m *machine, id ident.Task) float32 {
+	if id.IsCombine() {
+		return m.pace
+	}
+	return p.paceOf(m)
 }
 
 func (p *pacing) timeTurnaround(out time.Duration) {
@@ -61,32 +118,55 @@ func (p *pacing) timeTurnaround(out time.Duration) {
 }
 
 // updatePace adds a task to the pace that a machine carries from shard to shard.
-func (p *pacing) updatePace(pace *exchange.Pace, worked time.Duration) {
+// Paces and sizes are each worked out from the other, so a slight pull keeps the usual pace from drifting away from an even one.
+func (p *pacing) updatePace(pace *exchange.Pace, worked time.Duration, usual float32) {
 	if p.groupTime.Samples < enoughTasks || p.groupTime.Value == 0 {
 		return
 	}
-	sample := min(worked.Seconds()/p.groupTime.Value*exchange.EvenPace, math.MaxUint16)
+	sample := min(worked.Seconds()/p.size().Seconds()/math.Pow(float64(usual), 1.0/enoughTasks)*exchange.EvenPace, math.MaxUint32)
 	pace.Tasks = min(pace.Tasks, enoughTasks-1) + 1
-	pace.Time = uint16(math.Round(float64(pace.Time) + (sample-float64(pace.Time))/float64(pace.Tasks)))
+	pace.Time = uint32(math.Round(float64(pace.Time) + (sample-float64(pace.Time))/float64(pace.Tasks)))
 }
 
 // timed reports whether most of the attempts so far have come back, so that the job's times are not just those of the quickest.
 func (p *pacing) timed() bool { return p.groupTime.Samples > p.awaited }
 
-// ending reports whether the fresh cards will be gone by when a long task that starts now is done.
-func (p *pacing) ending() bool { return p.freshFor <= p.long+slack }
+// ending reports whether the fresh cards will be gone by when a quick machine could do a long task.
+func (p *pacing) ending() bool { return p.freshFor <= p.longTask(p.quickPace)+slack }
+
+// isClosing reports whether a copy that is drawn now would end with the last fresh cards.
+func (p *pacing) isClosing() bool { return p.freshFor <= p.usualTask(p.quickPace)+slack }
+
+// isWorthHaste reports whether the job's end depends on how quick a machine gets a further card of a task.
+func (p *pacing) isWorthHaste(id ident.Task) bool {
+	return p.ending() && (!id.IsCombine() || p.freshFor == 0) && p.meanSize(id) > beat && p.meanSize(id) > p.size()/farOff
+}
 
 func (p *pacing) meanTask() time.Duration { return seconds(p.groupTime.Value) }
 
 func (p *pacing) usualTask(pace float32) time.Duration {
-	return max(seconds(p.groupTime.Value*float64(pace)), time.Microsecond)
+	return max(scale(p.size(), pace), time.Microsecond)
 }
 
-func (p *pacing) longTask(pace float32) time.Duration {
-	return time.Duration(float64(p.long) * float64(pace))
+func (p *pacing) longTask(pace float32) time.Duration { return scale(p.long, pace) }
+
+// workInHand is the least that a machine has whose cores are idle for so many tasks. The others may work for other shards.
+func (p *pacing) workInHand(m *machine, idle int) time.Duration {
+	return p.usualTask(p.paceOf(m))*time.Duration(m.cores) - p.usualTask(m.pace)*time.Duration(max(0, idle))
 }
 
-// holdsUp is how much later a machine of some pace would finish a long task than one of the pace wanted would finish the last fresh card.
-func (p *pacing) holdsUp(pace, wanted float32) time.Duration {
-	return p.longTask(pace-wanted) - p.freshFor - beat
+// lastsFor is the time until the job's groups could be done: the fleet works off the fresh cards and what it has in hand,
+// and the last fresh card may be a long task, on a quick machine.
+func (p *pacing) lastsFor(now Moment) time.Duration {
+	inHand := min(seconds(float64(p.awaited-p.late)/2/p.results.PerSecond), p.long)
+	lastCard := p.longTask(p.quickPace)
+	if p.freshFor == 0 {
+		lastCard -= now - p.drawnAt
+	}
+	return p.freshFor + max(inHand, lastCard)
+}
+
+// holdsUp is how much later than that a machine of some pace would finish a long task.
+func (p *pacing) holdsUp(pace float32, now Moment) time.Duration {
+	return p.longTask(pace) - scale(p.lastsFor(now)+beat, p.leeway)
 }

@@ -30,7 +30,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 		SinceGrant: now - r.grantedAt, Awaited: r.awaited, Late: r.late, Recalled: len(r.retries.recalls),
 		Flow: job.Flow{
 			Timed: r.timed() && now >= r.ratedFrom, GroupRate: r.results.PerSecond, CombineRate: r.combineResults.PerSecond,
-			GroupTime: r.meanTask(), LongGroupTime: r.long, CombineTime: seconds(r.combineTime.Value),
+			GroupTime: scale(r.meanTask(), r.serialShare()), LongGroupTime: scale(r.long, r.serialShare()), CombineTime: seconds(r.combineTime.Value),
 			FreshFor: p.market.lastsFor(r), SinceFresh: now - r.drawnAt, FanIn: r.combiner.fanIn,
 		},
 	}

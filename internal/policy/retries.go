@@ -125,6 +125,9 @@ func (r *retries) review(id ident.Task) {
 		cards -= r.recallNeeded(id, &s, cards)
 		cards -= r.recallExpected(id, &s, cards)
 	}
+	if state.doubled && r.unmanned(id, &s) >= 0 && s.Readers+cards+farOff < r.mostReaders() && r.newReaders(id, &s, cards+1) > cards {
+		cards++
+	}
 	if delete(r.parked, id); cards == 0 && s.Extra == 0 {
 		return
 	}

@@ -12,6 +12,7 @@ type run struct {
 	tasks    tasks
 	window   window
 	budget   budget
+	copies   copies
 	combiner combiner
 	lots     lots
 	retries  retries
@@ -44,7 +45,8 @@ type run struct {
 func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 	r, s := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}, setting{j, f, board}
 	r.drawnAt, r.measuredAt = f.now, f.now
-	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}, troubled: map[ident.Task]bool{}}, window{setting: s}, budget{setting: s, overdueCopies: j.note.Copies[0], farCopies: j.note.Copies[1] - firstHold}
+	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}, troubled: map[ident.Task]bool{}}, window{setting: s}, budget{setting: s}
+	r.copies = copies{job: j, budget: &r.budget, spent: j.note.Copies}
 	r.combiner = combiner{setting: s, tasks: &r.tasks}
 	r.lots = lots{entrants: entrants{setting: s}, budget: &r.budget, combiner: &r.combiner, byTask: map[ident.Task]*lot{}}
 	r.retries = retries{
@@ -83,9 +85,10 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	}
 	dealing = dealing && r.isWilling()
 	r.guess.review(r.fleet)
+	r.quickPace = r.lots.usualWinner()
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts && !r.budget.unproven)
 	r.budget.weigh(r.stall.stands)
-	r.budget.noteCopies()
+	r.copies.note(now)
 	if r.budget.unproven {
 		r.signsUntil = now + slack
 	}

@@ -16,12 +16,12 @@ type setting struct {
 // mayBeLargeEnough reports whether an owner has a machine with the memory for the job, for all that the shard knows.
 // One who has drawn a card has, though a new leader may have met only its others.
 func (s setting) mayBeLargeEnough(owner ident.Enrollment) bool {
-	return s.job.fitsAny() || s.hasDrawn(owner) || s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) })
+	return s.job.fitsAny() || s.hasDrawn(owner) || s.fleet.anyMachine(owner, func(m *machine) bool { return m.isEquippedFor(s.job) })
 }
 
 // isLargeEnough reports whether it has shown one, to this leader or by drawing a card.
 func (s setting) isLargeEnough(owner ident.Enrollment) bool {
-	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) && (m.memoryMiB > 0 || s.hasDrawn(owner)) })
+	return s.fleet.anyMachine(owner, func(m *machine) bool { return m.isEquippedFor(s.job) && (m.memoryMiB > 0 || s.hasDrawn(owner)) })
 }
 
 func (s setting) hasDrawn(owner ident.Enrollment) bool {
@@ -35,7 +35,7 @@ func (s setting) willFit(owner ident.Enrollment) bool {
 
 // isHindered reports whether an owner could run the job, but that its disk holds other jobs' data.
 func (s setting) isHindered(owner ident.Enrollment) bool {
-	return !s.willFit(owner) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.hasMemoryFor(s.job) && !m.noModules && len(m.data) > 0 })
+	return !s.willFit(owner) && s.fleet.anyMachine(owner, func(m *machine) bool { return m.isEquippedFor(s.job) && !m.noModules && len(m.data) > 0 })
 }
 
 // isUseful asks also that its score is not far from good standing, and that it is not suspended, which the directory's word on its owner shows late.

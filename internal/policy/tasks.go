@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"capline/internal/base/paged"
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
@@ -30,16 +32,24 @@ type taskState struct {
 	pooled, splitting bool
 	// troubled is set once an attempt has failed, or two have disagreed, and queued while it waits to be retried.
 	troubled, queued bool
+	// doubled tasks get one attempt more than they lack votes.
+	doubled bool
 	// tracked is set once a rule has the task on record, and so must hear of its every change.
 	tracked bool
 }
 
 // A vote is kept until its task has a verdict, by which its machine is then scored.
 type vote struct {
-	machine      ident.Machine
-	workedMicros uint32
-	answer       kernel.Answer
+	machine ident.Machine
+	// Cores worked on it for so many seconds, of which the longest piece had the share serial.
+	seconds, serial float32
+	answer          kernel.Answer
 }
+
+func (v *vote) worked() time.Duration { return seconds(float64(v.seconds)) }
+
+// size is that of its task, by its machine's word.
+func (v *vote) size(f *fleet) time.Duration { return scale(v.worked(), 1/f.machines[v.machine].pace) }
 
 func (t *tasks) state(id ident.Task) *taskState {
 	states := &t.groups
@@ -85,9 +95,9 @@ func (t *tasks) keepVote(id ident.Task, v vote) {
 
 // judgeVotes scores every machine that voted on a task, by the vote that has decided it.
 func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
-	quickest := deciding.workedMicros
+	least := deciding.size(f)
 	if first := t.state(id).firstVote; first.answer == deciding.answer {
-		quickest = min(quickest, first.workedMicros)
+		least = min(least, first.size(f))
 	}
 	judge := func(v vote) {
 		switch m := &f.machines[v.machine]; v.answer {
@@ -95,10 +105,11 @@ func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
 		case deciding.answer:
 			m.confirmed++
 			m.score.credit()
-			if worked := m.timeFor(t.job, v.workedMicros, quickest); id.IsCombine() {
+			if worked := m.timeFor(t.job, v.worked(), least); id.IsCombine() {
 				t.job.combineTime.Add(worked.Seconds())
+				t.job.combinePace.Add(float64(m.pace))
 			} else {
-				t.job.timeGroup(worked, m.pace)
+				t.job.timeGroup(worked, v.serial, m.pace)
 			}
 		default:
 			m.score.fault(f.now)

@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/kernel/deck"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/transcript"
 )
 
@@ -153,7 +154,8 @@ func (r *replay) countTakers(among []reader, t *task) (n int) {
 	return n
 }
 
-// drawLot names owners as the seed does. It passes over those whom the last lot named, and those with a ticket whom a list lacks.
+// drawLot names owners as the seed does. It passes over those whom the last lot named, and those with a ticket whom a list lacks,
+// unless the list is so long that no owner's chance passes the bound on placement.
 func (r *replay) drawLot(event transcript.Event, t *task) error {
 	if t.extra == 0 || len(event.List) != 1 {
 		return violation(Procedure, "a lot was drawn for %v, which has no card to give", t)
@@ -164,9 +166,12 @@ func (r *replay) drawLot(event transcript.Event, t *task) error {
 	}
 	if next.listed {
 		drum = r.listed
-		next.skipped += r.entrants(slices.DeleteFunc(slices.Clone(r.tickets.Tickets()), drum.Has), t, 0)
 	}
 	next.entrants = r.entrants(drum.Tickets(), t, leastRoom)
+	withinBound := int64(event.Number)*int64(r.terms.Groups) <= 2*int64(r.limit)*int64(next.entrants)
+	if next.listed && (!withinBound || next.entrants < job.LeastShortList) {
+		next.skipped += r.entrants(slices.DeleteFunc(slices.Clone(r.tickets.Tickets()), drum.Has), t, 0)
+	}
 	next.named = drum.Name(int(event.Number), func(who reader) bool { return r.mayTake(who, t, leastRoom) })
 	r.lots[t.id] = next
 	return nil

@@ -104,6 +104,24 @@ func TestTheAuditGivesTheSmallestLotAndCountsEveryWayOfPassingOwnersOver(t *test
 	}
 }
 
+// The bound is 2 × 5 / 100, so 150 entrants allow 15 names.
+func TestAListPassesOverNobodyOnlyIfItIsLongEnoughForTheBound(t *testing.T) {
+	for _, c := range []struct{ listed, names, passes int }{{150, 15, 0}, {150, 16, 38}, {99, 4, 38}} {
+		r := newRaffle()
+		r.Enroll(200, 1)
+		r.cards(1)
+		var list []ident.Enrollment
+		for e := range ident.Enrollment(c.listed) {
+			list = append(list, 41+e)
+		}
+		r.Decide(kernel.Commands{}.List(r.run.ID, list))
+		r.offer(r.draw(kernel.Lot{Names: uint8(c.names), Listed: true})[0], kernel.Won)
+		if lots := r.pass(t, r.run).Lots; lots.Listed != 1 || lots.Passes != uint64(c.passes) {
+			t.Errorf("%+v: %+v", c, lots)
+		}
+	}
+}
+
 func TestACardWithManyPassesStandsOutAmongThoseOfAFleetThatComesAndGoes(t *testing.T) {
 	r := newRaffle()
 	report := r.pass(t, r.run)

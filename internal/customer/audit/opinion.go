@@ -184,7 +184,7 @@ func (report *Report) limits() (limits []string) {
 			words.Count(rerun.Skipped, "group"), rerun.Completes))
 	}
 	if n := report.Lots.Listed; n > 0 {
-		limits = append(limits, fmt.Sprintf("The cluster drew %s among the owners that it said were reachable. The record cannot show that its list was true.", words.Count(n, "lot")))
+		limits = append(limits, fmt.Sprintf("The cluster drew %s among the owners that it said were reachable or quickest. The record cannot show that its list was true.", words.Count(n, "lot")))
 	}
 	if n := report.Lots.Unverified; n > 0 {
 		limits = append(limits, fmt.Sprintf("An earlier release chose who got %s of retries and combines, by lots that are not on the record.", words.Count(n, "card")))

@@ -74,11 +74,6 @@ type place struct {
 
 func (b *Bidder) place(id ident.Shard) *place { return grow(&b.places, id) }
 
-// Seated reports whether the machine has work from a shard.
-func (b *Bidder) Seated(id ident.Shard) bool {
-	return int(id) < len(b.places) && b.places[id].seats > 0
-}
-
 // fresh is how many fresh cards the bid would take now.
 func (b *Bidder) fresh() int {
 	if !b.hasRoom() || b.sated && b.taken >= b.idle {

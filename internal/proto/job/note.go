@@ -35,8 +35,8 @@ type Note struct {
 	ShortMinutes uint32 `json:"short_minutes,omitempty"`
 	// PassingMinutes is how long it has been held for causes that should pass, which does not count.
 	PassingMinutes uint32 `json:"passing_minutes,omitempty"`
-	// Copies has the reads that copies have taken, of attempts that were overdue and far overdue.
-	Copies [2]int `json:"copies,omitzero"`
+	// Copies has the reads that copies have taken, of attempts that were delayed, seemed abandoned, and were slow.
+	Copies [3]int `json:"copies,omitzero"`
 	// LongTaskMs is about how long a long task takes, for a leader who comes too late to time any.
 	LongTaskMs int64 `json:"long_task_ms,omitempty"`
 }

@@ -169,23 +169,24 @@ func (v *Verdict) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Gone tells a shard's leader that the connection of a machine which has work from that shard has closed. It has no answer.
+// A Gone tells a shard's leader that a machine's connection has closed. It has no answer.
 // The machine may be back already, through another placer.
 type Gone struct {
-	Shard   ident.Shard
-	Machine ident.Machine
+	Shard      ident.Shard
+	Machine    ident.Machine
+	Enrollment ident.Enrollment
 }
 
 // Append implements Message.
 func (g *Gone) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindGone)
-	return finish(codec.AppendUint(codec.AppendUint(dst, g.Shard), g.Machine), start)
+	return finish(codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, g.Shard), g.Machine), g.Enrollment), start)
 }
 
 // Decode reads a frame's body.
 func (g *Gone) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	g.Shard, g.Machine = readShard(&r), readAtMost(&r, ident.MaxMachine)
+	g.Shard, g.Machine, g.Enrollment = readShard(&r), readAtMost(&r, ident.MaxMachine), readAtMost(&r, ident.MaxEnrollment)
 	return r.Done()
 }
 

@@ -1,0 +1,110 @@
+package policy
+
+import (
+	"math"
+	"time"
+
+	"capline/internal/proto/ident"
+)
+
+// An evidence is why an attempt is copied. Each kind has its own share of a job's spare reads.
+type evidence int
+
+const (
+	// Attempts that are delayed, or seem abandoned, may only be waiting for the servers. Slow ones are known to have reached their machines.
+	delayed evidence = iota
+	abandoned
+	slow
+	// The machines of disowned attempts have closed their connections, or say that they have no work. Their copies need no share.
+	disowned
+)
+
+// smallJob is how many reads any job may spend on slow machines, if it has so many groups.
+const smallJob = 4000
+
+// copies spends a job's spare reads on the attempts that would end last.
+type copies struct {
+	job    *liveJob
+	budget *budget
+	// spent has the reads that each kind has taken. A copy of an abandoned attempt that decides its task is repaid twice,
+	// so that share grows while machines really keep their tasks for good.
+	spent   [disowned]int
+	notedAt Moment
+	// departures counts the copies of attempts whose machines were away.
+	departures int
+	// last is what the watch found in its last round, and next what it has found in this one.
+	last, next round
+}
+
+type round struct {
+	// wanted counts the attempts that a copy would beat, by the grade of the time that they have left.
+	wanted [48]int
+	// running counts the copies that are being drawn or are on quick machines, and reserved the reads that silent machines' attempts would take.
+	running, reserved int
+}
+
+// grade rises by two each time that a time doubles.
+func grade(left time.Duration) int {
+	return min(int(2*math.Log2(1+float64(left/beat))), len(round{}.wanted)-1)
+}
+
+// shareLeft is in reads. The shares for guesses are small, so that when the servers make everyone late they are soon spent.
+// That for abandoned attempts has what one machine may hold on top, or a few copies that were kept too would use up a small job's.
+func (c *copies) shareLeft(kind evidence) int {
+	groups := int(c.job.terms.Groups)
+	switch kind {
+	case delayed:
+		return min(1+groups/100-c.spent[kind], int(c.budget.spare)-c.last.reserved)
+	case abandoned:
+		return 1 + groups/100 + firstHold - c.spent[kind]
+	case slow:
+		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], int(c.budget.spare)/2-c.last.reserved)
+	default:
+		return int(c.budget.spare)
+	}
+}
+
+// plenty falls from one to zero as the second half of a share is spent, unless few groups are left.
+// A copy must then gain the more, so some reads are always there for the worst.
+func (c *copies) plenty(kind evidence) float32 {
+	left := c.shareLeft(kind)
+	return min(1, 2*float32(left)/float32(min(left+c.spent[kind], 1+2*farOff*int(c.job.Counts().Unsettled))))
+}
+
+// isDue reports whether it is the turn of an attempt that a copy would beat. The job ends sooner only if all that would end as late are copied too,
+// so half of the share must cover those. The worst go first, and no more at a time than the quick owners can take.
+func (c *copies) isDue(kind evidence, left time.Duration, quickOwners int) bool {
+	at, worse := grade(left), 0
+	c.next.wanted[at]++
+	for _, n := range c.last.wanted[at+1:] {
+		worse += n
+	}
+	return c.last.wanted[at] > 0 && worse+c.last.wanted[at] <= (c.shareLeft(kind)+1)/2 && worse+c.last.running < quickOwners
+}
+
+// isWorthDoubling reports whether one of a job's last groups should have an attempt to spare. That is so where machines often leave,
+// since each round of copies would lose some again.
+func (c *copies) isWorthDoubling(id ident.Task) bool {
+	j := c.job
+	return c.departures > firstHold+j.results.Total/64 && !id.IsCombine() && j.FreshLeft() == 0 && j.size() > beat &&
+		8*j.unfinishedGroups() <= c.shareLeft(slow)
+}
+
+// pay takes a copy out of the spare reads, if they have one.
+func (c *copies) pay(kind evidence, id ident.Task) bool {
+	if !c.budget.spend(id) {
+		return false
+	}
+	if c.last.running++; kind != disowned {
+		c.spent[kind] += c.job.FanIn(id)
+	}
+	return true
+}
+
+// note leaves what copies have taken to the next leader, or each election would allow as many again.
+func (c *copies) note(now Moment) {
+	if note := &c.job.note; c.spent != note.Copies && now >= c.notedAt+beat {
+		note.Copies, c.notedAt = c.spent, now
+		c.job.saveNote()
+	}
+}

@@ -1,0 +1,47 @@
+package policy
+
+import (
+	"cmp"
+	"time"
+
+	"capline/internal/proto/exchange"
+)
+
+// hear takes a machine's word on its attempt. The soonest time that it has promised stands, so no word puts a copy off twice.
+func (h *holding) hear(p *exchange.Progress, now Moment) {
+	// One of which it can tell nothing may be waiting for its input, but not for long.
+	h.arrived = p.WorkedMillis|p.LeftMillis > 0 || h.task.IsCombine() || now-h.dealtAt > silentAfter+h.inputDelay
+	h.spent, h.saidDueAt = time.Duration(p.WorkedMillis)*time.Millisecond, 0
+	if p.LeftMillis > 0 {
+		h.saidDueAt = now + time.Duration(p.LeftMillis)*time.Millisecond
+		h.promisedAt = min(h.saidDueAt, cmp.Or(h.promisedAt, never))
+	}
+}
+
+// estimate returns how long an attempt has left, and its task's size. It decides when the attempt is copied, and never who gets the copy.
+// It goes by the machine's word or, without that, by its pace and the size. What is late will take as long again, or half if the machine says otherwise.
+func (f *fleet) estimate(r *run, m *machine, h *holding) (left, size time.Duration) {
+	size, pace := r.meanSize(h.task), r.paceFor(m, h.task)
+	if v := &r.tasks.state(h.task).firstVote; v.answer != 0 && f.machines[v.machine].confirmed > 0 {
+		size = v.size(f)
+	} else {
+		size = max(size, scale(h.spent+max(0, h.saidDueAt-f.now), 1/m.pace))
+	}
+	dueAt := h.awayFor + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
+	late := f.now - dueAt - f.graceFor(m, r.liveJob)
+	if h.saidDueAt > 0 {
+		return max(h.saidDueAt-f.now, late/2), size
+	}
+	return max(dueAt-f.now, late), size
+}
+
+// graceFor is how long a machine's result may take to arrive.
+func (f *fleet) graceFor(m *machine, j *liveJob) time.Duration {
+	if !j.ending() {
+		return slack + exchange.StillEvery // it may be waiting to share a message
+	} else if m.prompt {
+		return slack
+	}
+	_, work := m.load()
+	return slack + min(exchange.ResultsWait, f.now-m.reportedAt, max(0, work-j.usualTask(m.pace))) // or for the machine's other tasks
+}

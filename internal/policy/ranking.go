@@ -1,0 +1,67 @@
+package policy
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// usualSerial is the longest document's share of a group of a few.
+const usualSerial = 0.4
+
+// A ranking has each owner's quickest machine of those whose pace the shard has heard, the quickest first. All of its jobs share two.
+type ranking struct {
+	machines []ranked
+	until    Moment
+}
+
+type ranked struct {
+	id    ident.Machine
+	owner ident.Enrollment
+	pace  float32
+}
+
+// quickest ranks the machines for tasks that are one piece, or for those that spread over cores.
+func (f *fleet) quickest(j *liveJob) []ranked {
+	r, serial := &f.rankings[0], float32(1)
+	if j.serialShare() < 2*usualSerial {
+		r, serial = &f.rankings[1], usualSerial
+	}
+	if f.now < r.until {
+		return r.machines
+	}
+	r.machines, r.until = r.machines[:0], f.now+min(max(beat, 4*f.passEvery()), exchange.ResultsWait)
+	first := f.random.IntN(len(f.machines) + 1)
+	for i := range min(len(f.machines), mostEffort/2) {
+		id := ident.Machine((first + i) % len(f.machines))
+		if m := &f.machines[id]; m.saidPace > 0 && !m.gone && !f.isMissed(m) {
+			r.machines = append(r.machines, ranked{id, f.kernel.Owner(m.enrollment), max(m.paceAt(serial), f.provenPace(m, serial))})
+		}
+	}
+	slices.SortFunc(r.machines, func(a, b ranked) int { return cmp.Compare(a.pace, b.pace) })
+	met := map[ident.Enrollment]bool{}
+	r.machines = slices.DeleteFunc(r.machines, func(m ranked) (again bool) {
+		again, met[m.owner] = met[m.owner], true
+		return again
+	})
+	return r.machines
+}
+
+// provenPace is the least that a machine's paceAt can be, by the shard's own clock.
+// A mere claim counts up to twice the usual speed, and each result that the shard times allows more.
+func (f *fleet) provenPace(m *machine, serial float32) float32 {
+	return m.timedPace + f.stranger.pace*serial/2*float32(math.Pow(0.7, float64(m.timings)))
+}
+
+// timeOn is how long a further card would take on a machine.
+func (f *fleet) timeOn(m *machine, j *liveJob, id ident.Task, idle bool) time.Duration {
+	takes := scale(j.meanSize(id), max(j.paceFor(m, id), f.provenPace(m, j.serialShare())))
+	if idle {
+		return takes
+	}
+	return takes + j.usualTask(j.paceOf(m))/time.Duration(m.cores) + exchange.ResultsWait // for a core, and half of a batch
+}

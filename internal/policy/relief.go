@@ -1,0 +1,112 @@
+package policy
+
+import (
+	"capline/internal/kernel"
+	"capline/internal/proto/exchange"
+)
+
+// An attempt is copied if it has copyGain times as long left as its copy would take, since both are rough.
+const copyGain = 3
+
+// relieve is for a job that is near its end. It has an attempt done by another machine if that would end the job sooner.
+// If its machine is away it goes first to another of its owner's, which is free, and otherwise it is copied, which spends budget for good.
+func (w *watch) relieve(r *run, m *machine, h *holding) {
+	late, away := w.lateness(m, h), w.isAway(m, h)
+	if away || late > 0 {
+		w.reserve(r, m, h)
+	} else {
+		h.moveTo(onTime)
+	}
+	if h.won && !h.task.IsCombine() && r.paceOf(m) < 2*r.quickPace {
+		r.copies.next.running++
+	}
+	if task := r.tasks.state(h.task); !task.doubled && r.admitted && r.copies.isWorthDoubling(h.task) && r.retries.canSpareReader(h.task) && r.copies.pay(slow, h.task) {
+		task.doubled = true
+		r.retries.review(h.task)
+	}
+	kind := w.evidence(r, m, h, late)
+	switch away = away && kind != delayed; {
+	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
+	case w.fleet.now < h.relayedUntil:
+	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked) && (kind != slow || h.spent > 0 || r.unfinishedGroups() > int(r.terms.Groups)/100):
+		// It holds nothing up yet, unless it is still waiting for a core when the last groups end.
+	case away && (h.calledUntil == 0 && w.relay(r, m, h) || w.callBack(r, m, h)):
+	case r.copies.shareLeft(kind) > 0 && w.isWorthCopy(r, m, h, kind) && r.copies.pay(kind, h.task):
+		w.copy(r, m, h, kind)
+	case away: // a call back can make a stuck sibling seem ready, so after one a copy comes first
+		w.relay(r, m, h)
+	}
+}
+
+func (w *watch) evidence(r *run, m *machine, h *holding, late int) evidence {
+	f, task, away := w.fleet, r.tasks.state(h.task), w.isAway(m, h)
+	for i := uint8(0); i < task.copies && task.firstVote.answer == 0; i++ {
+		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
+	}
+	switch {
+	case w.isExcused(m, h) && (away || h.saidDueAt < f.now+exchange.ResultsWait): // no overload explains a word that the task will take long
+		return delayed
+	case away && (m.gone || h.neglected):
+		return disowned
+	case away, !h.mayBeForgotten() && f.now-max(m.heardAt, h.dealtAt) > missedAfter+h.inputDelay:
+		return abandoned
+	case h.arrived && r.copies.shareLeft(slow) > 0 && (late < farOff || task.firstVote.answer != 0): // or its size is only its own word
+		return slow
+	case late >= farOff:
+		return abandoned
+	}
+	return delayed
+}
+
+// isWorthCopy reports whether an attempt would end well after its copy, and after all else that the job has to do.
+func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence) bool {
+	if w.isAway(m, h) || kind == abandoned {
+		return r.retries.canSpareReader(h.task)
+	}
+	if _, known := r.knownLongTask(); !known || w.fleet.now < h.dealtAt+h.inputDelay {
+		return false
+	}
+	left, size := w.fleet.estimate(r, m, h)
+	return scale(left, r.copies.plenty(kind)) > max(r.lastsFor(w.fleet.now), scale(size, copyGain*r.quickPace)+slack)+h.inputDelay &&
+		r.retries.canSpareReader(h.task) && r.copies.isDue(kind, left, r.lots.leastShort(1, true)*5/8)
+}
+
+// copy has a task dealt again.
+func (w *watch) copy(r *run, m *machine, h *holding, kind evidence) {
+	task := r.tasks.state(h.task)
+	if kind == abandoned {
+		task.farCopies++
+	}
+	if !w.isAway(m, h) && kind != slow {
+		task.copies++
+	}
+	if w.isAway(m, h) && kind != delayed || w.fleet.now-m.heardAt > missedAfter && kind == abandoned {
+		r.copies.departures++
+	}
+	r.retries.endNeedlessRecalls(h.task)
+	w.giveUpOn(r, h)
+}
+
+// relay offers the attempt of a machine that is away to its owner's others, once, and reports whether any is ready for it.
+// An owner with many machines could pass it on and on, so they have one task's time between them, from the first that takes it over.
+func (w *watch) relay(r *run, m *machine, h *holding) bool {
+	f := w.fleet
+	sibling := func(other *machine) bool { return other != m && f.isReady(other, r.liveJob) }
+	hadItsTime := h.firstRelayAt != 0 && f.now-h.firstRelayAt > r.long+slack
+	if h.relayedUntil != 0 || hadItsTime || !f.anyMachine(m.enrollment, sibling) {
+		return false
+	}
+	h.relayedUntil = f.now + slack
+	w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, until: h.relayedUntil})
+	return true
+}
+
+// callBack calls, once, a machine that may not know of its attempt, and reports whether it may yet answer.
+// Nothing else would bring its bid to a shard that has no cards left. Its owner's others had their turn in relay, if they were ready.
+func (w *watch) callBack(r *run, m *machine, h *holding) bool {
+	if h.calledUntil == 0 && h.mayBeForgotten() && !m.gone {
+		h.calledUntil = w.fleet.now + slack
+		w.board.place(&call{job: r.liveJob, task: h.task, owner: m.enrollment, deck: kernel.Again, onlyReminds: true, until: h.calledUntil})
+	}
+	return w.fleet.now < h.calledUntil
+}
