@@ -42,7 +42,7 @@ func (c *Corpus) AppendDocs(dst [][]byte, job *Job, group uint32) [][]byte {
 	if c.cast.Jobs[job.Class].Text == Mail {
 		text, spread = c.mail, mailSpread
 	}
-	for length, pick := range job.Pace.Contents.documents(group) {
+	for length, pick := range job.Pace.Contents.Documents(group) {
 		dst = append(dst, text[pick%spread:][:length:length])
 	}
 	return dst

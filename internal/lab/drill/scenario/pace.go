@@ -15,8 +15,8 @@ type Contents struct {
 	Dice                   Dice
 }
 
-// documents yields the length of each of a group's documents, with a random number that picks its text.
-func (c Contents) documents(group uint32) iter.Seq2[int, uint64] {
+// Documents yields the length of each of a group's documents, with a random number that picks its text.
+func (c Contents) Documents(group uint32) iter.Seq2[int, uint64] {
 	return func(yield func(int, uint64) bool) {
 		dice := c.Dice.Stream(uint64(group))
 		for range c.DocsPerGroup.Count(dice.Float()) {
@@ -30,7 +30,7 @@ func (c Contents) documents(group uint32) iter.Seq2[int, uint64] {
 
 // Measure counts a group's documents and their bytes.
 func (c Contents) Measure(group uint32) (documents, bytes int) {
-	for length := range c.documents(group) {
+	for length := range c.Documents(group) {
 		documents, bytes = documents+1, bytes+length
 	}
 	return documents, bytes
