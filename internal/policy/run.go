@@ -81,7 +81,7 @@ func (r *run) freshOnOffer() int {
 func (r *run) survey(dealing bool, effort int) (widened bool) {
 	now := r.fleet.now
 	if !r.Dealing() || r.holds.logged.Standing(r.Findings()) != "" {
-		r.ratedFrom = now + r.long + 2*max(slack, r.meanTask()/2)
+		r.ratedFrom, r.slipped = now+r.long+2*max(slack, r.meanTask()/2), 0
 	}
 	dealing = dealing && r.isWilling()
 	r.guess.review(r.fleet)
