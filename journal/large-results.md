@@ -15,7 +15,7 @@ The cryptography is about half a core. The disks are the limit: at least twice t
 ## Through the log, or beside it
 
 `experiments/large-results/through-the-log.patch` puts the deciding report's records in its entry, answers at once, and writes segments a second later.
-That is the design's best case. A real one must also keep those bytes in snapshots, serve reads from them, and have a new leader write them out.
+It was made from the design that won, once that worked, and is its own design's best case. A real one must also keep those bytes in snapshots, serve reads from them, and have a new leader write them out.
 
 A tenth of the drill, with no fault, and 550 MB of results (`measure.py`):
 
@@ -27,7 +27,7 @@ A tenth of the drill, with no fault, and 550 MB of results (`measure.py`):
 The times do not differ by more than two runs of one build did. The log writes 2.2 times the bytes, since three replicas take them and two copies must still wait ten minutes for the store's later read.
 With five replicas it would be worse, and every small job of the shard would share those entries. So they go beside it. The price is that a deciding letter waits for a round, a write to the store and a sync.
 
-With its leader killed, the tenth took 66 and 73 s, or 1.12 and 1.24 times its floor, in 390 MiB a ledger.
+With its leader killed, the tenth took 65, 66 and 73 s, or 1.10 to 1.24 times its floor, in 400 MiB a ledger. The whole drill needs the whole host, and has not been run.
 
 ## Whose bytes are stored
 
@@ -63,8 +63,8 @@ A million embeddings of 384 numbers, which are 1.6 GB in the store and 4.7 GB as
 
 | | time | the command's CPU | its memory |
 |---|---|---|---|
-| all, in the input's order, to a pipe or to nothing | 17 to 32 s | 63 to 71 s | 300 to 510 MiB |
-| the same to a file, as JSON Lines and as CSV | 35 to 36 s, and 48 to 56 s | 74 to 79 s | |
+| all, in the input's order, to a pipe or to nothing | 17 to 35 s | 63 to 71 s | 300 to 510 MiB |
+| the same to a file, as JSON Lines and as CSV | 20 to 36 s, and 48 to 56 s | 72 to 79 s | |
 | `--since start`, with no rows written | 10 s | 58 s | 460 MiB |
 | the last 78,705 rows | 1.1 s | 5.1 s | |
 | the last 6,150 | 0.3 s | 0.6 s | |
