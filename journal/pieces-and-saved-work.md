@@ -19,16 +19,16 @@ The independent checker at once found that requests' lengths now varied. An entr
 
 ## What each gains
 
-A third of `short-sessions`: 500 laptops and 4,000 groups, whose online floor is 77 s. One run each at `472ceef`, side by side on a busy host, with the policy that retries as soon as a connection closes.
+A third of `short-sessions`: 500 laptops and 4,000 groups, whose online floor is 77 s. One run each, side by side on a busy host.
 
-| | seconds | reads a group |
+| seconds, and reads a group | at `472ceef`, which retries as soon as a connection closes | with a draft of `12d92f4`, which waits |
 |---|---|---|
-| whole groups | 197 | 5.44 |
-| whole groups, results saved | 201 | 5.47 |
-| pieces | 136 | 4.63 |
-| pieces, saved | 132 | 4.63 |
+| whole groups | 197, 5.44 | 186, 5.30 |
+| whole groups, results saved | 201, 5.47 | 196, 5.16 |
+| pieces | 136, 4.63 | 114, 4.50 |
+| pieces, saved | 132, 4.63 | 107, 4.41 |
 
-**Saving gains nothing by itself,** which was not expected. By the time a laptop is back, its task has been dealt again and often finished. It pays only under a policy that waits.
+**Nearly all of the gain is from pieces,** which was not expected. Under the first policy a laptop's task has been dealt again by the time it is back. Under the second, saving gains 6%.
 
 ## Saved work
 
@@ -69,7 +69,9 @@ The first gains too little for a third kind of image, in the code that [once lea
 ## Tests
 
 `scripts/long-tasks` runs real workers at true speed, through a reboot, a sleep and ten minutes with every server down.
-In its first run, tasks of 602 and 666 s were finished with no document computed twice, also by a worker that was killed again while its result waited.
-The two workers were not charged again, but that policy dealt a copy to an idle third machine a second after they were killed, so the script failed.
+At `bbd3680`, tasks of 638 and 701 s were finished with two draws and no document computed twice, also by a worker that was killed again while its result waited. The job ended 4 s after the servers came back.
+
+The script first had an idle third machine from the start, and failed: that one was dealt a copy a second after the others were killed, under both policies.
+A job of one group is always at its end, where a departure is meant to be copied. The third machine now joins after the reboot. So a reboot costs its owner nothing, but near a job's end it can cost the job a read.
 
 In the simulator half of the jobs have `each`, and disks fill, tear entries, and crash their machines after a write. Reboots at random times had taken up one task in 24 seeds. With those crashes it is 220 in 60, and no seed failed.
