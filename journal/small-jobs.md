@@ -51,5 +51,6 @@ The shards divide the fleet by customer, so a burst takes turns on one share. A 
 ## Not done
 - **The drill's limits, 40 s and 60 ms, are not shown.** With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.
   With jobs of ten groups, which leaves little but opening and archiving, they took 64 to 82 ms.
+  At `eb73eb6` the whole drill had every job open by 18 s, in place of 50. It then missed its deadline of 300 s while dealing, as the host's load rose to 646. Whether the load was the cause is not known.
 - **A small archive still goes up in parts,** which is five round trips more than one write. Its size is known once it is spooled, so the change is one line in `escrow.Put`. The scripts that test uploads in parts all use small archives, and would lose their subject.
 - **53 round trips remain.** Each of six calls reads a mark first, the register takes five, and the feed six. Fewer would take fewer calls: the list and the second ticket could ride with the submit.
