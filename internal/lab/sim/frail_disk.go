@@ -9,6 +9,7 @@ import (
 
 // A frailDisk is a machine's saved work on a disk that is sometimes full, and sometimes tears what it writes.
 // During the storm a machine sometimes crashes just after a write, since a reboot at a random time seldom finds any saved work.
+// A plan of only an overload has no crash: keys never reach the disk, so a machine that restarts must be sent them again.
 type frailDisk struct {
 	*fleet.Disk
 	world *world
@@ -22,7 +23,7 @@ func (d frailDisk) Write(task saved.Task, number int, entry []byte, durable bool
 		return syscall.ENOSPC
 	case n.chance(0.05):
 		entry = entry[:len(entry)/2]
-	case !d.world.calm.Load() && n.chance(0.05):
+	case !d.world.calm.Load() && !d.world.plan.overload && n.chance(0.05):
 		defer d.crash()
 	}
 	d.world.count("entries of work saved", 1)
