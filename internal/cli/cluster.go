@@ -27,7 +27,8 @@ func (a *app) clusterCommand() *cobra.Command {
   capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
 	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterZonesCommand(),
-		a.clusterAddPlacerCommand(), a.clusterRemovePlacerCommand(), a.clusterForgetCommand(), a.clusterTryStoreCommand())
+		a.clusterAddPlacerCommand(), a.clusterRemovePlacerCommand(), a.clusterAddMirrorCommand(), a.clusterRemoveMirrorCommand(), a.clusterFillMirrorCommand(),
+		a.clusterForgetCommand(), a.clusterTryStoreCommand())
 	return cmd
 }
 
@@ -129,6 +130,7 @@ func (a *app) showHealth(health layout.Health) error {
 		p.linef("")
 		showPlacers(p, health)
 		showAddedPlacers(p, health)
+		showMirrors(p, health.Layout)
 		p.linef("")
 		showGroups(p, health)
 		p.linef("")

@@ -240,9 +240,9 @@ func (u *Uploader) try(ctx context.Context, placer int, key, ticket string, data
 }
 
 // partsAtOnce keeps a distant link busy, in little memory.
-const partsAtOnce = 4
+const partsAtOnce = 8
 
-// Data sends the parts that the store lacks, so an upload that broke off carries on.
+// Data sends the parts that the store lacks, so an upload that broke off carries on, and data that any job has stored is not sent again.
 func (u *Uploader) Data(ctx context.Context) error {
 	data, err := u.job.Data()
 	if err != nil || data.IsZero() {
@@ -254,6 +254,9 @@ func (u *Uploader) Data(ctx context.Context) error {
 	}
 	defer func() { _ = file.Close() }() // It was only read.
 	if err := u.Put(ctx, pack.DataIndexes, ident.Hash(data.Index), data.PartHashes.Encode()); err != nil {
+		return err
+	}
+	if whole, err := u.send(ctx, pack.DataIndexes.Key(u.job.ID(), ident.Hash(data.Index)), nil); err != nil || whole == ident.Hash(data.Index) {
 		return err
 	}
 	parts, ctx := errgroup.WithContext(ctx)

@@ -73,7 +73,7 @@ func (r *run) play(ctx context.Context) error {
 		if len(waiting) > 0 && elapsed < r.cast.Deadline.Duration() {
 			continue
 		}
-		meter.finish(&r.summary)
+		meter.finish(&r.summary, r.start)
 		if given, peak := r.cast.Cluster.LedgerMiB, r.summary.Ledgers.PeakMiB; given > 0 && peak > given {
 			r.broke("a ledger took %d MiB of memory, and was given %d", peak, given)
 		}

@@ -147,6 +147,14 @@ func (r *run) seal(ctx context.Context) error {
 		context.AfterFunc(ctx, clients[i].Close)
 		r.uplinks = append(r.uplinks, customer.Connect(clients[i], class.UploadMbit))
 	}
+	dir := filepath.Join(r.folder.work(), "jobs")
+	data, err := customer.MakeData(r.cast, dir)
+	if err != nil {
+		return fmt.Errorf("making the jobs' data: %w", err)
+	}
+	if err := r.stage.OfferData(ctx, data); err != nil {
+		return err
+	}
 	corpus, ids := r.cast.Corpus(), make([]ident.Job, len(r.cast.Work))
 	r.jobs = make([]*customer.Job, len(ids))
 	sealing, ctx := errgroup.WithContext(ctx)
@@ -158,7 +166,7 @@ func (r *run) seal(ctx context.Context) error {
 			defer sealed.Add(1)
 			plan := &r.cast.Work[i]
 			r.jobs[i], err = customer.Seal(ctx, r.cast, corpus, plan, customer.Options{
-				Client: clients[plan.Class], Dir: filepath.Join(r.folder.work(), "jobs"),
+				Client: clients[plan.Class], Dir: dir, Data: data[i],
 				Record: func(page history.Log) { r.store.Add(i, page) }, RolledBack: r.rolledBack.Load,
 			})
 			if err != nil {

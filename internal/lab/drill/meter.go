@@ -40,7 +40,7 @@ func atPeak(now, before stage.RoleUsage) stage.RoleUsage {
 	return stage.RoleUsage{CPU: now.CPU, PeakBytes: max(now.PeakBytes, before.PeakBytes), PrivateBytes: max(now.PrivateBytes, before.PrivateBytes)}
 }
 
-func (m *meter) finish(summary *Summary) {
+func (m *meter) finish(summary *Summary, start time.Time) {
 	m.sampled = time.Time{}
 	m.sample()
 	role := func(first, last stage.RoleUsage) Role {
@@ -56,5 +56,9 @@ func (m *meter) finish(summary *Summary) {
 	}
 	tally := m.stage.Fleet.Tally()
 	summary.Requests, summary.BytesDelivered = tally.Requests-m.firstTally.Requests, tally.Bytes-m.firstTally.Bytes
+	summary.DataBytes = DataBytes{tally.DataFromPlacers, tally.DataFromMirror}
+	if tally.FirstFetchNs != 0 {
+		summary.FirstFetch = new(time.Unix(0, tally.FirstFetchNs).Sub(start).Seconds())
+	}
 	summary.Messages = tally.Messages - m.firstTally.Messages
 }

@@ -20,9 +20,12 @@ type Summary struct {
 	InputBytes  int64 `json:"input_bytes"`
 	StoredBytes int64 `json:"stored_bytes"`
 	// These are nil without store_ms.
-	StoreReadBytes *int64 `json:"store_read_bytes,omitempty"`
-	StoreReads     *int64 `json:"store_reads,omitempty"`
-	StoreWrites    *int64 `json:"store_writes,omitempty"`
+	StoreReadBytes *int64    `json:"store_read_bytes,omitempty"`
+	StoreReads     *int64    `json:"store_reads,omitempty"`
+	StoreWrites    *int64    `json:"store_writes,omitempty"`
+	DataBytes      DataBytes `json:"data_bytes"`
+	// FirstFetch is nil if no machine downloaded any data.
+	FirstFetch *float64 `json:"first_fetch_s"`
 
 	GrantWaitP50Ms float64 `json:"grant_wait_p50_ms"`
 	StartedNs      int64   `json:"started_ns"`
@@ -43,6 +46,12 @@ type Summary struct {
 	Jobs   []JobSummary   `json:"jobs"`
 
 	AcceptedBySecond []int64 `json:"accepted_by_second"`
+}
+
+// DataBytes are the bytes of jobs' data that each source sent to machines.
+type DataBytes struct {
+	Placers int64 `json:"placers"`
+	Mirror  int64 `json:"mirror"`
 }
 
 // A Role is what one kind of process used while the clock ran.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"maps"
+	"path"
 	"sync"
 	"time"
 
@@ -73,17 +74,43 @@ func (h *headers) allow(id ident.Job, upload ticket.Upload) error {
 }
 
 // headerBytes sums all that is stored of a job that is not bound, and so has no pack, and all that is on its way.
+// Shared data counts in full for each job, since any of them may be the last to keep it.
 func (c *caller) headerBytes(ctx context.Context, id ident.Job, coming map[string]int64) (sum uint64, _ error) {
+	joined := false
 	for info, err := range c.Blobs.List(ctx, pack.Prefix(id)) {
 		if err != nil {
 			return 0, err
 		}
-		coming[info.Key] = info.Size
+		coming[info.Key], joined = info.Size, joined || info.Key == pack.JoinedKey(id)
+	}
+	if joined {
+		if err := c.addSharedData(ctx, id, coming); err != nil {
+			return 0, err
+		}
 	}
 	for _, size := range coming {
 		sum += uint64(size)
 	}
 	return sum, nil
+}
+
+// addSharedData adds the blobs of the copy that a job has joined, under the names by which the job would upload them.
+func (c *caller) addSharedData(ctx context.Context, id ident.Job, sizes map[string]int64) error {
+	home, err := pack.FindData(ctx, c.Blobs, id)
+	if err != nil {
+		return err
+	}
+	for info, err := range c.Blobs.List(ctx, home.Copy.Folder()) {
+		if err != nil {
+			return err
+		}
+		kind, name := pack.DataParts, path.Base(info.Key)
+		if name == home.Copy.Index.String() {
+			kind = pack.DataIndexes
+		}
+		sizes[path.Join(pack.Prefix(id), string(kind), name)] = info.Size
+	}
+	return nil
 }
 
 var leaveRPC = rpc.Path[ticket.Upload, bool]("/v1/control/leave")

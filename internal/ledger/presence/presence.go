@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 	"unique"
@@ -56,6 +57,7 @@ type presence struct {
 	enrollmentBars map[ident.Enrollment]exchange.Bar
 	machineBars    map[ident.Machine]exchange.Bar
 	placers        exchange.Placers
+	mirrors        string
 	placersDigest  uint32
 	// provisional is set while the copies are of a restored directory that had yet to open, and so may be the backup's.
 	provisional bool
@@ -134,7 +136,7 @@ func (p *presence) beat(machine ident.Machine, enrollment ident.Enrollment, beat
 	if fresh && bar == exchange.NotBarred {
 		p.hear(machine, enrollment, from, now)
 	}
-	reply := exchange.BeatReply{Token: uint64(p.tenure)<<32 | uint64(max(now, m.spent+1)), Again: !fresh, Bar: bar}
+	reply := exchange.BeatReply{Token: uint64(p.tenure)<<32 | uint64(max(now, m.spent+1)), Again: !fresh, Bar: bar, Mirrors: p.mirrors}
 	if beat.Placers != p.placersDigest {
 		reply.Placers, reply.Relisted = p.placers, true
 	}
@@ -207,6 +209,7 @@ func (p *presence) follow(state *directory.State) {
 	defer p.mu.Unlock()
 	p.placers = exchange.PlacersOf(state.Layout().AddedPlacers)
 	p.placersDigest = p.placers.Digest()
+	p.mirrors = strings.Join(state.Layout().Mirrors, " ")
 	p.provisional = state.Closed()
 }
 

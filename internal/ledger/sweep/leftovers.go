@@ -10,6 +10,7 @@ import (
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 // A store may carry out a write long after its sender has given up or died, so no wait rules out a blob that lands
@@ -29,28 +30,49 @@ func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failur
 			}
 		}
 	})
+	copies, swept := map[pack.Copy]bool{}, map[ident.Job]bool{}
 	for _, folder := range []string{"jobs/", "archives/"} {
 		if len(deleted) == 0 {
 			break
 		}
 		for key, err := range s.Blobs.Traces(ctx, folder) {
 			failures = errors.Join(failures, err)
+			if shared, user, found := pack.CopyOfKey(key); found {
+				copies[shared] = copies[shared] || user != ident.Job{}
+				if deleted[user] {
+					failures = errors.Join(failures, s.unlessClaimed(ctx, user, func() error { return shared.Leave(ctx, s.Blobs, user) }))
+				}
+				continue
+			}
 			var id ident.Job
 			for _, prefix := range []string{folder, "charges/", "manifests/", "results/"} {
 				key = strings.TrimPrefix(key, prefix)
 			}
 			name, _, _ := strings.Cut(key, "/")
-			if id.UnmarshalText([]byte(name)) == nil && deleted[id] {
-				delete(deleted, id)
+			if id.UnmarshalText([]byte(name)) == nil && deleted[id] && !swept[id] {
+				swept[id] = true
 				failures = errors.Join(failures, s.removeLeftovers(ctx, id))
 			}
+		}
+	}
+	for shared, used := range copies {
+		if !used {
+			failures = errors.Join(failures, shared.RemoveIfUnused(ctx, s.Blobs))
 		}
 	}
 	return failures
 }
 
-// removeLeftovers spares a job that an earlier release abandoned here, and that has gone to another cluster since.
 func (s *Sweeper) removeLeftovers(ctx context.Context, id ident.Job) error {
+	return s.unlessClaimed(ctx, id, func() error {
+		s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
+		_, err := s.removeBlobs(ctx, id)
+		return err
+	})
+}
+
+// unlessClaimed spares a job that an earlier release abandoned here, and that has gone to another cluster since.
+func (s *Sweeper) unlessClaimed(ctx context.Context, id ident.Job, remove func() error) error {
 	err := s.checkClaim(ctx, id, s.Vault.Incarnation())
 	if errors.Is(err, blob.ErrNotFound) {
 		err = s.checkManifestsAreOwn(ctx, id)
@@ -60,7 +82,5 @@ func (s *Sweeper) removeLeftovers(ctx context.Context, id ident.Job) error {
 	} else if err != nil {
 		return err
 	}
-	s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
-	_, err = s.removeBlobs(ctx, id)
-	return err
+	return remove()
 }

@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/archive"
@@ -143,10 +145,23 @@ func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job) (left []api.Rem
 		}
 	}
 	note(api.JobKey, s.destroyEveryKey(ctx, id))
-	note(api.Documents, s.Blobs.DeletePrefix(ctx, pack.Prefix(id)))
+	note(api.Documents, s.removeUpload(ctx, id))
 	segments := s.Blobs.DeletePrefix(ctx, job.SegmentsOf(id))
 	note(api.Archive, cmp.Or(segments, s.Blobs.DeletePrefix(ctx, archive.Prefix(id)), s.Blobs.DeletePrefix(ctx, archive.ChargesPrefix(id)), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id))))
 	return left, failure
+}
+
+// removeUpload leaves the job's shared data first, since the job's own blobs say which that is.
+// If the blob that says so is damaged, the sweep for leftovers finds the job's note of use.
+func (s *Sweeper) removeUpload(ctx context.Context, id ident.Job) error {
+	home, err := pack.FindData(ctx, s.Blobs, id)
+	if home.IsShared() {
+		err = home.Copy.Leave(ctx, s.Blobs, id)
+	}
+	if err != nil && !errors.Is(err, blob.ErrRange) {
+		return err
+	}
+	return s.Blobs.DeletePrefix(ctx, pack.Prefix(id))
 }
 
 // A deletion is not done while anyone may still be writing a blob of the job: a placer a pack, or a shard an archive or charges.

@@ -96,8 +96,8 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 }
 
 func (u *uploads) find(w http.ResponseWriter, r *http.Request, t target) (int, error) {
-	if t.kind == pack.DataParts {
-		return u.findPart(w, r, t)
+	if t.kind == pack.DataParts || t.kind == pack.DataIndexes {
+		return u.findData(w, r, t)
 	}
 	l := pack.Layout{Job: t.job}
 	if _, err := fmt.Sscanf(r.PathValue("name"), "from-%d", &l.First); err != nil || t.kind != pack.Packs {
@@ -141,13 +141,11 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	if status, err := u.seekLeave(ctx, t, size); err != nil {
 		return status, err
 	}
-	stored := t.hash
+	var stored ident.Hash
 	if t.kind == pack.Packs {
 		stored, err = u.putPack(ctx, t, layout, data)
-	} else if err = u.takeSlot(ctx, t); err == nil {
-		if stored, err = u.create(ctx, t.key(), t.hash, data); err == nil && stored != t.hash {
-			err = fmt.Errorf("blob %s: %w", t.key(), errDamagedCopy)
-		}
+	} else {
+		stored, err = u.putHeader(ctx, t, data)
 	}
 	if errors.Is(err, errNotInManifest) || errors.Is(err, errDeleted) || errors.Is(err, errNoSlot) || errors.Is(err, errDamagedCopy) {
 		return http.StatusUnprocessableEntity, err
@@ -158,6 +156,18 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	u.lastUpload.Store(&rollcall.Upload{At: time.Now()})
 	_, _ = io.WriteString(w, stored.String()) // A customer who has left will send it again.
 	return http.StatusOK, nil
+}
+
+// putHeader stores a blob that is named by its hash.
+func (u *uploads) putHeader(ctx context.Context, t target, data []byte) (stored ident.Hash, err error) {
+	key, err := u.place(ctx, t, data)
+	if err != nil {
+		return stored, err
+	}
+	if stored, err = u.create(ctx, key, t.hash, data); err == nil && stored != t.hash {
+		err = fmt.Errorf("blob %s: %w", key, errDamagedCopy)
+	}
+	return stored, err
 }
 
 // seekLeave lets an upload be repeated after its job has closed, since that adds nothing.

@@ -57,7 +57,12 @@ type BeatReply struct {
 	// Relisted tells that the machine lacks the present Placers, which are left out otherwise.
 	Relisted bool
 	Placers  Placers
+	// Mirrors are the URLs from which to take jobs' data first, with spaces between them.
+	Mirrors string
 }
+
+// maxMirrors bounds the bytes of a list of mirrors.
+const maxMirrors = 4 << 10
 
 // A Date shows that a bid was made lately. Only the directory's leader can make one, and each is later than the last.
 type Date struct {
@@ -74,7 +79,8 @@ func readDate(r *codec.Reader) Date { return Date{codec.Uint[uint64](r), codec.U
 // Append appends the reply's encoding to dst.
 func (p BeatReply) Append(dst []byte) []byte {
 	dst = p.Date.Append(codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar))
-	return codec.AppendBytes(codec.AppendBool(dst, p.Relisted), []byte(p.Placers))
+	dst = codec.AppendBytes(codec.AppendBool(dst, p.Relisted), []byte(p.Placers))
+	return codec.AppendBytes(dst, []byte(p.Mirrors))
 }
 
 // Decode reads what Append wrote.
@@ -82,6 +88,7 @@ func (p *BeatReply) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*p = BeatReply{Token: codec.Uint[uint64](&r), Again: r.Bool(), Bar: codec.Uint[Bar](&r), Date: readDate(&r)}
 	p.Relisted, p.Placers = r.Bool(), Placers(r.Bytes(maxPlacers))
+	p.Mirrors = string(r.Bytes(maxMirrors))
 	if p.Bar > Revoked {
 		r.Fail()
 	}

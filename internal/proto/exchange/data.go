@@ -23,7 +23,7 @@ func ReadData(r *codec.Reader) (d spec.Data, usable bool) {
 	if size > spec.MaxDataBytes {
 		return spec.Data{}, false
 	}
-	d.Bytes = uint32(size)
+	d.Bytes = size
 	return d, true
 }
 

@@ -61,6 +61,8 @@ type Layout struct {
 	Groups []Group `json:"groups"`
 	// AddedPlacers are addresses that machines and customers use beside those in their tokens.
 	AddedPlacers []string `json:"added_placers,omitempty"`
+	// Mirrors are the URLs from which machines take jobs' data, before they ask a placer.
+	Mirrors []string `json:"mirrors,omitempty"`
 }
 
 // New lays out a new cluster, whose ledgers are at places that ParsePlace reads.

@@ -6,33 +6,87 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 )
 
-const maxIndexBytes = spec.MaxDataBytes / spec.DataPartBytes * sha256.Size
+const (
+	maxIndexBytes = spec.MaxDataBytes / spec.DataPartBytes * sha256.Size
+	// hashBlock divides a part.
+	hashBlock = spec.DataPartBytes / 2
+	// mostHashers are as quick as any disk.
+	mostHashers = 8
+)
 
 // An Index lists the SHA-256 of each part of a function's data. With it, a part can be checked as soon as it arrives.
 type Index []ident.Hash
 
 // IndexData reads a function's data, and returns its name and its index.
+// No second core shortens the hash of the whole, so the parts are read and hashed beside it.
 func IndexData(file io.Reader) (d spec.Data, index Index, err error) {
 	whole, part := sha256.New(), sha256.New()
-	for size := int64(spec.DataPartBytes); size == spec.DataPartBytes; part.Reset() {
-		if size, err = io.Copy(io.MultiWriter(whole, part), io.LimitReader(file, spec.DataPartBytes)); err != nil {
+	var hashing sync.WaitGroup
+	block, next := make([]byte, hashBlock), make([]byte, hashBlock)
+	for size := hashBlock; size == hashBlock; block, next = next, block {
+		size, err = io.ReadFull(file, block)
+		hashing.Wait()
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return spec.Data{}, nil, err
 		}
-		if d.Bytes += uint32(size); d.Bytes > spec.MaxDataBytes {
-			return spec.Data{}, nil, fmt.Errorf("it has more than %d bytes", spec.MaxDataBytes)
-		} else if size > 0 {
+		if size > 0 && d.Bytes > 0 && d.Bytes%spec.DataPartBytes == 0 {
 			index = append(index, ident.Hash(part.Sum(nil)))
+			part.Reset()
 		}
+		if d.Bytes += uint64(size); d.Bytes > spec.MaxDataBytes {
+			return spec.Data{}, nil, fmt.Errorf("it has more than %d bytes", int64(spec.MaxDataBytes))
+		}
+		read := block[:size]
+		hashing.Go(func() { whole.Write(read) })
+		hashing.Go(func() { part.Write(read) })
+	}
+	hashing.Wait()
+	if d.Bytes > 0 {
+		index = append(index, ident.Hash(part.Sum(nil)))
 	}
 	d.SHA256, d.Index = spec.Hash(whole.Sum(nil)), sha256.Sum256(index.Encode())
 	return d, index, nil
+}
+
+// HashParts returns the index of what a file holds in the places of d's parts, using several cores. A part that is cut short has no hash.
+func HashParts(ctx context.Context, file io.ReaderAt, d spec.Data) (Index, error) {
+	found := make(Index, d.Parts())
+	var taken atomic.Int64
+	hashers, ctx := errgroup.WithContext(ctx)
+	for range min(len(found), runtime.GOMAXPROCS(0), mostHashers) {
+		hashers.Go(func() error {
+			buffer := make([]byte, min(d.Bytes, 128<<10))
+			for number := int(taken.Add(1) - 1); number < len(found) && ctx.Err() == nil; number = int(taken.Add(1) - 1) {
+				offset, size := d.Part(number)
+				hash := sha256.New()
+				read, err := io.CopyBuffer(hash, io.NewSectionReader(file, offset, size), buffer)
+				if err != nil {
+					return err
+				} else if read == size {
+					hash.Sum(found[number][:0])
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return found, hashers.Wait()
+}
+
+// IsOf reports whether this is the index of d.
+func (x Index) IsOf(d spec.Data) bool {
+	return len(x) == d.Parts() && sha256.Sum256(x.Encode()) == d.Index && !slices.Contains(x, ident.Hash{})
 }
 
 // Encode returns the index as it is stored.
@@ -68,8 +122,12 @@ func (m *Manifest) CheckData(ctx context.Context, store blob.Store) error {
 	if d.IsZero() {
 		return nil
 	}
-	encoded, err := DataIndexes.Read(ctx, store, m.Job, ident.Hash(d.Index))
-	if errors.Is(err, blob.ErrNotFound) {
+	home, err := FindData(ctx, store, m.Job)
+	if err != nil {
+		return err
+	}
+	encoded, err := home.Read(ctx, store, DataIndexes, ident.Hash(d.Index))
+	if errors.Is(err, blob.ErrNotFound) || home.IsShared() && home.Copy.Index != ident.Hash(d.Index) {
 		return lacking
 	} else if err != nil {
 		return err
@@ -78,17 +136,29 @@ func (m *Manifest) CheckData(ctx context.Context, store blob.Store) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	sizes := map[string]int64{}
-	for info, err := range store.List(ctx, Prefix(m.Job)+"/"+string(DataParts)) {
-		if err != nil {
-			return err
-		}
-		sizes[info.Key] = info.Size
-	}
-	for number, hash := range index {
-		if _, size := d.Part(number); sizes[DataParts.Key(m.Job, hash)] != size {
+	stored, err := home.Sizes(ctx, store, index)
+	for number, found := range stored {
+		if _, size := d.Part(number); found == 0 {
 			return lacking
+		} else if found != size {
+			return fmt.Errorf("%w: blob %s has %d bytes, and the job's data has %d there", ErrInvalid, home.Key(DataParts, index[number]), found, size)
 		}
 	}
-	return nil
+	return err
+}
+
+// Sizes returns the size of each of the index's parts in the store, or zero for one that is not there.
+func (h DataHome) Sizes(ctx context.Context, store blob.Store, index Index) ([]int64, error) {
+	byKey := map[string]int64{}
+	for info, err := range store.List(ctx, h.folder(DataParts)) {
+		if err != nil {
+			return nil, err
+		}
+		byKey[info.Key] = info.Size
+	}
+	sizes := make([]int64, len(index))
+	for number, hash := range index {
+		sizes[number] = byKey[h.Key(DataParts, hash)]
+	}
+	return sizes, nil
 }

@@ -50,7 +50,7 @@ const StoreWithin = 40 * time.Second
 // Prefix covers everything that was uploaded for a job.
 func Prefix(job ident.Job) string { return "jobs/" + job.String() }
 
-// Key is the name under which the job's blob with this SHA-256 is uploaded and, but for a pack, stored.
+// Key is the name under which the job's blob with this SHA-256 is uploaded and, but for a pack and for shared data, stored.
 func (k Kind) Key(job ident.Job, hash ident.Hash) string {
 	return Prefix(job) + "/" + string(k) + "/" + hash.String()
 }
@@ -64,7 +64,11 @@ const HeadwayHeader = "Capline-Headway"
 
 // Read returns a whole blob of this kind, unchecked but for the kind's size limit.
 func (k Kind) Read(ctx context.Context, store blob.Store, job ident.Job, hash ident.Hash) ([]byte, error) {
-	body, err := store.Get(ctx, k.Key(job, hash))
+	return k.readKey(ctx, store, k.Key(job, hash))
+}
+
+func (k Kind) readKey(ctx context.Context, store blob.Store, key string) ([]byte, error) {
+	body, err := store.Get(ctx, key)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxDataBytes is the size of the largest data.
-	MaxDataBytes = 1 << 30
+	MaxDataBytes = 32 << 30
 	// DataPartBytes is the size of each part of it but the last. Parts are stored, sent and checked one by one.
 	DataPartBytes = 4 << 20
 )
@@ -18,7 +18,7 @@ const (
 type Data struct {
 	// SHA256 is that of the whole file, which has so many Bytes.
 	SHA256 Hash   `json:"sha256"`
-	Bytes  uint32 `json:"bytes"`
+	Bytes  uint64 `json:"bytes"`
 	// Index is the SHA-256 of the list of its parts' SHA-256.
 	Index Hash `json:"index"`
 }
@@ -28,7 +28,7 @@ type DataID uint64
 
 // ID covers all of d, so that one job cannot give another's data a false size or index.
 func (d Data) ID() DataID {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(append(d.SHA256[:], d.Index[:]...), d.Bytes))
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(append(d.SHA256[:], d.Index[:]...), d.Bytes))
 	return DataID(binary.BigEndian.Uint64(sum[:]))
 }
 
@@ -36,7 +36,7 @@ func (d Data) ID() DataID {
 func (d Data) IsZero() bool { return d == Data{} }
 
 // Parts counts the file's parts.
-func (d Data) Parts() int { return (int(d.Bytes) + DataPartBytes - 1) / DataPartBytes }
+func (d Data) Parts() int { return int((d.Bytes + DataPartBytes - 1) / DataPartBytes) }
 
 // Part returns where a part lies in the file.
 func (d Data) Part(number int) (offset, size int64) {
@@ -59,7 +59,7 @@ func (s Spec) validateData() error {
 	case s.IsBuiltIn():
 		return errors.New("the built-in classifier reads no data")
 	case s.Data.Bytes == 0 || s.Data.Bytes > MaxDataBytes:
-		return fmt.Errorf("a function's data has 1 to %d bytes, not %d", MaxDataBytes, s.Data.Bytes)
+		return fmt.Errorf("a function's data has 1 to %d bytes, not %d", int64(MaxDataBytes), s.Data.Bytes)
 	}
 	return nil
 }

@@ -20,6 +20,9 @@ type Need struct {
 	Data spec.Data
 	// MemoryMiB is the least that a machine must lend to have any use for it.
 	MemoryMiB uint32
+	// Optional is set while the jobs can do without further machines. One then fetches the data only if it can within so many Minutes.
+	Optional bool
+	Minutes  uint16
 	// Rank and Turn go only as far as the placers. Turn counts the needs of the same customer that come before it at its shard.
 	Rank Rank
 	Turn uint8
@@ -49,6 +52,7 @@ func (n Needs) With(need Need) Needs {
 		return append(n, need)
 	}
 	n[at].MemoryMiB, n[at].Rank, n[at].Turn = min(n[at].MemoryMiB, need.MemoryMiB), min(n[at].Rank, need.Rank), min(n[at].Turn, need.Turn)
+	n[at].Optional, n[at].Minutes = n[at].Optional && need.Optional, max(n[at].Minutes, need.Minutes)
 	return n
 }
 
@@ -88,6 +92,7 @@ func (n Needs) append(dst []byte) []byte {
 	dst = codec.AppendLen(dst, len(n))
 	for _, need := range n {
 		dst = codec.AppendUint(exchange.AppendData(append(dst, need.Job[:]...), need.Data), need.MemoryMiB)
+		dst = codec.AppendUint(codec.AppendBool(dst, need.Optional), need.Minutes)
 	}
 	return dst
 }
@@ -119,6 +124,7 @@ func readNeeds(r *codec.Reader) (n Needs) {
 		r.Fill(need.Job[:])
 		data, usable := exchange.ReadData(r)
 		need.Data, need.MemoryMiB = data, codec.Uint[uint32](r)
+		need.Optional, need.Minutes = r.Bool(), codec.Uint[uint16](r)
 		if !usable {
 			continue
 		}

@@ -17,6 +17,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,7 +42,7 @@ import (
 const MaxCores = exchange.MaxHeld / 2
 
 // DefaultMemory is the memory that an agent's tasks may use, unless Config says otherwise.
-const DefaultMemory = 4 << 30
+const DefaultMemory = 16 << 30
 
 // ErrRevoked ends Run when the operator has revoked the machine or its owner, or the machine has left.
 var ErrRevoked = errors.New("this machine may no longer take part: ask the operator for a new invitation")
@@ -58,6 +59,8 @@ type Config struct {
 	DownloadRate int64
 	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
 	Data fetcher.Store
+	// MirrorTransport, if set, replaces the host's network and its certificate authorities for mirrors.
+	MirrorTransport http.RoundTripper
 	// Saved, if set, keeps finished work until its task closes.
 	Saved saved.Store
 	// Save keeps an identity that has changed, as it does with new stamps, and when the cluster is restored or gains a placer.
@@ -92,6 +95,8 @@ type Config struct {
 type Hooks struct {
 	// WrapConn wraps each connection, under its TLS.
 	WrapConn func(net.Conn) net.Conn
+	// Fetched is told of bytes of jobs' data that have come from a mirror, or else from a placer.
+	Fetched func(bytes int, mirrored bool)
 	// Online is called when the ledger first answers on a connection.
 	Online func()
 	// Busy is called whenever the number of cores that have a task changes.

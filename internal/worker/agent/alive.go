@@ -175,6 +175,7 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter
 	a.date, l.dated, l.datedAt = reply.Date, true, now
 	a.learnPlacers(&reply, now)
+	a.fetcher.SetMirrors(reply.Mirrors)
 	if reply.Bar == exchange.Revoked {
 		a.finish(ErrRevoked)
 	}

@@ -79,7 +79,9 @@ func (a *Agent) pullData(now moment) (due moment) {
 	return due
 }
 
-// isFetching is false for a machine that takes no modules, unless a task that it holds may be waiting.
-func (a *Agent) isFetching() bool {
-	return a.fetcher.AwaitsData() && (a.willing() && a.runner.Trouble() == "" || a.runner.Started() > 0)
+func (a *Agent) isFetching() bool { return a.fetcher.AwaitsData() && a.takesData() }
+
+// takesData is false for a machine that takes no modules, unless a task that it holds may be waiting.
+func (a *Agent) takesData() bool {
+	return a.willing() && a.runner.Trouble() == "" || a.runner.Started() > 0
 }

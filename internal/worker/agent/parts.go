@@ -15,6 +15,7 @@ func (a *Agent) assemble() {
 	a.loop.Born, a.loop.Log, a.loop.Advance, a.loop.Haste = time.Now(), a.log, a.advance, c.haste
 	a.fetcher = fetcher.New(&a.loop, machine{a}, fetcher.Config{
 		Store: c.Data, Memory: c.Memory, Rate: c.DownloadRate, Forget: c.Loader.Forget, FirstRest: c.dataRest,
+		Transport: c.MirrorTransport, Fetched: c.Hooks.Fetched,
 	})
 	a.runner = runner.New(&a.loop, machine{a}, a.fetcher, runner.Config{
 		Cores: c.Cores, Memory: c.Memory, Loader: c.Loader, Collect: c.Collect, SandboxReady: c.sandboxReady, FirstRest: c.jobRest,
@@ -27,6 +28,7 @@ type machine struct{ *Agent }
 
 func (m machine) Connected() bool { return m.link != nil }
 func (m machine) Rebid()          { m.rebid() }
+func (m machine) TakesData() bool { return m.takesData() }
 func (m machine) DoubtPlacer()    { m.doubtInput() }
 
 func (m machine) DropPlacer(why error) {

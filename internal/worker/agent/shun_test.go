@@ -24,6 +24,7 @@ func (v vanishing) Hold(context.Context, spec.Data, datacache.Get) (string, erro
 	return filepath.Join(string(v), "gone"), nil
 }
 
+func (vanishing) Lacks(spec.Data) int64 { return 0 }
 func (vanishing) Intact(spec.Data) bool { return true }
 
 func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {

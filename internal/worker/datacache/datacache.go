@@ -5,12 +5,9 @@
 package datacache
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,11 +19,11 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// DefaultLimit has room for the largest data twice.
-const DefaultLimit = 2 * spec.MaxDataBytes
+// DefaultLimit has room for three models of the usual 5 GB.
+const DefaultLimit = 16 << 30
 
-// keptFree is left on the disk, for the worker's own files.
-const keptFree = 1 << 20
+// A download leaves keptFree on the disk for the worker's own files, and one ownersShare of its size for the volunteer's.
+const keptFree, ownersShare = 1 << 20, 4
 
 var (
 	// ErrNoRoom means that data does not fit in the limit, beside that which is in use.
@@ -42,7 +39,7 @@ func (Shortfall) Error() string { return ErrNoRoom.Error() }
 
 func (Shortfall) Unwrap() error { return ErrNoRoom }
 
-// Get returns one of a job's blobs, which it has checked against the hash.
+// Get returns one of a job's blobs, which it has checked against the hash. Several calls may be open at once.
 type Get func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error)
 
 // A Cache is a folder that only it uses. It is safe for concurrent use, and the zero value has room for nothing.
@@ -101,6 +98,15 @@ func (c *Cache) Hold(ctx context.Context, d spec.Data, get Get) (path string, er
 	return path, nil
 }
 
+// Lacks is about how many bytes Hold would get. It goes by the file's size alone.
+func (c *Cache) Lacks(d spec.Data) int64 {
+	info, err := os.Stat(filepath.Join(c.Dir, nameOf(d)))
+	if err != nil {
+		return int64(d.Bytes)
+	}
+	return max(0, int64(d.Bytes)-info.Size())
+}
+
 // Intact reports that nothing has written, replaced or deleted the file since Hold returned it.
 func (c *Cache) Intact(d spec.Data) bool {
 	now, err := os.Stat(filepath.Join(c.Dir, nameOf(d)))
@@ -117,53 +123,34 @@ func (c *Cache) Trim() error { return c.makeRoom() }
 func (c *Cache) Clear() error { return os.RemoveAll(c.Dir) }
 
 func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (err error) {
-	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(d.Index))
-	if err != nil {
-		return err
-	}
-	index, err := pack.OpenIndex(d, encoded)
-	if err != nil {
-		return err
-	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := c.complete(ctx, file, d, index, get); err != nil {
+	if err := c.complete(ctx, file, d, get); err != nil {
 		return err
 	}
 	return os.Chtimes(file.Name(), time.Time{}, time.Now())
 }
 
-// complete holds no part in memory while it waits for one, since dozens of files may be waiting.
-func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, index pack.Index, get Get) error {
-	whole, writeAt := sha256.New(), c.writeAt
+// complete asks for nothing if the file is whole. The index covers every byte, so the hash of the whole is not checked too.
+func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, get Get) error {
+	writeAt := c.writeAt
 	if writeAt == nil {
 		writeAt = (*os.File).WriteAt
 	}
-	for number, hash := range index {
-		offset, size := d.Part(number)
-		held := sha256.New()
-		if _, err := io.Copy(held, io.NewSectionReader(file, offset, size)); err != nil {
-			return err
-		} else if ident.Hash(held.Sum(nil)) != hash {
-			if part, err := get(ctx, pack.DataParts, hash); err != nil {
-				return err
-			} else if int64(len(part)) != size {
-				return fmt.Errorf("%w: part %d has %d bytes", pack.ErrWrongData, number, len(part))
-			} else if _, err = writeAt(file, part, offset); err != nil {
+	held, err := pack.HashParts(ctx, file, d)
+	if err == nil && !held.IsOf(d) {
+		err = Download(ctx, d, held, get, func(part []byte, offset int64) error {
+			if _, err := writeAt(file, part, offset); err != nil {
 				return fmt.Errorf("%w: %w", ErrDiskFull, err)
 			}
-		}
-		if read, err := io.Copy(whole, io.NewSectionReader(file, offset, size)); err != nil || ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err())
-		} else if read != size {
-			return fmt.Errorf("%w: part %d has %d bytes", pack.ErrWrongData, number, read)
-		}
+			return nil
+		})
 	}
-	if spec.Hash(whole.Sum(nil)) != d.SHA256 {
-		return pack.ErrWrongData
+	if err != nil {
+		return err
 	}
 	// Windows cannot change the size of a file that is in use, even to what it is.
 	if info, err := file.Stat(); err != nil || info.Size() == int64(d.Bytes) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,6 +27,7 @@ var errCut = errors.New("cut off")
 
 // A source serves one file, and breaks off after so many parts.
 type source struct {
+	sync.Mutex
 	spec.Data
 	content     []byte
 	blobs       map[ident.Hash][]byte
@@ -45,6 +47,8 @@ func newSource(seed byte, size int) *source {
 }
 
 func (s *source) get(_ context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+	s.Lock()
+	defer s.Unlock()
 	if kind == pack.DataParts {
 		if s.sent == s.cutAt {
 			return nil, errCut
@@ -92,7 +96,7 @@ func TestOnlyWhatIsLackingOrDamagedIsFetched(t *testing.T) {
 func TestAFalseNameCannotSpoilAnotherJobsData(t *testing.T) {
 	cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, 1000)
 	must(0, use(cache, s.Data, s.get))
-	for _, lie := range []spec.Data{{SHA256: s.SHA256, Bytes: 999, Index: s.Index}, {Bytes: 1000, Index: s.Index}} {
+	for _, lie := range []spec.Data{{SHA256: s.SHA256, Bytes: 999, Index: s.Index}, {Bytes: 1001, Index: s.Index}} {
 		if err := use(cache, lie, s.get); !errors.Is(err, pack.ErrWrongData) || !bytes.Equal(must(os.ReadFile(filepath.Join(cache.Dir, nameOf(s.Data)))), s.content) {
 			t.Errorf("%d bytes: %v", lie.Bytes, err)
 		}

@@ -61,6 +61,9 @@ func (c *Cache) makeRoom(further ...hold) error {
 	over := s.held + s.spareBytes - c.Limit
 	if slices.ContainsFunc(further, func(h hold) bool { return s.lacking[nameOf(h.data)] > 0 }) {
 		short, err := c.shortOnDisk(s)
+		for _, h := range further {
+			short += int64(h.data.Bytes) / ownersShare
+		}
 		if err != nil {
 			return err
 		} else if short > s.spareBytes {

@@ -11,7 +11,6 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/pack"
 	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/datacache"
@@ -35,6 +34,8 @@ const longestWait = 2 * time.Minute
 type Store interface {
 	// Hold sets room aside for data until ctx ends, and returns the path of a whole copy. Its errors wrap those of get.
 	Hold(ctx context.Context, data spec.Data, get datacache.Get) (path string, err error)
+	// Lacks is about how many bytes Hold would get.
+	Lacks(data spec.Data) int64
 	// Intact reports that the copy has not been touched since.
 	Intact(data spec.Data) bool
 }
@@ -57,6 +58,10 @@ type dataFile struct {
 	checking bool
 	// doubted is set for good once the file may have changed.
 	doubted bool
+	// putOff is set while it is not worth fetching. It then holds no room.
+	putOff bool
+	// rests has the mirrors that have failed to give it.
+	rests map[string]mirrorRest
 }
 
 // TakeNeeds takes the body of a wire.Needs.
@@ -112,8 +117,8 @@ func (f *Fetcher) reviewData() {
 			file.cancel()
 			return true
 		}
-		if file.Job != needs[at].Job {
-			file.hurry() // Another job's copy may be sound.
+		if file.Job != needs[at].Job || file.putOff && file.Need != needs[at] {
+			file.hurry() // Another job's copy may be sound, or the data worth more.
 		}
 		file.Need, file.unlisted = needs[at], at >= listed
 		return false
@@ -157,7 +162,7 @@ func (f *Fetcher) displace(file *dataFile, bytes int64) (freed bool) {
 	at := slices.IndexFunc(f.needs, func(need wire.Need) bool { return need.Data == file.Data })
 	var later []*dataFile
 	for i := len(f.needs) - 1; at >= 0 && i > at && bytes > 0; i-- {
-		if other := f.findData(f.needs[i].Data); other != nil && !other.declined && !f.readsData(other.Data) {
+		if other := f.findData(f.needs[i].Data); other != nil && !other.declined && !other.putOff && !f.readsData(other.Data) {
 			later, bytes = append(later, other), bytes-int64(other.Data.Bytes)
 		}
 	}
@@ -211,7 +216,7 @@ func (f *Fetcher) kept(file *dataFile, data spec.Data) bool {
 
 // LacksData reports that the machine waits for data that only a placer can give it.
 func (f *Fetcher) LacksData() bool {
-	return slices.ContainsFunc(f.data, func(file *dataFile) bool { return file.path == "" && !file.declined })
+	return slices.ContainsFunc(f.data, func(file *dataFile) bool { return file.path == "" && !file.declined && !file.putOff })
 }
 
 // worthMoving reports whether data that has failed so many times in a row before is a reason to try another placer.
@@ -219,22 +224,17 @@ func (f *Fetcher) LacksData() bool {
 func worthMoving(tries int) bool { return tries&(tries-1) == 0 || tries%16 == 0 }
 
 func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data, again bool) {
-	came := false
-	get := func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
-		f.loop.Change(func() { file.checking = false })
-		part, err := f.fetchPart(ctx, file, kind, hash)
-		if err == nil && kind == pack.DataIndexes {
-			f.loop.Change(func() { file.checking = true })
-		}
-		came = came || err == nil && kind == pack.DataParts
-		return part, err
-	}
-	for tries := 0; ; tries++ {
+	for tries := 0; f.awaitWorth(ctx, file, data); tries++ {
 		hurried, hurry := context.WithCancel(ctx)
 		f.loop.Change(func() { file.hurry, file.checking = hurry, true })
-		path, err := f.config.Store.Hold(ctx, data, get)
+		try := &transfer{fetcher: f, file: file, data: data}
+		path, err := f.config.Store.Hold(ctx, data, try.get)
 		if ctx.Err() != nil {
 			return
+		} else if errors.Is(err, errNotWorth) {
+			hurry()
+			tries--
+			continue
 		} else if err == nil && again {
 			f.config.Forget(data) // A sandbox may have started while the file was being mended.
 		}
@@ -246,8 +246,8 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 			}
 		}
 		unsent := errors.Is(err, errNoPart)
-		if unsent && came {
-			tries, came = 0, false
+		if unsent && try.arrived > 0 {
+			tries = 0
 		}
 		rest := loop.Jitter(loop.BackOff(cmp.Or(f.config.FirstRest, shortestDataRest>>f.loop.Haste), LongestRest, tries))
 		f.loop.Change(func() {
@@ -299,7 +299,9 @@ func (f *Fetcher) Data(ctx context.Context, job ident.Job, data spec.Data) (path
 		var now dataFile
 		f.loop.Change(func() {
 			file = f.holdData(wire.Need{Job: job, Data: data})
-			now = *file
+			if now = *file; file.putOff {
+				file.hurry()
+			}
 		})
 		if now.path != "" {
 			return now.path, func() bool { return f.kept(file, data) }, nil

@@ -45,3 +45,5 @@ func TestATaskWaitsForTheCheckOfItsDataButNotForADownload(t *testing.T) {
 		})
 	}
 }
+
+func (slowDisk) Lacks(spec.Data) int64 { return 0 }

@@ -6,6 +6,7 @@ package fetcher
 import (
 	"errors"
 	"iter"
+	"net/http"
 	"time"
 
 	"capline/internal/proto/spec"
@@ -19,6 +20,8 @@ type Machine interface {
 	Reads() iter.Seq[wire.Need]
 	// Rebid follows a change in what ListData returns.
 	Rebid()
+	// TakesData is false while the machine should download no data, as when it is paused.
+	TakesData() bool
 	// DoubtPlacer has the machine look for another placer, and DropPlacer ends the connection.
 	DoubtPlacer()
 	DropPlacer(why error)
@@ -35,6 +38,10 @@ type Config struct {
 	Forget func(spec.Data)
 	// FirstRest, if set, is the first wait after data has failed.
 	FirstRest time.Duration
+	// Transport, if set, is the way to mirrors.
+	Transport http.RoundTripper
+	// Fetched, if set, is told of bytes of data that have come.
+	Fetched func(bytes int, mirrored bool)
 }
 
 // A Fetcher is one machine's downloads.
@@ -48,6 +55,9 @@ type Fetcher struct {
 	parts   []*partDownload
 	// allowedAt is when Config.Rate next allows input.
 	allowedAt loop.Moment
+	// mirrors are as a ledger last listed them.
+	mirrors string
+	speed   speed
 
 	// The rest is of the present connection.
 	connected bool
@@ -59,6 +69,12 @@ var errUnasked = errors.New("the placer sent input that was not asked for")
 
 // New returns a fetcher that has no connection yet.
 func New(loop *loop.Loop, machine Machine, config Config) *Fetcher {
+	if config.Fetched == nil {
+		config.Fetched = func(int, bool) {}
+	}
+	if config.Transport == nil {
+		config.Transport = hostTransport
+	}
 	return &Fetcher{loop: loop, machine: machine, config: config}
 }
 

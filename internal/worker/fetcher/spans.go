@@ -45,7 +45,7 @@ type spans struct {
 	size    int64
 }
 
-func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+func (f *Fetcher) fromPlacer(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash) ([]byte, error) {
 	part := &partDownload{file: file, want: wire.WantSpan{Index: kind == pack.DataIndexes, Hash: hash}, done: make(chan struct{})}
 	f.loop.Change(func() { f.parts = append(f.parts, part) })
 	select {
@@ -108,6 +108,7 @@ func (f *Fetcher) TakeSpan(body []byte, roundTrip time.Duration, now loop.Moment
 		return errUnasked
 	}
 	s.open = nil
+	f.config.Fetched(len(span.Data), false)
 	if took := now - s.askedAt - span.Waited - roundTrip; took > spanTime {
 		s.size /= 2
 	} else if took < spanTime/2 && len(span.Data) == int(s.size) {

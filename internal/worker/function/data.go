@@ -1,6 +1,7 @@
 package function
 
 import (
+	"context"
 	"fmt"
 	"os"
 
@@ -27,8 +28,10 @@ func OpenData(path string) (DataFile, error) {
 	switch info, err := os.Stat(path); {
 	case err != nil:
 		return DataFile{}, err
-	case !info.Mode().IsRegular() || info.Size() > spec.MaxDataBytes:
-		return DataFile{}, fmt.Errorf("%s is not a file of at most %s", path, humanize.IBytes(spec.MaxDataBytes))
+	case !info.Mode().IsRegular():
+		return DataFile{}, fmt.Errorf("%s is not a file", path)
+	case info.Size() > spec.MaxDataBytes:
+		return DataFile{}, fmt.Errorf("%s has %s bytes, and a function's data may have at most %s", path, humanize.Comma(info.Size()), humanize.IBytes(spec.MaxDataBytes))
 	case info.Size() == 0:
 		return DataFile{}, fmt.Errorf("%s is empty", path)
 	}
@@ -38,5 +41,24 @@ func OpenData(path string) (DataFile, error) {
 	}
 	defer func() { _ = file.Close() }() // It was only read.
 	data, index, err := pack.IndexData(file)
+	return DataFile{path, data, index}, err
+}
+
+// CheckData is OpenData for a file whose name is known, which takes less time. It returns pack.ErrWrongData for other content.
+func CheckData(path string, data spec.Data) (DataFile, error) {
+	if info, err := os.Stat(path); err != nil {
+		return DataFile{}, err
+	} else if info.Size() != int64(data.Bytes) {
+		return DataFile{}, pack.ErrWrongData
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return DataFile{}, err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	index, err := pack.HashParts(context.Background(), file, data)
+	if err == nil && !index.IsOf(data) {
+		err = pack.ErrWrongData
+	}
 	return DataFile{path, data, index}, err
 }

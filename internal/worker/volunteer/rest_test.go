@@ -42,7 +42,8 @@ func TestSettingsKeepWithinTheLimits(t *testing.T) {
 		chosen, limits, want Settings
 	}{
 		{Settings{}, Settings{Cores: 2, Memory: 512 << 20}, Settings{Cores: 1, Memory: 384 << 20}},
-		{Settings{}, Settings{Cores: 8, Memory: 32 << 30}, Settings{Cores: 4, Memory: 4 << 30}},
+		{Settings{}, Settings{Cores: 8, Memory: 16 << 30}, Settings{Cores: 4, Memory: 8 << 30}},
+		{Settings{}, Settings{Cores: 8, Memory: 128 << 30}, Settings{Cores: 4, Memory: 16 << 30}},
 		{Settings{Cores: 3, Memory: 4 << 30}, Settings{Cores: 2, Memory: 512 << 20}, Settings{Cores: 3, Memory: 384 << 20}},
 	} {
 		if got := c.chosen.within(c.limits.Cores, c.limits.Memory); got != c.want {

@@ -75,6 +75,8 @@ type Options struct {
 	Record func(history.Log)
 	// RolledBack reports whether the drill has rolled back every ledger.
 	RolledBack func() bool
+	// Data is the job's file from MakeData.
+	Data client.Data
 	// NoSandbox has the built-in classifier make large results, in place of a module.
 	NoSandbox bool
 }
@@ -89,9 +91,9 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 		FreshBudget: true, // Generated texts may repeat from job to job without being the same documents.
 	}
 	var program function.Function = classifier
-	if class.DataMB > 0 {
+	if !options.Data.IsZero() {
 		var err error
-		if program, err = giveData(ctx, &terms, plan, int64(class.DataMB*1e6), options.Dir); err != nil {
+		if program, err = giveData(ctx, &terms, options.Data); err != nil {
 			return nil, err
 		}
 	}
@@ -105,7 +107,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 			return nil, err
 		}
 	}
-	sealed, err := client.NewJob(options.Dir, in, terms)
+	sealed, err := newJob(options.Dir, in, terms, class.Data != "")
 	if err != nil {
 		return nil, err
 	}

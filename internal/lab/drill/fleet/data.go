@@ -1,12 +1,19 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"net"
+	"net/http"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/datacache"
@@ -16,15 +23,57 @@ import (
 type dataFiles struct {
 	mu    sync.Mutex
 	files map[spec.Data]*dataFile
+	offer atomic.Pointer[DataOffer]
+
+	fromPlacers, fromMirror, firstNs atomic.Int64
+}
+
+// A DataOffer tells the machines, before they enroll, where jobs' data is to be had.
+type DataOffer struct {
+	// OnHost has the files that slices need not write again.
+	OnHost map[spec.DataID]HostFile
+	// MirrorCertificate is in PEM, and empty if there is no mirror.
+	MirrorCertificate []byte
+}
+
+// A HostFile is data on the slices' own host. Its Name, if any, is the drill's.
+type HostFile struct{ Name, Path string }
+
+// OfferData passes an offer to every slice.
+func (f *Fleet) OfferData(offer *DataOffer) { f.sendAll(func(int) order { return order{Data: offer} }) }
+
+func (s *slice) noteFetched(bytes int, mirrored bool) {
+	s.data.firstNs.CompareAndSwap(0, time.Now().Add(s.ClockOffset).UnixNano())
+	if mirrored {
+		s.data.fromMirror.Add(int64(bytes))
+	} else {
+		s.data.fromPlacers.Add(int64(bytes))
+	}
+}
+
+// mirrorTransport goes over the machine's link, and trusts only the drill's own mirror.
+func (s *spell) mirrorTransport() *http.Transport {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(s.slice.data.offer.Load().MirrorCertificate)
+	return &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, MaxIdleConnsPerHost: datacache.PartsAtOnce,
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return &freezable{s.link.Carry(conn), s}, nil
+		},
+	}
 }
 
 type dataFile struct {
 	*os.File
-	written map[int]bool
+	written map[int64]bool
 }
 
 // put returns the path of the data, which has this part from now on.
-func (f *dataFiles) put(data spec.Data, number int, part []byte) (path string, err error) {
+func (f *dataFiles) put(data spec.Data, part []byte, offset int64) (path string, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.files[data] == nil {
@@ -32,13 +81,13 @@ func (f *dataFiles) put(data spec.Data, number int, part []byte) (path string, e
 		if err != nil {
 			return "", err
 		}
-		f.files[data] = &dataFile{file, map[int]bool{}}
+		f.files[data] = &dataFile{file, map[int64]bool{}}
 	}
 	file := f.files[data]
-	if offset, _ := data.Part(number); !file.written[number] {
+	if !file.written[offset] {
 		_, err = file.WriteAt(part, offset)
 	}
-	file.written[number] = err == nil
+	file.written[offset] = err == nil
 	return file.Name(), err
 }
 
@@ -50,33 +99,57 @@ func (f *dataFiles) remove() {
 
 // A download is how far a machine has come with some data. It outlasts the machine's restarts, as a file would.
 type download struct {
-	parts int
+	// mu is held for a whole try.
+	mu    sync.Mutex
+	held  pack.Index
 	path  string
+	bytes atomic.Int64
+}
+
+func (m *machine) downloadOf(data spec.Data) *download {
+	kept, _ := m.downloads.LoadOrStore(data, new(download))
+	return kept.(*download)
+}
+
+// atHand returns the path of data that the machine has had from the start.
+func (m *machine) atHand(data spec.Data) string {
+	if file := m.slice.data.offer.Load().OnHost[data.ID()]; slices.Contains(m.conduct.HasData, file.Name) {
+		return file.Path
+	}
+	return m.slice.DataAtHand
 }
 
 // Hold implements fetcher.Store. The machine downloads and checks every part for itself, unless the data is at hand.
 func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (string, error) {
-	if m.slice.DataAtHand != "" {
-		return m.slice.DataAtHand, nil
+	so := m.downloadOf(data)
+	so.mu.Lock()
+	defer so.mu.Unlock()
+	if m.Lacks(data) == 0 {
+		return cmp.Or(m.atHand(data), so.path), nil
+	} else if so.held == nil {
+		so.held = make(pack.Index, data.Parts())
 	}
-	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(data.Index))
+	err := datacache.Download(ctx, data, so.held, get, func(part []byte, offset int64) (err error) {
+		if so.path = m.slice.data.offer.Load().OnHost[data.ID()].Path; so.path == "" {
+			so.path, err = m.slice.data.put(data, part, offset)
+		}
+		if err == nil {
+			so.bytes.Add(int64(len(part)))
+		}
+		return err
+	})
 	if err != nil {
 		return "", err
 	}
-	kept, _ := m.downloads.Load(data)
-	so, _ := kept.(download)
-	for _, hash := range pack.DecodeIndex(encoded)[so.parts:] {
-		part, err := get(ctx, pack.DataParts, hash)
-		if err == nil {
-			so.path, err = m.slice.data.put(data, so.parts, part)
-		}
-		if err != nil {
-			return "", err
-		}
-		so.parts++
-		m.downloads.Store(data, so)
-	}
 	return so.path, nil
+}
+
+// Lacks implements fetcher.Store.
+func (m *machine) Lacks(data spec.Data) int64 {
+	if m.atHand(data) != "" {
+		return 0
+	}
+	return int64(data.Bytes) - m.downloadOf(data).bytes.Load()
 }
 
 // Intact implements fetcher.Store. Only the slice writes its files.

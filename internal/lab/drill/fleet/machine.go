@@ -34,7 +34,7 @@ type machine struct {
 	frozen, gone latch.Latch
 	link         *link.Link
 	cores        cores
-	// downloads has a download for each spec.Data.
+	// downloads has a *download for each spec.Data.
 	downloads sync.Map
 	disk      Disk
 
@@ -133,9 +133,11 @@ func (m *machine) run(ctx context.Context, identity *agent.Identity, fresh bool,
 	m.mu.Unlock()
 	m.cores.waited(time.Now()) // an earlier spell's wait is over
 
+	toMirror := s.mirrorTransport()
+	defer toMirror.CloseIdleConnections()
 	var err error
 	connected := make(chan struct{})
-	s.agent, err = agent.New(*identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Data: m, Saved: &m.disk, Fresh: fresh, Hooks: agent.Hooks{
+	s.agent, err = agent.New(*identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Data: m, Saved: &m.disk, Fresh: fresh, MirrorTransport: toMirror, Hooks: agent.Hooks{
 		WrapConn: func(conn net.Conn) net.Conn { return &freezable{m.link.Carry(conn), s} },
 		Online: func() {
 			if !s.wasOnline {
@@ -146,7 +148,7 @@ func (m *machine) run(ctx context.Context, identity *agent.Identity, fresh bool,
 			}
 		},
 		Granted: s.recordRead, Unread: m.recordUnread, Reporting: m.noteReports, Acknowledged: m.recordReports,
-		Busy: m.cores.occupy, Attempt: m.attempt, Each: m.each, Piece: m.piece, Sent: s.sent,
+		Busy: m.cores.occupy, Attempt: m.attempt, Each: m.each, Piece: m.piece, Sent: s.sent, Fetched: m.slice.noteFetched,
 		Messages: func(count int) { m.slice.messages.Add(int64(count)) },
 	}})
 	if err != nil {

@@ -5,6 +5,7 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"capline/internal/lab/drill/history"
@@ -30,6 +31,7 @@ type order struct {
 	Paces  map[ident.Job]pace
 	Enroll []recruit
 	Change *change
+	Data   *DataOffer
 	// Stop ends every machine, and asks for the last of their records.
 	Stop bool
 }
@@ -52,6 +54,7 @@ type conduct struct {
 	On, Off                    time.Duration
 	Lie, Fail, Abandon, Replay float64
 	Collude, AtOnce            bool
+	HasData                    []string
 }
 
 type pace struct {
@@ -110,8 +113,13 @@ type Tally struct {
 	Bytes int64
 	// Busy is the time that cores have spent on tasks, once those are over.
 	Busy time.Duration
+	// So many bytes of jobs' data have come from each source, the first at FirstFetchNs by the fleet's clock.
+	DataFromPlacers, DataFromMirror, FirstFetchNs int64
 }
 
 func (t *Tally) add(more Tally) {
-	*t = Tally{t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Messages + more.Messages, t.Bytes + more.Bytes, t.Busy + more.Busy}
+	*t = Tally{
+		t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Messages + more.Messages, t.Bytes + more.Bytes, t.Busy + more.Busy,
+		t.DataFromPlacers + more.DataFromPlacers, t.DataFromMirror + more.DataFromMirror, cmp.Or(min(t.FirstFetchNs, more.FirstFetchNs), t.FirstFetchNs, more.FirstFetchNs),
+	}
 }

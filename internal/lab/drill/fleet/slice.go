@@ -97,6 +97,7 @@ func newSlice(setup setup) *slice {
 	s := &slice{setup: setup, machines: map[uint32]*machine{}, lies: map[liedOn]uint64{}, arriving: make(chan struct{}, setup.Arrivals)}
 	s.jobs.Store(&map[ident.Job]*jobLog{})
 	s.data.files = map[spec.Data]*dataFile{}
+	s.data.offer.Store(new(DataOffer))
 	if setup.Throttle {
 		s.throttle = make(chan struct{}, runtime.GOMAXPROCS(0))
 	}
@@ -136,6 +137,9 @@ func (s *slice) obey(ctx context.Context, next order, running *sync.WaitGroup) {
 		}
 		s.jobs.Store(&jobs)
 	}
+	if next.Data != nil {
+		s.data.offer.Store(next.Data)
+	}
 	for _, r := range next.Enroll {
 		m := s.machines[r.Index]
 		if m == nil {
@@ -160,7 +164,10 @@ func (s *slice) complain(err error) {
 }
 
 func (s *slice) gather(last bool) news {
-	report := news{Last: last, Tally: Tally{s.ready.Load(), s.requests.Load(), s.tasks.Load(), s.messages.Load(), s.bytes.Load(), time.Duration(s.busy.Load())}}
+	report := news{Last: last, Tally: Tally{
+		s.ready.Load(), s.requests.Load(), s.tasks.Load(), s.messages.Load(), s.bytes.Load(), time.Duration(s.busy.Load()),
+		s.data.fromPlacers.Load(), s.data.fromMirror.Load(), s.data.firstNs.Load(),
+	}}
 	if problem := s.problem.Load(); problem != nil {
 		report.Problem = *problem
 	}

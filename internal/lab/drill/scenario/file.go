@@ -34,6 +34,8 @@ type Cluster struct {
 	CacheMiB int64 `json:"cache_mib,omitempty"`
 	// LedgerMiB is the memory that each ledger is given, and must stay within. Zero leaves it the host's.
 	LedgerMiB int64 `json:"ledger_mib,omitempty"`
+	// Mirror has the drill serve jobs' data over HTTPS, and tell the cluster so.
+	Mirror bool `json:"mirror,omitempty"`
 	// StoreMs, if set, puts the blobs behind an S3 interface that takes so long to answer.
 	StoreMs *float64 `json:"store_ms,omitempty"`
 }
@@ -60,6 +62,8 @@ type OwnerClass struct {
 	// DownMbit and UpMbit are nil for no limit.
 	DownMbit *Range `json:"down_mbit,omitempty"`
 	UpMbit   *Range `json:"up_mbit,omitempty"`
+	// HasData names the jobs' Data that these machines start with.
+	HasData []string `json:"has_data,omitempty"`
 	// JoinAt is nil for a class that enrolls before the start.
 	JoinAt *Moment `json:"join_at,omitempty"`
 	// AtOnce has all the machines enroll together, and not a few hundred at a time.
@@ -91,6 +95,7 @@ type JobClass struct {
 	SlowShare    float64 `json:"slow_share,omitempty"`
 	SlowMs       Range   `json:"slow_ms,omitzero"`
 	DataMB       float64 `json:"data_mb,omitempty"`
+	Data         string  `json:"data,omitempty"` // names a file that classes share
 	ResultBytes  Range   `json:"result_bytes,omitzero"`
 	Checks       uint32  `json:"checks"`
 	Weight       float64 `json:"weight"`

@@ -67,15 +67,23 @@ func (f *File) Validate() error {
 	c.between("deadline_s", Exactly(float64(f.Deadline)), 0.001, maxSeconds)
 	c.unless(len(f.Jobs) > 0, "jobs needs at least one class")
 
+	dataMB := map[string]float64{}
+	for _, class := range f.Jobs {
+		dataMB[class.Data] = class.DataMB
+	}
 	classes, customers := map[string]bool{}, map[string]bool{}
 	for i, class := range f.Fleet {
 		c.where = fmt.Sprintf("fleet[%d]: ", i)
 		c.name(class.Name, classes)
+		for _, name := range class.HasData {
+			c.unless(name != "" && dataMB[name] > 0, "has_data names %q, which is no job's data", name)
+		}
 		class.validate(&c)
 	}
 	for i, class := range f.Jobs {
 		c.where = fmt.Sprintf("jobs[%d]: ", i)
 		c.name(class.Name, customers)
+		c.unless(class.Data == "" || class.DataMB > 0 && class.DataMB == dataMB[class.Data], "every class with the data %q needs the same data_mb", class.Data)
 		class.validate(&c)
 	}
 	for i, event := range f.Events {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"path"
 	"path/filepath"
@@ -71,6 +72,8 @@ type Stage struct {
 	invitations []string
 	children    []*child
 	closing     chan struct{}
+	// mirror is nil unless the drill has one.
+	mirror *httptest.Server
 }
 
 // Fits reports why a drill cannot run with these options, before anything is started.
@@ -85,6 +88,12 @@ func Fits(cast *scenario.Cast, options Options) error {
 	}
 	if cast.Cluster.StoreMs != nil && options.Blobs != "" {
 		return errors.New("store_ms gives the drill a blob store of its own: take it out, or leave out --blobs")
+	}
+	if cast.Cluster.Mirror && options.Attach+options.Listen != "" {
+		return errors.New("the drill's mirror serves only its own cluster and fleet, on this host: take cluster.mirror out")
+	}
+	if options.Listen != "" && slices.ContainsFunc(cast.Fleet, func(class scenario.OwnerClass) bool { return len(class.HasData) > 0 }) {
+		return errors.New("only machines on this host can start with data: take has_data out")
 	}
 	if options.Listen != "" {
 		return nil
@@ -274,6 +283,9 @@ func (s *Stage) Close() {
 			p.Kill()
 		}
 		s.Cluster.Stop()
+	}
+	if s.mirror != nil {
+		s.mirror.Close()
 	}
 	if s.Network != nil {
 		s.Network.Close()

@@ -1,0 +1,90 @@
+// Package mirror copies jobs' shared data from the blob store to a folder, for any HTTPS server to serve.
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/safefile"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+)
+
+const blobsAtOnce = 8
+
+// Filled says what Fill did. Files and Removed count jobs' files of data, and not their parts.
+type Filled struct {
+	Files       int   `json:"files"`
+	CopiedBytes int64 `json:"copied_bytes"`
+	Removed     int   `json:"removed"`
+}
+
+// Fill gives a folder the data that jobs use, and removes that which none does. It goes on past a blob that fails.
+// It touches only subfolders that are named by a hash.
+func Fill(ctx context.Context, store blob.Store, dir string) (done Filled, failures error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return done, err
+	}
+	used := map[ident.Hash]bool{}
+	for shared, err := range pack.Copies(ctx, store) {
+		if err != nil {
+			return done, err
+		}
+		copied, err := fillOne(ctx, store, shared, dir)
+		used[shared.Index], failures = true, errors.Join(failures, err)
+		done.Files, done.CopiedBytes = len(used), done.CopiedBytes+copied
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		var index ident.Hash
+		if entry.IsDir() && index.UnmarshalText([]byte(entry.Name())) == nil && !used[index] {
+			failures = errors.Join(failures, os.RemoveAll(filepath.Join(dir, entry.Name())))
+			done.Removed++
+		}
+	}
+	return done, errors.Join(failures, err)
+}
+
+func fillOne(ctx context.Context, store blob.Store, shared pack.Copy, dir string) (bytes int64, failure error) {
+	if err := os.MkdirAll(filepath.Join(dir, shared.Index.String()), 0o755); err != nil {
+		return 0, err
+	}
+	var copied atomic.Int64
+	var copying errgroup.Group
+	copying.SetLimit(blobsAtOnce)
+	for info, err := range store.List(ctx, shared.Folder()) {
+		var hash ident.Hash
+		if failure = err; err != nil || hash.UnmarshalText([]byte(path.Base(info.Key))) != nil {
+			continue
+		}
+		file := filepath.Join(dir, pack.MirrorPath(shared.Index, hash))
+		if there, err := os.Stat(file); err == nil && there.Size() == info.Size && there.Mode()&0o004 != 0 {
+			continue
+		}
+		copying.Go(func() error {
+			content, err := pack.DataHome{Copy: shared}.Read(ctx, store, pack.DataParts, hash)
+			if err == nil && sha256.Sum256(content) != hash {
+				err = pack.ErrWrongData
+			}
+			if err == nil {
+				err = safefile.Write(file, content)
+			}
+			if err != nil {
+				return fmt.Errorf("blob %s: %w", info.Key, err)
+			}
+			copied.Add(info.Size)
+			return os.Chmod(file, 0o644) // A web server runs as another user.
+		})
+	}
+	failure = errors.Join(failure, copying.Wait())
+	return copied.Load(), failure
+}

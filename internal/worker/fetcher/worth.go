@@ -1,0 +1,99 @@
+package fetcher
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
+	"capline/internal/worker/datacache"
+	"capline/internal/worker/loop"
+)
+
+// Data that its jobs can do without is fetched only if it would arrive while they have work left.
+// The shards say how long that is, and only the machine knows its link.
+
+const (
+	// hopedSpeed, a gigabit, is that of a link until it has been timed for timedAfter.
+	hopedSpeed = 125e6
+	timedAfter = 5 * time.Second
+	// speedLasts is how long a timing is believed.
+	speedLasts = 15 * time.Minute
+)
+
+var errNotWorth = errors.New("its jobs would end before it had come")
+
+// A speed is the bytes a second at which data last came.
+type speed struct {
+	perSecond float64
+	until     loop.Moment
+}
+
+// isWorth reports whether to fetch so many more bytes of a file.
+func (f *Fetcher) isWorth(file *dataFile, bytes int64) bool {
+	perSecond := hopedSpeed
+	if f.loop.Now() < f.speed.until {
+		perSecond = f.speed.perSecond
+	}
+	if f.config.Rate > 0 {
+		perSecond = min(perSecond, float64(f.config.Rate))
+	}
+	return !file.Optional || float64(bytes) <= perSecond*60*float64(file.Minutes) || f.readsData(file.Data)
+}
+
+// awaitWorth returns false if ctx ends first.
+func (f *Fetcher) awaitWorth(ctx context.Context, file *dataFile, data spec.Data) (worth bool) {
+	for !worth && ctx.Err() == nil {
+		lacking := f.config.Store.Lacks(data)
+		hurried, hurry := context.WithCancel(ctx)
+		f.loop.Change(func() {
+			worth = f.isWorth(file, lacking)
+			file.hurry, file.putOff = hurry, !worth
+		})
+		if !worth {
+			sleep.For(hurried, speedLasts)
+		}
+		hurry()
+	}
+	return worth
+}
+
+// A transfer is one try to make a file whole. The loop's lock guards it.
+type transfer struct {
+	fetcher *Fetcher
+	file    *dataFile
+	data    spec.Data
+	// So many bytes of parts have arrived since the index did.
+	arrived int64
+	since   loop.Moment
+}
+
+// get implements datacache.Get.
+func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+	f, worth := t.fetcher, false
+	lacking := f.config.Store.Lacks(t.data)
+	f.loop.Change(func() { t.file.checking, worth = false, f.isWorth(t.file, lacking) })
+	if !worth {
+		return nil, errNotWorth
+	}
+	part, err := f.fetchPart(ctx, t.file, kind, hash)
+	if err != nil {
+		return nil, err
+	}
+	f.loop.Change(func() {
+		now := f.loop.Now()
+		if kind == pack.DataIndexes {
+			t.since = now
+			return
+		}
+		t.arrived += int64(len(part))
+		if took := now - t.since; took >= timedAfter {
+			const onTheWay = (datacache.PartsAtOnce - 1) * spec.DataPartBytes // These may be all but there.
+			f.speed = speed{float64(t.arrived+onTheWay) / took.Seconds(), now + speedLasts}
+		}
+	})
+	return part, nil
+}
