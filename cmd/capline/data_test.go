@@ -30,6 +30,12 @@ func (w worker) dataFiles() (paths []string, bytes int64) {
 	return paths, bytes
 }
 
+// sharedBlobs lists the indexes and parts of shared data in a cluster's store.
+func (p person) sharedBlobs() []string {
+	blobs, _ := filepath.Glob(filepath.Join(p.home, "cluster", "blobs", "jobs", "data", "copies", "*", "*", "*"))
+	return blobs
+}
+
 func (w *worker) crashAndStart(flags ...string) {
 	w.kill()
 	w.wait()
@@ -90,12 +96,9 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	if p.ok("results", "third") != p.ok("results", "second") {
 		t.Error("a rerun did not keep the data")
 	}
-	stored := func() int {
-		parts, _ := filepath.Glob(filepath.Join(p.home, "cluster", "blobs", "jobs", "*", "data-parts", "*"))
-		return len(parts)
-	}
+	stored := func() int { return len(p.sharedBlobs()) }
 	before := stored()
-	if p.ok("delete", "first", "--with-reruns", "--yes"); before != 3*3 || stored() > 0 {
+	if p.ok("delete", "first", "--with-reruns", "--yes"); before != 2*(1+3) || stored() > 0 {
 		t.Errorf("the store had %d parts, and %d after the jobs were deleted", before, stored())
 	}
 	workers[3].ok("worker", "leave")
@@ -132,7 +135,7 @@ func TestDataThatCannotBeUsedIsRefusedByName(t *testing.T) {
 	huge := fileOf(t, "huge", "")
 	p.exits(2, "is empty", "try", mail, "--function", unread, "--data", huge)
 	must(t, os.Truncate(huge, spec.MaxDataBytes+1))
-	p.exits(2, "at most 1.0 GiB", "try", mail, "--function", unread, "--data", huge)
+	p.exits(2, "at most 32 GiB", "try", mail, "--function", unread, "--data", huge)
 	p.exits(2, "at most 1.0 GiB", "try", mail, "--function", unread, "--data", mail)
 	p.exits(2, "--data needs --function", "try", mail, "--data", unread)
 	p.exits(2, "calls read_data", "try", mail, "--function", unread, "--data", unread)

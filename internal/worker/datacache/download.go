@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +15,7 @@ import (
 // PartsAtOnce keep a gigabit link busy across a round trip of 100 ms.
 const PartsAtOnce = 4
 
-// Download gets and puts each part whose hash in held is not the index's, and then corrects held. It puts one part at a time.
+// Download gets and puts each part whose hash in held is not the index's, and then corrects held. It puts them in order, so a file's size tells how far it has come.
 func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put func(part []byte, offset int64) error) error {
 	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(d.Index))
 	if err != nil {
@@ -26,7 +25,8 @@ func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put fu
 	if err != nil {
 		return err
 	}
-	var putting sync.Mutex
+	last := make(chan struct{})
+	close(last)
 	// A failure starts no more parts, and lets those that are on their way arrive.
 	parts, sound := errgroup.WithContext(ctx)
 	parts.SetLimit(PartsAtOnce)
@@ -34,7 +34,13 @@ func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put fu
 		if held[number] == hash && hash != (ident.Hash{}) {
 			continue
 		}
+		before, done := last, make(chan struct{})
+		last = done
 		parts.Go(func() error {
+			defer func() {
+				<-before
+				close(done)
+			}()
 			if sound.Err() != nil {
 				return nil //nolint:nilerr // The first failure is the one to report.
 			}
@@ -45,8 +51,7 @@ func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put fu
 			} else if int64(len(part)) != size {
 				return fmt.Errorf("%w: part %d has %d bytes", pack.ErrWrongData, number, len(part))
 			}
-			putting.Lock()
-			defer putting.Unlock()
+			<-before
 			if err = put(part, offset); err == nil {
 				held[number] = hash
 			}
