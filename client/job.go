@@ -38,7 +38,7 @@ func Percent(percent float64) Share { return jobdir.Percent(percent) }
 // InputOf returns the Input of groups that are in memory.
 func InputOf(groups [][]Document) Input { return jobdir.InputOf(groups) }
 
-// OpenData reads a file of up to 1 GiB, to pin it by its hash. A job keeps a copy of it in its folder.
+// OpenData reads a file of up to 32 GiB, to pin it by its hash. A job keeps a copy of it in its folder.
 func OpenData(path string) (Data, error) {
 	data, err := function.OpenData(path)
 	if err != nil {

@@ -136,7 +136,7 @@ func TestDataThatCannotBeUsedIsRefusedByName(t *testing.T) {
 	p.exits(2, "is empty", "try", mail, "--function", unread, "--data", huge)
 	must(t, os.Truncate(huge, spec.MaxDataBytes+1))
 	p.exits(2, "at most 32 GiB", "try", mail, "--function", unread, "--data", huge)
-	p.exits(2, "at most 1.0 GiB", "try", mail, "--function", unread, "--data", mail)
+	p.exits(2, "at most 32 GiB", "try", mail, "--function", unread, "--data", mail)
 	p.exits(2, "--data needs --function", "try", mail, "--data", unread)
 	p.exits(2, "calls read_data", "try", mail, "--function", unread, "--data", unread)
 }

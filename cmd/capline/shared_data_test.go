@@ -42,8 +42,8 @@ func TestCustomersShareOneCopyOfDataWhichGoesWithItsLastJob(t *testing.T) {
 	p.addWorkers("owner", 2)
 	bob.ok("results", bobs, "--wait")
 
-	p.ok("quota", "bob", "--stored", "12MiB")
-	bob.exits(3, "your quota", bob.submitArgs(3, weights)...)
+	p.ok("customers", "quota", "bob", "--stored", "12MiB")
+	bob.exits(6, "your quota", bob.submitArgs(3, weights)...)
 }
 
 func TestWorkersTakeDataFromAMirrorThatFollowsTheStore(t *testing.T) {

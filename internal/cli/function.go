@@ -32,7 +32,7 @@ func (f *functionFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&f.model, "model", "", "a `FILE` from \"python -m capline convert\"; every volunteer can read it, and it is not under the cap")
 	flags.StringVar(&f.params, "params", "", "a `FILE` of parameters, such as a prompt and labels; it is sealed, and every owner who gets a task reads it")
 	flags.StringVar(&f.path, "function", "", "a WASI module (`FILE.wasm`) to run in place of the built-in classifier")
-	flags.StringVar(&f.data, "data", "", "a `FILE` of up to 1 GiB that the module reads, such as weights; every volunteer can read it, and it is not under the cap")
+	flags.StringVar(&f.data, "data", "", "a `FILE` of up to 32 GiB that the module reads, such as weights; every volunteer can read it, and it is not under the cap")
 	flags.Var((*positive)(&f.cost), "cost", "multiplies the built-in classifier's work")
 	flags.Var((*positive)(&f.memoryMiB), "function-memory", "`MiB` of memory that the module may use on one group")
 	flags.DurationVar(&f.timeLimit, "function-time", spec.DefaultSeconds*time.Second, "time that the module may take on one group")

@@ -41,7 +41,7 @@ func TestTwoOwnersWhoHaveTheDataFirstShareNoMoreGroupsForIt(t *testing.T) {
 		fetched(pair...)
 		have, readers := 0, map[ident.Task]int{}
 		f.granted = func(m *machine, g *kernel.Grant) {
-			if m.data == nil || have < 100 {
+			if m.data == nil || have < 89 {
 				t.Fatalf("a grant with %d of the others ready, to a machine that has %v", have, m.data)
 			}
 			if task := g.Held().Task; m.hasty && !task.IsCombine() {
@@ -53,7 +53,7 @@ func TestTwoOwnersWhoHaveTheDataFirstShareNoMoreGroupsForIt(t *testing.T) {
 		j := f.submit(withData(terms(groups, 2*limit)))
 		for ; have < len(others) && !j.Ended(); f.runFor(3 * time.Second) {
 			if have == 50 {
-				if s := f.status(j); s.State != job.Running || !strings.Contains(s.Reason, " owners have it, and dealing starts at 102") {
+				if s := f.status(j); s.State != job.Running || !strings.Contains(s.Reason, " owners have it, and dealing starts at 91") {
 					t.Errorf("it is %s: %s", s.State, s.Reason)
 				}
 				f.failOver()
@@ -103,7 +103,7 @@ func TestOwnersWhoDeclineDataAreNotWaitedForAndThoseWhoNeverFetchItOnlyForAWhile
 			t.Parallel()
 			f := newFleet(t, 1)
 			f.step = 100 * time.Millisecond
-			fetched(f.enroll(12, 1)...)
+			fetched(f.enroll(11, 1)...)
 			for _, m := range f.enroll(20, 1) {
 				if name == "decline" {
 					m.declined = []spec.DataID{weights.ID()}
@@ -223,5 +223,55 @@ func TestCustomersTakeTurnsInTheListOfData(t *testing.T) {
 	needs := f.p.Offer().Needs
 	if len(needs) > exchange.MaxData || !slices.ContainsFunc(needs, func(need wire.Need) bool { return need.Job == last.Order().ID }) {
 		t.Errorf("the second customer's job is not among the %d needs", len(needs))
+	}
+}
+
+func TestAJobThatThoseWithItsDataCanFinishStartsAtOnceAndHasOthersFetchOnlyForLongWork(t *testing.T) {
+	t.Parallel()
+	for groups, isLong := range map[uint32]bool{100: false, 6000: true} {
+		f := newFleet(t, 1)
+		f.step = 100 * time.Millisecond
+		f.takes(time.Second, 4*time.Second)
+		fetched(f.enroll(100, 1)...)
+		f.enroll(200, 1)
+		j, minutes := f.submit(withData(terms(groups, groups/10))), uint16(0)
+		for f.runFor(time.Second); !j.Ended() && f.now < time.Minute+time.Duration(groups)*time.Second/5; f.runFor(time.Second) {
+			for _, need := range f.p.Offer().Needs {
+				if minutes = max(minutes, need.Minutes); !need.Optional {
+					t.Fatalf("after %v a job of %d groups has every machine fetch", f.now, groups)
+				}
+			}
+		}
+		if !j.Ended() || minutes > 0 != isLong || minutes > 16 || j.Limit() != groups/20 {
+			t.Errorf("%d groups: ended %v, under a limit of %d, and worth %d minutes", groups, j.Ended(), j.Limit(), minutes)
+		}
+	}
+}
+
+func TestAJobHasOthersFetchItsDataIfThoseWhoHaveItAreTooFewOrDoNoWork(t *testing.T) {
+	t.Parallel()
+	for _, holders := range []int{90, 100} {
+		f := newFleet(t, 1)
+		f.step = 100 * time.Millisecond
+		f.takes(time.Second, 4*time.Second)
+		warm, cold := f.enroll(holders, 1), f.enroll(200, 1)
+		fetched(warm...)
+		f.misbehave(warm[:40], 1, onGroups(func(uint32) bool { return true }, failWith(exchange.TimeLimit)))
+		j := f.submit(withData(terms(100, 10)))
+		for f.runFor(time.Second); f.p.Offer().Needs[0].Optional; f.runFor(time.Second) {
+			if f.now > time.Minute {
+				t.Fatalf("with %d owners who have the data, no others are asked to fetch it", holders)
+			}
+		}
+		if j.Counts().Grants > 0 != (holders == 100) || j.Limit() != 5 {
+			t.Errorf("%d owners got %d grants, under a limit of %d", holders, j.Counts().Grants, j.Limit())
+		}
+		fetched(cold...)
+		for _, m := range warm {
+			m.behave = nil
+		}
+		if f.finish(j, 5*time.Minute); j.Limit() != 5 {
+			t.Errorf("it ended under a limit of %d", j.Limit())
+		}
 	}
 }

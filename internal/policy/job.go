@@ -20,10 +20,12 @@ type liveJob struct {
 	order job.Order
 	terms *job.Terms
 	// memoryMiB is what a machine needs for the function and a group of the usual size.
-	memoryMiB    uint64
-	dataID       spec.DataID
-	note         job.Note
-	notedSamples int
+	memoryMiB uint64
+	// holdersSuffice is set while the owners who have its data could finish it. The others may then never fetch that.
+	holdersSuffice bool
+	dataID         spec.DataID
+	note           job.Note
+	notedSamples   int
 	// scaledTo is one more than the last share of the limit that this leader gave the kernel.
 	scaledTo uint32
 	// starved is set while owners who may take its work have not asked for long, and until signsUntil it wants to hear from its few owners.

@@ -176,9 +176,10 @@ func (m *machine) timeFor(j *liveJob, worked, leastSize time.Duration) time.Dura
 // fits reports whether a machine can run a job's tasks. Every way of dealing asks this.
 func (m *machine) fits(j *liveJob) bool { return m.willFit(j) && m.hasDataOf(j) }
 
-// willFit reports whether it can once it has fetched the job's data.
+// willFit reports whether it can once it has fetched the job's data, if it is sure to. A stranger may have that.
 func (m *machine) willFit(j *liveJob) bool {
-	return (!m.noModules || j.terms.Function.IsBuiltIn()) && m.isEquippedFor(j) && !slices.Contains(m.declined, j.dataID)
+	return (!m.noModules || j.terms.Function.IsBuiltIn()) && m.isEquippedFor(j) && !slices.Contains(m.declined, j.dataID) &&
+		(!j.holdersSuffice || m.enrollment == 0 || m.hasDataOf(j))
 }
 
 // isEquippedFor goes by what does not change from job to job: its memory and its abilities.

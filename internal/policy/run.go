@@ -95,7 +95,7 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.dataWait.isInVain() || r.lots.inStage[untakeable] > 0),
 		r.needsRoll())
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
-	widened = r.window.resize() || r.dataWait.count(r.fleet, r.liveJob)
+	widened = r.window.resize() || r.dataWait.count(r)
 	switch {
 	case !dealing:
 		effort = 0

@@ -42,7 +42,7 @@ func (s *stall) check(quiet bool) {
 	}
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
-	nobodyMay := quiet && s.lacksTakers()
+	nobodyMay := quiet && !j.holdersSuffice && s.lacksTakers()
 	// A placer's word of delay may explain why owners do not ask, but not why those who do keep their tasks.
 	idle := nobodyMay || quiet && j.awaited == 0 && (!f.isCrowded() || s.allWhoCouldHelp(s.keepsWork))
 	if s.stands, j.starved = false, false; !idle || nobodyMay && s.budget.goLean() {

@@ -28,10 +28,8 @@ func OpenData(path string) (DataFile, error) {
 	switch info, err := os.Stat(path); {
 	case err != nil:
 		return DataFile{}, err
-	case !info.Mode().IsRegular():
-		return DataFile{}, fmt.Errorf("%s is not a file", path)
-	case info.Size() > spec.MaxDataBytes:
-		return DataFile{}, fmt.Errorf("%s has %s bytes, and a function's data may have at most %s", path, humanize.Comma(info.Size()), humanize.IBytes(spec.MaxDataBytes))
+	case !info.Mode().IsRegular() || info.Size() > spec.MaxDataBytes:
+		return DataFile{}, fmt.Errorf("%s is not a file of at most %s", path, humanize.IBytes(spec.MaxDataBytes))
 	case info.Size() == 0:
 		return DataFile{}, fmt.Errorf("%s is empty", path)
 	}
