@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/escrow"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 )
@@ -13,7 +14,7 @@ import (
 // openEscrow gives the copies connections of their own, so that a large one delays no other call between ledgers.
 func (n *node) openEscrow() (err error) {
 	n.escrow, err = escrow.Open(escrow.Config{
-		Store: &n.writes, Folders: archive.Irreplaceable, Dir: n.config.CopiesDir(), Logger: n.log,
+		Store: &n.writes, Folders: archive.Irreplaceable, Bulk: job.SegmentsFolder, Dir: n.config.CopiesDir(), Logger: n.log,
 		Node: n.config.Node, Client: n.credential.Client().HTTP(pki.Ledger),
 		Ledgers: func() []layout.Node { return n.mesh.Layout().Nodes },
 		Unwanted: func(ctx context.Context, keys []string) ([]string, error) {

@@ -12,7 +12,7 @@ import (
 
 // BenchmarkCopiesAtOnce times small copies that arrive together, as in a burst of submits. Watch the system time too.
 func BenchmarkCopiesAtOnce(b *testing.B) {
-	s := must.Get(openShelf(b.TempDir(), slog.Default()))
+	s := must.Get(openShelf(b.TempDir(), "", slog.Default()))
 	var copies atomic.Int64
 	b.SetParallelism(4)
 	b.RunParallel(func(pb *testing.PB) {

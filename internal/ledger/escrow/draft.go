@@ -16,7 +16,15 @@ import (
 )
 
 // A copy leaves as much of the disk free as it takes, up to mostSpared, since a ledger whose log finds no room stops.
-const mostSpared = 1 << 30
+// Bulk copies count as one, or many small ones would fill any disk. They leave more, so that the others still find room.
+const mostSpared, mostSparedByBulk int64 = 1 << 30, 4 << 30
+
+func (s *shelf) toSpare(key string, size int64) int64 {
+	if s.bulk.has(key) {
+		return min(s.bulkBytes.Load()+size, mostSparedByBulk)
+	}
+	return min(size, mostSpared)
+}
 
 // A draft is a copy that counts for nothing until it is committed.
 type draft struct {
@@ -67,7 +75,7 @@ func (s *shelf) draft(ctx context.Context, key string, r io.Reader) (*draft, err
 }
 
 func (d *draft) Write(p []byte) (n int, _ error) {
-	if free, err := d.shelf.freeBytes(d.shelf.dir); err == nil && free-int64(len(p)) < min(d.Size+int64(len(p)), mostSpared) {
+	if free, err := d.shelf.freeBytes(d.shelf.dir); err == nil && free-int64(len(p)) < d.shelf.toSpare(d.Key, d.Size+int64(len(p))) {
 		d.refusal = fmt.Errorf("the disk of %s has only %d bytes free", d.shelf.dir, free)
 	} else {
 		n, d.refusal = d.file.WriteAt(p, d.offset+d.Size)
@@ -105,6 +113,7 @@ func (d *draft) commit() (err error) {
 		if s.items[d.Key] == nil {
 			s.items[d.Key] = new(item)
 		}
+		s.count(d.Key, d.Size-s.items[d.Key].Size)
 		s.items[d.Key].label, s.items[d.Key].written = d.label, time.Now()
 	}
 	s.mu.Unlock()

@@ -39,6 +39,8 @@ type Config struct {
 	Store blob.Store
 	// Folders are the prefixes, each with its final slash, whose blobs are copied. They hold no cells.
 	Folders []string
+	// Bulk is a folder within those, whose blobs may come faster than any disk could keep them for Hold. It may be empty.
+	Bulk string
 	// Dir is for this ledger's copies alone.
 	Dir string
 
@@ -68,7 +70,7 @@ type Store struct {
 
 // Open takes up the copies that are on the disk. It makes no request.
 func Open(config Config) (*Store, error) {
-	shelf, err := openShelf(config.Dir, config.Logger)
+	shelf, err := openShelf(config.Dir, scope(config.Bulk), config.Logger)
 	if err != nil {
 		return nil, fmt.Errorf("cannot open this ledger's copies of recent blobs: %w", err)
 	}

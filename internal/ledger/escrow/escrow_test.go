@@ -112,7 +112,7 @@ func play(t *testing.T, ledgers int, story func(s *site, writer *Store)) {
 func (l *ledger) start() {
 	s := l.site
 	store := must.Get(Open(Config{
-		Store: counted{s.store, l}, Folders: []string{"kept/"}, Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
+		Store: counted{s.store, l}, Folders: []string{"kept/"}, Bulk: "kept/bulk/", Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
 		Ledgers: func() []layout.Node { return *s.nodes.Load() }, Unwanted: s.unwanted, Logger: slog.New(slog.DiscardHandler),
 	}))
 	ctx, cancel := context.WithCancel(s.Context())

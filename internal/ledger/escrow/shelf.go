@@ -61,6 +61,9 @@ type shelf struct {
 	dir       string
 	freeBytes func(dir string) (int64, error)
 	refused   atomic.Pointer[refusal]
+	// bulkBytes sums up the items within bulk.
+	bulk      scope
+	bulkBytes atomic.Int64
 
 	// creating lets one draft be made at a time. The system does no more in one folder, and its waiters spin.
 	creating sync.Mutex
@@ -69,8 +72,8 @@ type shelf struct {
 	items map[string]*item
 }
 
-func openShelf(dir string, log *slog.Logger) (*shelf, error) {
-	s := &shelf{dir: dir, freeBytes: safefile.FreeBytes, items: map[string]*item{}}
+func openShelf(dir string, bulk scope, log *slog.Logger) (*shelf, error) {
+	s := &shelf{dir: dir, bulk: bulk, freeBytes: safefile.FreeBytes, items: map[string]*item{}}
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -85,6 +88,7 @@ func openShelf(dir string, log *slog.Logger) (*shelf, error) {
 		case err == nil && path == s.path(l.Key):
 			// The store may have lost its power together with this ledger.
 			s.items[l.Key] = &item{label: l, written: time.Now(), due: bySize}
+			s.count(l.Key, l.Size)
 			continue
 		case err == nil || errors.Is(err, errDamagedCopy):
 			log.Warn("removing a damaged copy of a recent blob", "file", path)
@@ -175,6 +179,13 @@ func (s *shelf) remove(it *item) {
 	}
 	if err := os.Remove(s.path(it.Key)); err == nil || errors.Is(err, os.ErrNotExist) {
 		delete(s.items, it.Key)
+		s.count(it.Key, -it.Size)
+	}
+}
+
+func (s *shelf) count(key string, bytes int64) {
+	if s.bulk.has(key) {
+		s.bulkBytes.Add(bytes)
 	}
 }
 

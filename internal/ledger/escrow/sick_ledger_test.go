@@ -146,3 +146,37 @@ func TestADiskThatRefusesCopiesIsNamedUntilItTakesThemAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodOfSmallBlobsLeavesRoomForTheLogAndForOtherCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const disk = 20_000
+		s, segment := newSite(t, 3), strings.Repeat("x", 1000)
+		freeBytes := func(dir string) (int64, error) {
+			free := int64(disk)
+			files, _ := os.ReadDir(dir)
+			for _, file := range files {
+				if info, err := file.Info(); err == nil {
+					free -= info.Size()
+				}
+			}
+			return free, nil
+		}
+		for _, l := range s.ledgers {
+			l.running.Load().shelf.freeBytes = freeBytes
+		}
+		leader := s.ledgers[0].running.Load()
+		for i := 0; leader.Put(t.Context(), fmt.Sprint("kept/bulk/", i), strings.NewReader(segment), int64(len(segment))) == nil; i++ {
+			continue
+		}
+		for _, l := range s.ledgers {
+			if free, _ := freeBytes(l.dir); free < disk/3 {
+				t.Errorf("ledger %d has %d bytes left", l.node.ID, free)
+			}
+		}
+		s.put(leader, key, segment+segment)
+		time.Sleep(Hold + 2*settleEvery)
+		for i := range 8 {
+			s.put(leader, fmt.Sprint("kept/bulk/later", i), segment)
+		}
+	})
+}
