@@ -71,7 +71,7 @@ func (b *ballots) storing(task ident.Task, stub ident.Hash) ballot {
 //
 // Of the owners who make one, the last to come here finds each of the others in the kernel or among the ballots.
 // Its report is proposed only once the records are durable, and so the one that decides, being no earlier, is located.
-func (in *Intake) count(j *kernel.Job, e ident.Enrollment, a *arrival) {
+func (in *Intake) count(k *kernel.Kernel, j *kernel.Job, e ident.Enrollment, a *arrival) {
 	lacking, open := j.Lacking(&kernel.Report{Held: kernel.Held{Task: a.Task}, Faulty: a.Faulty, Sealed: a.Sealed})
 	if !open || !j.Votes(e, a.Task) {
 		return
@@ -79,12 +79,13 @@ func (in *Intake) count(j *kernel.Job, e ident.Enrollment, a *arrival) {
 	in.ballots.prune(j)
 	stub := ident.Hash(sha256.Sum256(a.Sealed))
 	own := in.ballots.cast(a.Task, e, stub)
+	var owners []ident.Enrollment
 	for _, b := range in.ballots.byTask[a.Task] {
-		if b.stub == stub && j.Votes(b.enrollment, a.Task) {
-			lacking--
+		if owner := k.Owner(b.enrollment); b.stub == stub && j.Votes(owner, a.Task) && !slices.Contains(owners, owner) {
+			owners = append(owners, owner)
 		}
 	}
-	if a.segment = in.ballots.storing(a.Task, stub).segment; a.segment != nil || lacking > 0 || own == nil {
+	if a.segment = in.ballots.storing(a.Task, stub).segment; a.segment != nil || len(owners) < lacking || own == nil {
 		return
 	}
 	switch {

@@ -14,6 +14,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -28,6 +29,8 @@ type rig struct {
 	*Intake
 	kernel kernel.Kernel
 	end    context.CancelFunc
+	// takenAt is when the last letter gave up its chunks.
+	takenAt time.Time
 }
 
 func (r *rig) Inspect(read func(*kernel.Kernel)) { read(&r.kernel) }
@@ -73,7 +76,7 @@ func (r *rig) spooled() int {
 
 func (r *rig) send(owner int, stub []byte, chunk exchange.Chunk) (heard []exchange.Report, again []exchange.Unfinished) {
 	letter := exchange.Request{Reports: []exchange.Report{{Job: theJob, Task: theTask, Sealed: stub, Chunk: &chunk}}}
-	again = Receive(ident.Machine(owner), ident.Enrollment(owner), &letter, func(ident.Job) *Intake { return r.Intake })
+	again = Receive(ident.Machine(owner), ident.Enrollment(owner), &letter, func(ident.Job) *Intake { return r.Intake }, func() { r.takenAt = time.Now() })
 	return letter.Reports, again
 }
 
@@ -171,6 +174,43 @@ func TestAnUploadLeavesTheDiskIfItStandsStillOrItsJobEnds(t *testing.T) {
 			if end(); before == 0 || r.spooled() > 0 {
 				t.Errorf("the spool went from %d to %d", before, r.spooled())
 			}
+		}
+	})
+}
+
+func TestAMachineWhoseVoteCannotCountGetsNoRoomForAnUpload(t *testing.T) {
+	withRig(t, 2, func(t *testing.T, r *rig) {
+		trickled := exchange.NewStub(nil, []byte("records"))
+		r.send(1, trickled, exchange.Chunk{Bytes: []byte("r")})
+		r.merge()
+		r.propose(2, r.sendWhole(2, "its owner's vote"))
+		if heard, again := r.send(1, trickled, exchange.Chunk{Offset: 1, Bytes: []byte("e")}); len(heard)+len(again)+r.spooled() > 0 {
+			t.Errorf("got %+v and %+v, and the spool has %d", heard, again, r.spooled())
+		}
+	})
+}
+
+// merge makes one owner of the first two.
+func (r *rig) merge() {
+	r.kernel.Apply(kernel.NewEntry(nil).Follow(&feed.Update{From: 1, To: 2, Merges: []roster.Merge{{1, 2}}}), false)
+}
+
+func TestAMergedOwnerCannotHaveALieStored(t *testing.T) {
+	withRig(t, 2, func(t *testing.T, r *rig) {
+		r.sendWhole(1, "a lie")
+		r.merge()
+		if r.sendWhole(2, "a lie"); len(r.blobs()) > 0 {
+			t.Error("it was stored")
+		}
+	})
+}
+
+func TestARefusedChunkTakesNoMemoryWhileItsLetterWaits(t *testing.T) {
+	withRig(t, 2, func(t *testing.T, r *rig) {
+		r.spool.byOwner[1] = ownerSpoolBytes
+		_, again := r.send(1, exchange.NewStub(nil, []byte("records")), exchange.Chunk{Bytes: []byte("rec")})
+		if waited := time.Since(r.takenAt); len(again) != 1 || again[0].Offset != 0 || waited != patience {
+			t.Errorf("got %+v, %v after the chunk was given up", again, waited)
 		}
 	})
 }

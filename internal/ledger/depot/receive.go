@@ -19,6 +19,8 @@ type arrival struct {
 	*exchange.Report
 	intake *Intake
 	state  state
+	// votes tells that its owner's vote could count when it came.
+	votes bool
 	// offset is where an unfinished or refused one goes on.
 	offset int
 	// upload is set if this chunk has completed one.
@@ -30,7 +32,7 @@ type arrival struct {
 type state uint8
 
 const (
-	// unheard reports are on tasks that the machine may not report on.
+	// unheard reports are on tasks that the machine may not report on, or uploads that can no longer count.
 	unheard state = iota
 	unchecked
 	// unfinished ones lack some of their records, and for refused ones the ledger has no room now.
@@ -43,8 +45,8 @@ const (
 
 // Receive takes the chunks out of an authenticated letter, and waits a while for the records that must be stored.
 // It leaves in the letter the reports that may now be proposed, and returns those that the machine must send again.
-// It may keep the chunks' bytes. intakeOf may return nil.
-func Receive(machine ident.Machine, e ident.Enrollment, letter *exchange.Request, intakeOf func(ident.Job) *Intake) (again []exchange.Unfinished) {
+// intakeOf may return nil. Before it waits it calls taken: the chunks' bytes are then dropped, or count as the depot's.
+func Receive(machine ident.Machine, e ident.Enrollment, letter *exchange.Request, intakeOf func(ident.Job) *Intake, taken func()) (again []exchange.Unfinished) {
 	var arrivals []*arrival
 	heard := make([]exchange.Report, 0, len(letter.Reports))
 	for i := range letter.Reports {
@@ -64,11 +66,15 @@ func Receive(machine ident.Machine, e ident.Enrollment, letter *exchange.Request
 		}
 		rest = rest[end:]
 	}
+	for _, a := range arrivals {
+		a.Chunk = nil
+	}
+	taken()
 	late := make(chan struct{})
 	defer time.AfterFunc(patience, func() { close(late) }).Stop()
 	for _, a := range arrivals {
 		a.await(late)
-		switch a.Chunk = nil; a.state {
+		switch a.state {
 		case checked:
 			heard = append(heard, *a.Report)
 		case mismatched:
@@ -116,7 +122,7 @@ func (in *Intake) take(machine ident.Machine, e ident.Enrollment, arrivals []*ar
 	in.shard.Inspect(func(k *kernel.Kernel) {
 		for _, a := range arrivals {
 			if a.state = unheard; mayReport(k, machine, e, a.Report) {
-				a.state = unchecked
+				a.state, a.votes = unchecked, k.Job(in.job).Votes(e, a.Task)
 			}
 		}
 	})
@@ -127,6 +133,11 @@ func (in *Intake) take(machine ident.Machine, e ident.Enrollment, arrivals []*ar
 			a.judge(sha256.Sum256(a.Chunk.Bytes))
 		case a.Chunk.End() == a.length() && in.hasChecked(machine, e, a.Report):
 			a.state = checked
+		case !a.votes: // A machine holds a task until it asks for its list, and so could keep room in the spool for ever.
+			a.state = unheard
+			if u := in.current(machine); u != nil && u.task == a.Task {
+				in.drop(machine, u)
+			}
 		default:
 			in.extend(machine, e, a)
 		}
@@ -137,7 +148,7 @@ func (in *Intake) take(machine ident.Machine, e ident.Enrollment, arrivals []*ar
 		j := k.Job(in.job)
 		for _, a := range arrivals {
 			if a.state == checked && j != nil {
-				in.count(j, e, a)
+				in.count(k, j, e, a)
 			}
 		}
 	})

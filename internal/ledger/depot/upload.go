@@ -132,11 +132,16 @@ func (in *Intake) extend(machine ident.Machine, e ident.Enrollment, a *arrival) 
 	}
 }
 
+// current returns the machine's upload, if it has one.
+func (in *Intake) current(machine ident.Machine) *upload {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.uploads[machine]
+}
+
 // uploadOf returns the machine's upload of a report, which replaces any other of its, or nil if there is no room.
 func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival) *upload {
-	in.mu.Lock()
-	u := in.uploads[machine]
-	in.mu.Unlock()
+	u := in.current(machine)
 	if u != nil && u.isOf(a.Report) {
 		return u
 	} else if u != nil {

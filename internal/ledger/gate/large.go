@@ -15,7 +15,8 @@ import (
 
 // A letter with large results leaves its batch, and goes through the depot on a goroutine of its own before it joins the queue.
 
-// detainedBytes bounds the letters that are doing so. Each counts as at least leastDetained.
+// detainedBytes bounds the letters that are doing so. Each counts as at least leastDetained. Its chunks count only until the
+// depot has taken them, or one owner's machines that wait for room in the spool would keep out everybody's letters.
 const detainedBytes, leastDetained = 128 << 20, 8 << 10
 
 func hasChunks(q *exchange.Request) bool {
@@ -29,13 +30,13 @@ func hasChunks(q *exchange.Request) bool {
 
 // detain copies a turn for the depot, and reports whether there was room.
 func (s *Shard) detain(out *wire.Sender, staged *turn) bool {
-	size := int64(leastDetained)
+	size, chunks := int64(leastDetained), int64(0)
 	for _, report := range staged.Request.Reports {
 		if size += int64(len(report.Sealed)); report.Chunk != nil {
-			size += int64(len(report.Chunk.Bytes))
+			chunks += int64(len(report.Chunk.Bytes))
 		}
 	}
-	if !s.gate.detained.TryAcquire(size) {
+	if !s.gate.detained.TryAcquire(size + chunks) {
 		return false
 	}
 	b := &batch{out: out, turns: []turn{*staged}}
@@ -49,7 +50,7 @@ func (s *Shard) detain(out *wire.Sender, staged *turn) bool {
 		}
 	}
 	go func() {
-		t.unfinished = depot.Receive(t.Machine, t.Enrollment, &t.Request, s.tenure.intakeOf)
+		t.unfinished = depot.Receive(t.Machine, t.Enrollment, &t.Request, s.tenure.intakeOf, func() { s.gate.detained.Release(chunks) })
 		if s.gate.detained.Release(size); !s.enqueue(func() bool { return s.queue.addBatch(b) }) {
 			s.gate.metrics.retries.Inc()
 			out.Send((&wire.Verdict{ID: t.id, Status: wire.Retry}).Append(nil))
