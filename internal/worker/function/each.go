@@ -1,6 +1,7 @@
 package function
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -22,14 +23,7 @@ func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, limit tim
 
 // runEach gives every document the time limit.
 func (p moduleProgram) runEach(ctx context.Context, docs [][]byte) ([]byte, error) {
-	pieces := make([]piece, len(docs))
-	for i, doc := range docs {
-		var err error
-		if pieces[i], err = p.runOne(ctx, doc); err != nil {
-			return nil, err
-		}
-	}
-	return p.assemble(ctx, pieces)
+	return p.assemble(ctx, len(docs), func(i int) (piece, error) { return p.runOne(ctx, docs[i]) })
 }
 
 // runOne fails only if another machine might not: the module's own faults are in the piece.
@@ -41,15 +35,18 @@ func (p moduleProgram) runOne(ctx context.Context, doc []byte) (piece, error) {
 	case err != nil:
 		return piece{}, err
 	}
-	return piece{alone.entries[0], alone.summary}, nil
+	return piece{alone.entries[0], bytes.Clone(alone.summary)}, nil // It must not keep all of the output.
 }
 
-// assemble returns the result of the group whose documents gave these pieces.
-func (p moduleProgram) assemble(ctx context.Context, pieces []piece) (_ []byte, err error) {
-	size := p.spec.ResultSize(len(pieces))
-	entries, summaries := p.fit(pieces, size)
+// assemble returns the result of the group whose documents give these pieces.
+func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc int) (piece, error)) ([]byte, error) {
+	size := p.spec.ResultSize(docs)
+	entries, summaries, err := p.fit(docs, pieceOf, size)
+	if err != nil {
+		return nil, err
+	}
 	result := moduleResult{entries: entries}
-	if len(pieces) == 1 && len(summaries) == 1 {
+	if docs == 1 && len(summaries) == 1 {
 		result.summary = summaries[0]
 	} else if p.HasOwnCombine() {
 		result.summary, err = p.merge(ctx, summaries)
@@ -58,7 +55,7 @@ func (p moduleProgram) assemble(ctx context.Context, pieces []piece) (_ []byte, 
 		err = errOverfull
 	}
 	if isOwnFault(err) { // A summary must cover every record, so without one there are none.
-		result = failAll(len(pieces), p.failed(err).failure)
+		result = failAll(docs, p.failed(err).failure)
 	} else if err != nil {
 		return nil, err
 	}
@@ -66,18 +63,25 @@ func (p moduleProgram) assemble(ctx context.Context, pieces []piece) (_ []byte, 
 }
 
 // fit marks as failed each record that a result of this size has no room for. It returns the summaries of the others.
-func (p moduleProgram) fit(pieces []piece, size int) (entries []entry, summaries [][]byte) {
+// It asks for one piece at a time, and keeps no more lines than fit, since all of them may take 32 times as much.
+func (p moduleProgram) fit(docs int, pieceOf func(doc int) (piece, error), size int) (entries []entry, summaries [][]byte, _ error) {
 	// Every document has room to be marked as failed, and each record takes what more it needs.
-	spare := size - len(failAll(len(pieces), exchange.ResultTooLarge).encode()) - int(p.spec.SummaryBytes)
-	numbers := lineNumbers{}
-	for _, one := range pieces {
-		if one.failure != exchange.NoFailure {
+	spare := size - len(failAll(docs, exchange.ResultTooLarge).encode()) - int(p.spec.SummaryBytes)
+	numbers, lines := lineNumbers{}, []string{}
+	for doc := range docs {
+		one, err := pieceOf(doc)
+		if err != nil {
+			return nil, nil, err
+		} else if one.failure != exchange.NoFailure {
 			entries = append(entries, one.entry)
 			continue
 		}
 		_, repeated := numbers[one.line]
 		if more := len(numbers.appendEntry(nil, one.entry)) - 1; more <= spare {
-			entries, summaries, spare = append(entries, one.entry), append(summaries, one.summary), spare-more
+			if !repeated {
+				lines = append(lines, one.line)
+			}
+			entries, summaries, spare = append(entries, entry{line: lines[numbers[one.line]]}), append(summaries, one.summary), spare-more
 			continue
 		}
 		entries = append(entries, p.failed(errOverfull))
@@ -85,5 +89,5 @@ func (p moduleProgram) fit(pieces []piece, size int) (entries []entry, summaries
 			delete(numbers, one.line)
 		}
 	}
-	return entries, summaries
+	return entries, summaries, nil
 }

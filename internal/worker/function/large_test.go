@@ -83,3 +83,12 @@ func TestACombineOfLargeResultsNeedsOnlyTheirSummaries(t *testing.T) {
 		}
 	}
 }
+
+func TestALongLineThatIsRepeatedIsOpenedOnce(t *testing.T) {
+	t.Parallel()
+	p := load(t, embedder.Module(20<<10, 20<<10))
+	records := must(p.Records(must(p.Run(t.Context(), group("a", "b", "a")))))
+	if first := &records[0].Fields[0].Vector[0]; first != &records[2].Fields[0].Vector[0] || first == &records[1].Fields[0].Vector[0] {
+		t.Error("just the equal records should share their numbers")
+	}
+}

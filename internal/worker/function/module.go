@@ -86,7 +86,7 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	case !isOwnFault(err):
 		return nil, err
 	case len(docs) == 1:
-		return p.assemble(ctx, []piece{{entry: p.failed(err)}})
+		return p.assemble(ctx, 1, func(int) (piece, error) { return piece{entry: p.failed(err)}, nil })
 	}
 	return p.runOneByOne(ctx, docs, timeFor(p.spec, docs)) // That finds the documents which made the group fail.
 }
@@ -166,11 +166,16 @@ func (p moduleProgram) decode(result []byte) (decoded moduleResult, records []Re
 		return decoded, nil, err
 	}
 	records = make([]Record, len(decoded.entries))
+	long := map[string]Record{}
 	for i, e := range decoded.entries {
 		if e.failure != exchange.NoFailure {
 			records[i].Failure = e.failure
+		} else if record, repeated := long[e.line]; repeated {
+			records[i] = record
 		} else if records[i], err = p.lines().read(e.line); err != nil {
 			return decoded, nil, errBadResult
+		} else if len(e.line) > spec.MaxResult { // A result of 1 MiB that repeats one line must not open as gigabytes.
+			long[e.line] = records[i]
 		}
 	}
 	return decoded, records, nil

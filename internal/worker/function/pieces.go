@@ -43,14 +43,12 @@ func (p moduleProgram) RunPiece(ctx context.Context, doc []byte) ([]byte, error)
 }
 
 func (p moduleProgram) Assemble(ctx context.Context, encoded [][]byte) ([]byte, error) {
-	pieces := make([]piece, len(encoded))
-	for i := range encoded {
+	return p.assemble(ctx, len(encoded), func(i int) (piece, error) {
 		failure, rest, _ := cutNumber(encoded[i])
 		line, summary, ok := cutField(rest)
 		if !ok {
-			return nil, errBadResult
+			return piece{}, errBadResult
 		}
-		pieces[i] = piece{entry{line: string(line), failure: exchange.Failure(failure)}, summary}
-	}
-	return p.assemble(ctx, pieces)
+		return piece{entry{line: string(line), failure: exchange.Failure(failure)}, summary}, nil
+	})
 }

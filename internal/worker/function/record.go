@@ -15,7 +15,7 @@ import (
 // A Record is what a function made of one document.
 type Record struct {
 	Label string
-	// Fields has a value for each of the program's Fields.
+	// Fields has a value for each of the program's Fields. A group's equal records of over 16 KiB share theirs.
 	Fields []Field
 	// Failure, if set, takes the place of the rest: Crashed, MemoryLimit, ResultTooLarge or BadOutput.
 	Failure exchange.Failure

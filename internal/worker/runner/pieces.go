@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -23,6 +24,7 @@ import (
 type spread struct {
 	// docs is nil until the group is open. made has the piece of each document that is finished.
 	docs, made [][]byte
+	madeBytes  int
 	// waiting has the places of the pieces that no core has taken, the longest document first, since that ends the task soonest.
 	waiting []int
 	active  []*piece
@@ -62,7 +64,7 @@ func (r *run) divide(docs [][]byte, found []saved.Piece) {
 }
 
 func (r *run) count(p saved.Piece, cores int) {
-	r.made[p.Place] = p.Bytes
+	r.made[p.Place], r.madeBytes = p.Bytes, r.madeBytes+len(p.Bytes)
 	r.worked, r.longest, r.doneBytes = r.worked+p.Took, max(r.longest, p.Took/time.Duration(cores)), r.doneBytes+weight(r.docs[p.Place])
 }
 
@@ -83,16 +85,28 @@ func (r *run) runPieces() ([]byte, error) {
 		m.loop.Change(func() { r.reviewPieces(r.ctx.Err()) })
 		err = <-ended // The active pieces still read the plaintext.
 	}
-	if err != nil {
+	if errors.Is(err, errOverfull) {
+		m.loop.Change(func() { r.made, r.unsaved = nil, nil })
+		return r.program.Run(r.ctx, r.docs)
+	} else if err != nil {
 		return nil, err
 	}
 	return r.program.Assemble(r.ctx, r.made)
 }
 
+// A group's pieces may take 2 GiB, and which of them a result has room for shows only in the group's order.
+// So past mostMade the group is run again in that order, on one core, which keeps just those.
+const mostMade = spec.MaxRecords + spec.MaxGroupDocs*spec.MaxSummaryBytes
+
+var errOverfull = errors.New("the pieces are more than a result holds")
+
 // reviewPieces stops the rest at the first failure, and wakes the run, on a core, when none is left.
 func (r *run) reviewPieces(err error) {
 	if r.ended == nil {
 		return
+	}
+	if err == nil && r.madeBytes > mostMade && len(r.waiting) > 0 {
+		err = errOverfull
 	}
 	if err != nil && r.failure == nil {
 		r.failure, r.waiting = err, nil

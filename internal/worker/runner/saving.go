@@ -124,9 +124,12 @@ func (r *run) save(b batch) {
 		return
 	}
 	m, t, first := r.runner, r.task, b.pieces[0]
-	resultBytes := len(first.Bytes)
+	resultBytes := 0
+	for _, p := range b.pieces {
+		resultBytes += len(p.Bytes)
+	}
 	if first.Place != saved.Result {
-		resultBytes = t.Function.ResultSize(len(b.pieces))
+		resultBytes = t.Function.PaddedSize(len(b.pieces), resultBytes)
 	}
 	m.noteDisk(m.config.Saved.Write(t.savedName(), first.Place, saved.Seal(r.savedKey(), b.pieces, resultBytes), b.took >= syncAfter))
 }
