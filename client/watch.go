@@ -28,7 +28,7 @@ func (c *Client) PlanSized(ctx context.Context, groups int, bytes int64, options
 	if err != nil {
 		return Plan{}, err
 	}
-	return api.Plan.Call(ctx, c.caller, api.PlanRequest{Terms: terms, InputBytes: uint64(max(0, bytes))})
+	return api.Plan.Call(ctx, c.caller, api.PlanRequest{Terms: terms, InputBytes: uint64(max(0, bytes)), Cores: true})
 }
 
 // Jobs lists the customer's jobs, oldest first. For an operator it lists everyone's.

@@ -93,3 +93,15 @@ func TestWorkersTakeDataFromAMirrorThatFollowsTheStore(t *testing.T) {
 	must(t, os.WriteFile(stored[0], []byte("late"), 0o600))
 	eventually(t, func() (bool, any) { return len(p.sharedBlobs()) == 0, p.sharedBlobs() })
 }
+
+func TestPlanSaysHowLongAModuleWouldTakeOnTheCoresThatAreOnline(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	p.addWorkers("owner", 3)
+	weights, _ := weightsFile(t, 1, 1000)
+	args := append([]string{"plan"}, slices.DeleteFunc(p.submitArgs(1, weights)[1:], func(arg string) bool { return arg == "--fresh-budget" })...)
+	eventually(t, func() (bool, any) {
+		text := p.run(args...).stdout
+		return strings.Contains(text, "s on 3 cores, if they are free"), text
+	})
+}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +29,8 @@ type planReport struct {
 	// Exposure is the most that the cap lets one owner read, if there is an input.
 	Exposure *exposure      `json:"exposure,omitempty"`
 	Repeats  submit.Repeats `json:"repeats,omitzero"`
+	// Seconds is about how long the job would take with the fleet to itself, if its module could be timed.
+	Seconds float64 `json:"estimated_seconds,omitempty"`
 	// AllRuns weighs the runs that were asked about together.
 	AllRuns *job.RunsPlan `json:"all_runs,omitempty"`
 }
@@ -101,6 +105,13 @@ func (a *app) plan(ctx context.Context, options jobdir.Options, groups int, arra
 	if plan.Refusal == "" {
 		report.AllRuns = new(terms.PlanRuns(runs, plan.Owners))
 	}
+	if arranged != nil && plan.Cores > 0 {
+		group, err := arranged.TimeGroup(ctx)
+		if err != nil {
+			return err
+		}
+		report.Seconds = group.Seconds() * (1 + float64(terms.Quorum())*float64(groups)/float64(plan.Cores))
+	}
 	if err := a.emit(report, report.print); err != nil {
 		return err
 	}
@@ -139,9 +150,21 @@ func (r planReport) print(p *page) {
 		p.row("Reads", words.Number(r.Reads)+", by "+words.Count(t.ReadsPerGroup(), "different owner")+" for each group")
 		p.row("Owners", words.Number(r.Owners)+"; the job takes at least "+words.Number(r.OwnersNeeded))
 	}
+	if r.Seconds > 0 {
+		p.row("Time", r.timeText())
+	}
 	if r.printVerdict(p); r.AllRuns != nil {
 		printRuns(p, *r.AllRuns)
 	}
+}
+
+func (r planReport) timeText() string {
+	text := "about " + words.Span(time.Duration(math.Ceil(r.Seconds))*time.Second) + " on " + words.Count(r.Cores, "core") + ", if they are free and like this machine's"
+	const bytesPerSecond = 100e6 / 8
+	if fetch := time.Duration(r.Terms.Function.Data.Bytes/bytesPerSecond) * time.Second; fetch > 0 {
+		text += ". Those that lack the data first fetch it, in " + words.Span(fetch) + " at 100 Mbit/s"
+	}
+	return text
 }
 
 func (r planReport) printVerdict(p *page) {

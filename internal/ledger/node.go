@@ -232,7 +232,7 @@ func (n *node) dialPeer(ctx context.Context, addr string) (net.Conn, error) {
 
 func (n *node) heartbeat(beat gate.Beat) (exchange.BeatReply, error) {
 	from, _ := netip.ParseAddr(string(beat.Address)) // only a hint, and may be absent
-	n.control.Presence.NoteMemory(beat.Machine, beat.MemoryMiB)
+	n.control.Presence.NoteLending(beat.Machine, beat.MemoryMiB, beat.Cores)
 	reply, err := n.control.Presence.Heartbeat(beat.Machine, beat.Enrollment, beat.Plaintext, from)
 	if err != nil && !errors.Is(err, control.ErrNotLeading) {
 		return reply, codec.ErrMalformed

@@ -37,6 +37,9 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 	if plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + owners.Suspended).Limit
 	}
+	if request.Cores && plan.OwnersMissing == 0 && plan.Refusal == "" {
+		plan.Cores = terms.BusyCores(c.Presence.CoresFor(c.directory, terms), plan.Limit)
+	}
 	return plan, nil
 }
 

@@ -35,8 +35,8 @@ type Beat struct {
 	// Address is the machine's IP address, as its placer claims.
 	Address   []byte
 	Plaintext []byte
-	// MemoryMiB is what it lends, by the bid that its placer showed, or zero if that showed none.
-	MemoryMiB uint32
+	// MemoryMiB and Cores are what it lends, by the bid that its placer showed, or zero if that showed none.
+	MemoryMiB, Cores uint32
 }
 
 // Config is what a Gate needs from its node.

@@ -6,6 +6,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
@@ -13,18 +14,18 @@ import (
 
 // What a machine lends is known from the bid that its placer shows with its heartbeat. It changes what `plan` is told, and nothing that is dealt.
 
-// NoteMemory takes a machine's word on the memory that it lends.
-func (t *Tracker) NoteMemory(machine ident.Machine, memoryMiB uint32) {
+// NoteLending takes a machine's word on what it lends.
+func (t *Tracker) NoteLending(machine ident.Machine, memoryMiB, cores uint32) {
 	if p := t.heard.Load(); p != nil && memoryMiB > 0 {
-		p.noteMemory(machine, memoryMiB)
+		p.noteLending(machine, memoryMiB, cores)
 	}
 }
 
-func (p *presence) noteMemory(machine ident.Machine, memoryMiB uint32) {
+func (p *presence) noteLending(machine ident.Machine, memoryMiB, cores uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.machines = roster.Grow(p.machines, machine)
-	p.machines[machine].memoryMiB = memoryMiB
+	p.machines[machine].memoryMiB, p.machines[machine].cores = memoryMiB, cores
 }
 
 // An Unfit is who a plan leaves out, of the owners seen in the last day.
@@ -76,4 +77,26 @@ func (p *presence) findSmall(u *Unfit, state *directory.State, leastMiB, mostMiB
 			u.Small[e] = true
 		}
 	}
+}
+
+// CoresFor returns how many calls of a job's module each owner could make at once, on its machines that are online.
+func (t *Tracker) CoresFor(d *dirlog.Log, terms job.Terms) (byOwner []float64) {
+	p := t.heard.Load()
+	if p == nil || terms.Function.IsBuiltIn() {
+		return nil
+	}
+	now, data := p.tickAt(time.Now()), int64(terms.Function.Data.Bytes)
+	perCall := terms.Function.ModuleMemory() - data
+	d.Inspect(func(state *directory.State) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		byOwner = make([]float64, len(state.Accounts(directory.Owner))+1)
+		p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
+		for i, machine := range state.Machines() {
+			if m := &p.machines[i+1]; m.heard.within(policy.LostAfter, now) {
+				byOwner[state.OwnerOf(machine.Enrollment)] += float64(max(0, min(int64(max(1, m.cores)), (int64(m.memoryMiB)<<20-data)/perCall)))
+			}
+		}
+	})
+	return byOwner
 }

@@ -77,9 +77,9 @@ type sighting struct {
 	cloned tick
 	// turnedAway is when a placer last found it outdated, unless it has beaten since.
 	turnedAway tick
-	// memoryMiB is what it last said that it lends, or zero.
-	memoryMiB uint32
-	version   unique.Handle[string]
+	// memoryMiB and cores are what it last said that it lends, or zero.
+	memoryMiB, cores uint32
+	version          unique.Handle[string]
 }
 
 func newPresence(now time.Time) *presence {

@@ -58,6 +58,8 @@ type PlanRequest struct {
 	job.Terms
 	// InputBytes is the size of the documents, if that is known.
 	InputBytes uint64 `json:"input_bytes,omitempty"`
+	// Cores asks for the plan's, which takes a pass over all machines.
+	Cores bool `json:"cores,omitempty"`
 }
 
 // A PlanRerunRequest names any run of the documents. Groups counts those that would be run on the Terms.

@@ -3,6 +3,8 @@ package job
 import (
 	"cmp"
 	"fmt"
+	"math"
+	"slices"
 )
 
 // A Plan says whether a fleet is enough for a job, before anything is uploaded.
@@ -24,6 +26,26 @@ type Plan struct {
 	OwnersForMargin int `json:"owners_for_margin"`
 	// Limit is the most that one owner would be dealt.
 	Limit uint32 `json:"limit"`
+	// Cores is about how many of those online the job could keep busy, if that was asked for.
+	Cores int `json:"cores,omitempty"`
+}
+
+// BusyCores is how many of the owners' cores a job can use, since no owner does a greater share of it than the limit allows.
+// It is zero if they are too few to run it.
+func (t Terms) BusyCores(byOwner []float64, limit uint32) int {
+	share, cores := float64(limit)/float64(t.Quorum())/float64(t.Groups), 0.0
+	for _, own := range byOwner {
+		cores += own
+	}
+	// Each owner who would pass that share is held to it, the largest first. The others do the rest.
+	rest := 1.0
+	for _, own := range slices.Backward(slices.Sorted(slices.Values(byOwner))) {
+		if own*rest <= share*cores*(1+1e-9) {
+			break
+		}
+		cores, rest = cores-own, rest-share
+	}
+	return int(math.Round(cores / rest))
 }
 
 // A Lending tells how a plan's Owners were counted, for a job that needs more memory than the least that a worker lends.
