@@ -47,9 +47,7 @@ type fleet struct {
 	usualScore float32
 	// stranger stands for a machine that has not come. It has the median pace.
 	stranger machine
-	// usualSpread is the median pace for a task that spreads over cores.
-	usualSpread float32
-	rankings    [2]ranking
+	rankings [2]ranking
 }
 
 func (f *fleet) isCrowded() bool { return f.now < f.crowdedUntil }
@@ -167,7 +165,7 @@ func (f *fleet) sample() {
 		return
 	}
 	f.sampledAt = f.now
-	var scores, paces, spreads []float32
+	var scores, paces []float32
 	for i := range min(sampleSize, len(f.machines)) {
 		if len(f.machines) > sampleSize {
 			i = f.random.IntN(len(f.machines))
@@ -177,10 +175,10 @@ func (f *fleet) sample() {
 			scores = append(scores, m.score.at(f.now))
 		}
 		if m.confirmed > 0 && m.saidPace > 0 {
-			paces, spreads = append(paces, m.saidPace), append(spreads, m.paceAt(usualSerial))
+			paces = append(paces, m.saidPace)
 		}
 	}
-	f.usualScore, f.stranger.pace, f.usualSpread = amongBest(scores, bestOneIn, 0), amongBest(paces, 2, 1), amongBest(spreads, 2, 1)
+	f.usualScore, f.stranger.pace = amongBest(scores, bestOneIn, 0), amongBest(paces, 2, 1)
 }
 
 func amongBest(values []float32, oneIn int, ifNone float32) float32 {

@@ -155,15 +155,12 @@ func (p *pacing) workInHand(m *machine, idle int) time.Duration {
 	return p.usualTask(p.paceOf(m))*time.Duration(m.cores) - p.usualTask(m.pace)*time.Duration(max(0, idle))
 }
 
-// lastsFor is the time until the job's groups could be done: the fleet works off the fresh cards and what it has in hand,
-// and the last fresh card may be a long task, on a quick machine.
+// lastsFor is the time until the job's groups could be done. The last fresh card may be a long task, on a quick machine.
 func (p *pacing) lastsFor(now Moment) time.Duration {
-	inHand := min(seconds(float64(p.awaited-p.late)/2/p.results.PerSecond), p.long)
-	lastCard := p.longTask(p.quickPace)
 	if p.freshFor == 0 {
-		lastCard -= now - p.drawnAt
+		return max(0, p.longTask(p.quickPace)-(now-p.drawnAt))
 	}
-	return p.freshFor + max(inHand, lastCard)
+	return p.freshFor + p.longTask(p.quickPace)
 }
 
 // holdsUp is how much later than that a machine of some pace would finish a long task.

@@ -57,9 +57,9 @@ func (f *fleet) provenPace(m *machine, serial float32) float32 {
 	return m.timedPace + f.stranger.pace*serial/2*float32(math.Pow(0.7, float64(m.timings)))
 }
 
-// timeOn is how long a further card would take on a machine.
+// timeOn is how long a further card would take on a machine, if it is one of the long ones on which a job ends.
 func (f *fleet) timeOn(m *machine, j *liveJob, id ident.Task, idle bool) time.Duration {
-	takes := scale(j.meanSize(id), max(j.paceFor(m, id), f.provenPace(m, j.serialShare())))
+	takes := scale(2*j.meanSize(id), max(j.paceFor(m, id), f.provenPace(m, j.serialShare())))
 	if idle {
 		return takes
 	}

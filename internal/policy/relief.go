@@ -44,6 +44,9 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int) evidence {
 		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
 	switch {
+	// A few long tasks are too little to feed an overload, and a busy cluster nearly always has some word of one.
+	case w.isExcused(m, h) && away && r.longTask(f.stranger.pace) > silentAfter && r.unfinishedGroups() <= int(r.terms.Groups)/4:
+		return slow
 	case w.isExcused(m, h) && (away || h.saidDueAt < f.now+exchange.ResultsWait): // no overload explains a word that the task will take long
 		return delayed
 	case away && (m.gone || h.neglected):
