@@ -28,7 +28,22 @@ The divergence from floats over the whole vocabulary, at 100 positions, in thous
 | 2.00 | 1.24 | 1.07 | 2.19 | 1.82 | **0.81** |
 
 The last three also centred the output matrix, which by itself gained nothing. So decoders are smoothed, on a text in the converter, at no cost as they run.
-The worst of the converter's samples went from 0.093 to 0.045 for that model, and from 0.066 to 0.031 for the smaller. Two machines' conversions of one model may differ in their bytes.
+The worst of the converter's samples went from 0.093 to 0.045 for that model, and from 0.066 to 0.031 for the smaller.
+On 300 mails under one prompt the smaller gained nothing: its mean went from 0.022 to 0.026, and its worst from 0.090 to 0.082. Two machines' conversions of one model may differ in their bytes.
+
+## A fair peer
+`docs/performance.md` has the comparison. Two first figures flattered us.
+
+| MiniLM in ONNX Runtime, 8 bits, 256 tokens, in turn on a busy host | ms |
+|---|---|
+| PyTorch's default export, which searches attention for NaNs | 40.0 |
+| plain attention; or that fused by ONNX Runtime's own optimizer | 29.6; 29.5 |
+| Xenova's published build, in which no SkipLayerNormalization forms | 22.3 |
+
+The script turns that fusion off, and so matches the last. And with 80 documents the decoder seemed faster than the core's limit, presumably since the two runs whose times are subtracted
+tried the compiler on different documents. The script now needs enough to fill that sample in both.
+
+MiniLM misses the further aim of 1.5 times. Products of bytes are 37% of its time, and attention in floats 22%, so the next gain is attention in integers, which needs a new set of operations.
 
 ## Tokenizers
 Hugging Face's library takes Unicode's tables from several others, which need not agree with Go's. So the converter asks the original about every code point, and writes tables, and a regular
