@@ -31,7 +31,7 @@ func (a *app) moveIfStuck(ctx context.Context, path string, id layout.NodeID, pl
 	if err != nil {
 		return true, usageErrorf("%w", err)
 	}
-	if err := health.CheckMove(id); err != nil {
+	if err := health.CheckMove(id, nil); err != nil {
 		return true, exitErrorf(exitHeld, "nothing was changed: %w", err)
 	}
 	if err := setup.WriteJoiner(folder, config, health.Layout, node); err != nil {

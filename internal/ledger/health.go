@@ -34,7 +34,7 @@ func (n *node) health() layout.NodeHealth {
 	for _, h := range n.replicas() {
 		status := h.Status()
 		r := layout.Replica{
-			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared, HoldsMark: status.HoldsMark,
+			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared, HoldsMark: status.HoldsMark, MarkIndex: status.MarkIndex,
 			Waiting: status.Waiting, Halt: layout.Halt(status.Halt), Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
 		}
 		for _, member := range status.Members {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,7 +20,7 @@ import (
 func (n *node) takeOver(ctx context.Context) error {
 	for logged := ""; ; {
 		err := n.tryTakingOver(ctx)
-		if err == nil || errors.Is(err, replica.ErrMoved) || errors.Is(err, replica.ErrRetired) || errors.Is(err, setup.ErrOutrun) {
+		if err == nil || errors.Is(err, replica.ErrMoved) || errors.Is(err, replica.ErrRetired) || errors.Is(err, setup.ErrOutrun) || errors.Is(err, setup.ErrTwin) {
 			return err
 		}
 		if err.Error() != logged {
@@ -51,15 +52,18 @@ func (n *node) tryTakingOver(ctx context.Context) error {
 
 // tryResuming does not go by the store alone, which may have lost the claims. A peer answers only once they were made.
 func (n *node) tryResuming(ctx context.Context) error {
-	err := n.config.ClaimResumption(ctx, n.store, n.host.Marks())
-	if err == nil || errors.Is(err, replica.ErrRetired) {
-		return err
-	}
-	if n.hearsAPeer(n.mesh.Survey(ctx)) {
+	if n.config.HasResumed() {
 		return nil
 	}
-	if held, _ := replica.Groups(n.config.GroupsDir()); len(held) == 0 {
-		return nil // With no data it can take no group from anybody.
+	err := n.config.MakeResumption(ctx, n.store, n.host.Marks())
+	if errors.Is(err, replica.ErrRetired) || errors.Is(err, setup.ErrTwin) {
+		return err
+	}
+	if err == nil || n.hearsAPeer(n.mesh.Survey(ctx)) {
+		return n.config.NoteResumed()
+	}
+	if held, _ := replica.Groups(n.config.GroupsDir()); len(held) == 0 && errors.Is(err, setup.ErrOutrun) {
+		return errors.New("its data folder is empty, and neither the blob store nor a peer shows that the restore which wrote its config took effect")
 	}
 	return err
 }
@@ -76,19 +80,17 @@ func (n *node) tryMove(ctx context.Context) error {
 	if n.hasMoved() { // It has lost its disk since.
 		return nil
 	}
-	if err := health.CheckMove(n.config.Node); err != nil {
+	if err := health.CheckMove(n.config.Node, nil); err != nil {
 		return err
 	}
-	if err := n.config.ClaimMove(ctx, n.store); err != nil {
+	holder, err := n.config.MakeMove(ctx, n.store, n.verifyMove)
+	if err != nil {
 		return err
 	}
-	// A group that a ledger in reach leads has no need: that one holds all that is committed, and will refuse the old host.
-	var unseating errgroup.Group
-	for _, group := range health.Stuck(n.config.Node) {
-		unseating.Go(func() error { return n.host.Marks().Unseat(ctx, replica.GroupID(group)) })
-	}
-	if err := unseating.Wait(); err != nil {
-		return err
+	if holder.Addr != n.config.Move.Addr {
+		// That host may have died before it told anybody, and until they know, every replacement is given this same generation.
+		n.mesh.TellAll(ctx, movedPath, must.Get(json.Marshal(holder)))
+		return replica.ErrMoved
 	}
 	moved := health.Layout.WithMoves(*n.config.Move)
 	if err := n.config.Remember(moved); err != nil {
@@ -97,6 +99,27 @@ func (n *node) tryMove(ctx context.Context) error {
 	n.mesh.Learn(moved)
 	n.log.Info("this host has taken the ledger's number over", "generation", n.config.Generation())
 	return nil
+}
+
+// verifyMove follows the claim. It ends every lead that the old host may have, and then sees that others have all that is confirmed.
+func (n *node) verifyMove(ctx context.Context) error {
+	health := n.mesh.Survey(ctx)
+	marked := make([]uint64, len(health.Layout.Groups))
+	var unseating errgroup.Group
+	for i, group := range health.Layout.Groups {
+		if health.Needs(group, n.config.Node) {
+			lead, _ := health.Replica(health.Leader(group.ID), group.ID)
+			unseating.Go(func() (err error) {
+				marked[i], err = n.host.Marks().Unseat(ctx, replica.GroupID(group.ID), lead.Term)
+				return err
+			})
+		}
+	}
+	// The first check shows that no lead which was spared is the old host's.
+	if err := cmp.Or(unseating.Wait(), health.CheckMove(n.config.Node, nil)); err != nil {
+		return err
+	}
+	return n.mesh.Survey(ctx).CheckMove(n.config.Node, marked)
 }
 
 // followMoves gives the replicas every move that this ledger has heard of.

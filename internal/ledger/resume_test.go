@@ -46,6 +46,7 @@ func TestASalvageThatReachesItsMarksLosesNoJobAndServesOnlyOnce(t *testing.T) {
 	r.checkEndedWith(job, seen, client.Finished)
 
 	r.checkRefusesToStart(former, "has moved to another host")
+	r.checkRefusesToStart(filepath.Join(twin, "ledger-1"), "have run since")
 	r.whileDown(func() { r.checkRefusesToStart(filepath.Join(twin, "ledger-1"), "have run since") })
 	if r.restore(r.salvage()); !r.resumed() {
 		t.Error("a second salvage was not resumed")
@@ -72,7 +73,7 @@ func TestASalvageWhoseResumptionWasBegunAndDroppedStillRestores(t *testing.T) {
 	backup := r.salvage()
 	dropped := must.Get(setup.LoadLedger(filepath.Join(r.writeRestored(backup), "ledger-1")))
 	store := must.Get(dropped.OpenStore())
-	check(t, dropped.ClaimResumption(t.Context(), store, restore.Marks(store, dropped.Vault())))
+	check(t, dropped.MakeResumption(t.Context(), store, restore.Marks(store, dropped.Vault())))
 	r.restore(backup)
 	invite(t, r.operator, 1)
 }

@@ -184,8 +184,8 @@ func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
 		}
 		return s
 	})
-	if stored.err == nil { // No move's fence has come between.
-		c.fence = next.Fence
+	if stored.err == nil {
+		stored.err = c.checkUnmoved(next.Fence)
 	}
 	return string(stored.version), stored.err
 }

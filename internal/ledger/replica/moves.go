@@ -15,8 +15,8 @@ import (
 // but for one thing: the old host may return. Two rules keep entries from being committed by hosts that nobody will hear again.
 //
 //   - Peers neither send to an older generation nor hear it.
-//   - The new host raises its generation in the store, and then unseats each group. A replica that finds a mark
-//     with a new fence looks for a later generation of its own before it uses that mark. So the old host never writes one again.
+//   - The new host claims its generation in the store, and then unseats each group that the old one may lead. A replica that finds
+//     or writes a new fence looks for such a claim before it uses that mark. So the old host commits nothing while the claim stands.
 //
 // model/moves.pml checks them.
 
@@ -58,7 +58,7 @@ func (h *Host) readFrom(r io.Reader, g greeting) (*wire.Message, error) {
 	return m, err
 }
 
-// checkUnmoved follows each read of the mark.
+// checkUnmoved follows each read and write of the mark.
 func (c *markCell) checkUnmoved(fence uint64) error {
 	if c.host.config.CheckUnmoved == nil || c.checked && fence == c.fence {
 		return nil
@@ -72,14 +72,22 @@ func (c *markCell) checkUnmoved(fence uint64) error {
 }
 
 // Unseat costs a group an election, so that no replica can write its mark before it has read it again.
-func (m Marks) Unseat(ctx context.Context, group GroupID) error {
+// It leaves the leader of the spared term alone. It returns the mark's index.
+func (m Marks) Unseat(ctx context.Context, group GroupID, spared uint64) (index uint64, _ error) {
 	c := m.cell(group)
-	mark, version, err := c.peek(ctx)
-	if err == nil && version != "" {
-		_, err = c.unseat(ctx, mark, version)
+	for tries := 1; ; tries++ {
+		mark, version, err := c.peek(ctx)
+		if err == nil && version != "" && mark.Fence != spared {
+			_, err = c.unseat(ctx, mark, version)
+		}
+		if !errors.Is(err, blob.ErrChanged) || tries == unseatTries {
+			return mark.Index, err
+		}
 	}
-	return err
 }
+
+// unseatTries outlasts a few hosts that unseat at once, though not a busy leader.
+const unseatTries = 8
 
 // unseat writes what a candidate leaves that dies as it wins. A group that lives must elect again, which moves the mark.
 func (c *markCell) unseat(ctx context.Context, mark wire.Mark, version blob.Version) (blob.Version, error) {

@@ -10,16 +10,31 @@ import (
 	"capline/internal/ledger/replica/internal/wire"
 )
 
-func TestAnOldHostCannotWriteTheMarkOfAGroupThatAMoveHasUnseated(t *testing.T) {
-	c, verdict := newCluster(t, 1, 0, 0), error(nil)
-	old := must.Get(NewHost(Config{Node: 1, Dir: t.TempDir(), Dial: c.dial, Marks: c.marks, CheckUnmoved: func(context.Context) error { return verdict }}))
-	defer func() { _ = old.Close() }()
+func oldHost(t *testing.T, verdict *error) (*cluster, *Host, *markCell) {
+	c := newCluster(t, 1, 0, 0)
+	old := must.Get(NewHost(Config{Node: 1, Dir: t.TempDir(), Dial: c.dial, Marks: c.marks, CheckUnmoved: func(context.Context) error { return *verdict }}))
+	t.Cleanup(func() { _ = old.Close() })
 	cell := old.markCell(1)
 	c.await("the store's trial", func() bool { _, _, err := cell.Load(); return err == nil })
+	return c, old, cell
+}
+
+func TestAnOldHostCannotTakeTheLeadOfAGroupThatAMoveHasSpared(t *testing.T) {
+	var verdict error
+	_, _, cell := oldHost(t, &verdict)
+	verdict = ErrMoved
+	if _, err := cell.Swap("", wire.Mark{Fence: 2, Boot: 1}); err == nil {
+		t.Error("its fence counts")
+	}
+}
+
+func TestAnOldHostCannotWriteTheMarkOfAGroupThatAMoveHasUnseated(t *testing.T) {
+	var verdict error
+	c, old, cell := oldHost(t, &verdict)
 	version := must.Get(cell.Swap("", wire.Mark{Fence: 2, Boot: 1}))
 
 	verdict = ErrMoved
-	c.must(c.marks.Unseat(t.Context(), 1))
+	must.Get(c.marks.Unseat(t.Context(), 1, 0))
 	if _, err := cell.Swap(version, wire.Mark{Fence: 2, Boot: 1, Position: wire.Position{Term: 2, Index: 2}}); err == nil {
 		t.Error("it commits from the version that it knew")
 	}

@@ -69,6 +69,20 @@ func (m Marks) RetireIfStopped(ctx context.Context, group GroupID) error {
 	return m.retire(ctx, group, true)
 }
 
+// Rouse returns once a group that is running has had the time to move its mark.
+func (m Marks) Rouse(ctx context.Context, group GroupID) error {
+	start := time.Now()
+	if _, err := m.Unseat(ctx, group, 0); err != nil {
+		return err
+	}
+	return awaitAnswer(ctx, start)
+}
+
+func awaitAnswer(ctx context.Context, askedFrom time.Time) error {
+	sleep.For(ctx, answerWithin+answerCalls*time.Since(askedFrom))
+	return ctx.Err()
+}
+
 func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
 	c, start := m.cell(group), time.Now()
 	value, version, err := m.Store.Load(ctx, c.key)
@@ -84,8 +98,8 @@ func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
 		if version, err = c.unseat(ctx, mark, version); err != nil {
 			return err
 		}
-		if !sleep.For(ctx, answerWithin+answerCalls*time.Since(start)) {
-			return ctx.Err()
+		if err := awaitAnswer(ctx, start); err != nil {
+			return err
 		}
 	}
 	if _, err = m.Store.Swap(ctx, c.key, version, c.tombstone()); asking && errors.Is(err, blob.ErrChanged) {

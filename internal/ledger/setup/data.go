@@ -42,7 +42,7 @@ func (c LedgerConfig) readNote() (n note, ok bool) {
 // CheckData refuses a data folder that belongs to another node, cluster or incarnation.
 func (c LedgerConfig) CheckData() error {
 	switch n, ok := c.readNote(); {
-	case ok && n.Incarnation != c.Incarnation:
+	case ok && (n.Incarnation != c.Incarnation || c.Resumes != nil && n.Layout.Version < c.Layout.Version):
 		return fmt.Errorf("%s is from another cluster, or from before a restore: use the data folder that came with this config, or an empty one", c.Data)
 	case ok && n.Node != c.Node:
 		return fmt.Errorf("%s belongs to ledger %d, and this config is ledger %d's: use its own data folder, or an empty one", c.Data, n.Node, c.Node)

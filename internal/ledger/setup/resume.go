@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
 	"capline/internal/ledger/replica"
@@ -30,6 +30,9 @@ type Resumption struct {
 
 // ErrOutrun is why a ledger stops whose Resumption can never happen.
 var ErrOutrun = errors.New("other ledgers of the cluster have run since this folder was restored, so it lacks what they confirmed: keep those, or salvage them and restore again")
+
+// ErrTwin is why a ledger stops whose Resumption has lost to another.
+var ErrTwin = errors.New("the ledgers of another `capline restore` have run since this folder was restored: use the folders that it wrote, or salvage those and restore again")
 
 // ReadMarks returns where the marks of a layout's groups stand.
 func ReadMarks(ctx context.Context, marks replica.Marks, l layout.Layout) (points map[ident.Shard]replica.Point, err error) {
@@ -52,51 +55,100 @@ func Resume(dir string, config LedgerConfig, former []layout.Node, l layout.Layo
 	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, config, states, marks, false) })
 }
 
-// ClaimResumption shuts the former ledgers out, unless they have run on, or another resumption came first.
-func (c LedgerConfig) ClaimResumption(ctx context.Context, s *Store, marks replica.Marks) error {
-	done := filepath.Join(c.Data, "resumed")
-	if _, err := os.Stat(done); err == nil {
+func (c LedgerConfig) resumedPath() string { return filepath.Join(c.Data, "resumed") }
+
+// HasResumed reports whether NoteResumed was called for this data folder.
+func (c LedgerConfig) HasResumed() bool {
+	_, err := os.Stat(c.resumedPath())
+	return err == nil
+}
+
+// NoteResumed records that the Resumption has happened.
+func (c LedgerConfig) NoteResumed() error { return safefile.Write(c.resumedPath(), nil) }
+
+// MakeResumption shuts the former ledgers out, unless they run or have run on, or another resumption came first.
+// All the new ledgers may try at once, since they share one verdict.
+func (c LedgerConfig) MakeResumption(ctx context.Context, s *Store, marks replica.Marks) error {
+	claims := c.claims(s)
+	if first, err := claims.resumption(ctx, c.Resumes.Former); err != nil || first == c.Resumes.ID {
+		return err
+	} else if first != "" {
+		return ErrTwin
+	}
+	made, decided, err := claims.verdict(ctx, c.Resumes.ID)
+	if err == nil && !decided {
+		if err = c.holdFormerBack(ctx, claims, marks); err == nil || errors.Is(err, ErrOutrun) {
+			made, err = claims.decide(ctx, c.Resumes.ID, err == nil)
+		}
+	}
+	if made {
 		return nil
 	}
-	points, err := ReadMarks(ctx, marks, c.Layout)
-	if err != nil {
+	return cmp.Or(err, ErrOutrun)
+}
+
+// holdFormerBack returns nil once the former ledgers can move no mark, and have moved none since the restore.
+func (c LedgerConfig) holdFormerBack(ctx context.Context, claims claims, marks replica.Marks) error {
+	if err := c.checkMarks(ctx, marks); err != nil {
+		return err
+	}
+	// An idle cluster moves no mark by itself, and a restore that would end a running one is most likely a mistake.
+	if err := marks.Rouse(ctx, replica.GroupID(layout.Directory)); err != nil {
+		return err
+	}
+	if err := c.checkMarks(ctx, marks); err != nil {
 		return err
 	}
 	for _, node := range c.Resumes.Former {
-		if err := c.shutOut(ctx, s, node, digestOf(points) == c.Resumes.Marks); err != nil {
+		if err := c.claimLatest(ctx, claims, node); err != nil {
 			return err
 		}
 	}
-	return safefile.Write(done, nil)
+	for _, group := range c.Layout.Groups {
+		if _, err := marks.Unseat(ctx, replica.GroupID(group.ID), 0); err != nil {
+			return err
+		}
+	}
+	return c.checkMarks(ctx, marks)
+}
+
+func (c LedgerConfig) checkMarks(ctx context.Context, marks replica.Marks) error {
+	points, err := ReadMarks(ctx, marks, c.Layout)
+	if err == nil && digestOf(points) != c.Resumes.Marks {
+		return ErrOutrun
+	}
+	return err
+}
+
+// claimLatest claims the generation after a number's last move, which the salvage may not know.
+func (c LedgerConfig) claimLatest(ctx context.Context, claims claims, node layout.Node) error {
+	for at := (seat{node.ID, node.Generation + 1}); ; at.generation++ {
+		switch holder, err := claims.take(ctx, at, claim{Format: claimFormat, ID: c.Resumes.ID}); {
+		case err != nil || holder.ID == c.Resumes.ID:
+			return err
+		case holder.resumes():
+			return ErrTwin
+		}
+	}
+}
+
+// resumption returns the ID of the one that has shut these ledgers out, if any has.
+func (c claims) resumption(ctx context.Context, former []layout.Node) (string, error) {
+	for at := (seat{former[0].ID, former[0].Generation + 1}); ; at.generation++ {
+		switch holder, err := c.look(ctx, at); {
+		case err != nil || !holder.made:
+			return "", err
+		case holder.resumes():
+			return holder.ID, nil
+		}
+	}
 }
 
 // CheckUnresumed reports a resumption that has shut these ledgers out already, and that a further one could not shut out.
 func (c LedgerConfig) CheckUnresumed(ctx context.Context, s *Store, former []layout.Node) error {
-	for generation := former[0].Generation + 1; ; generation++ {
-		switch holder, err := s.readMove(ctx, c.moveKey(s, former[0].ID, generation)); {
-		case errors.Is(err, blob.ErrNotFound):
-			return nil
-		case err != nil:
-			return err
-		case holder.Resumption != "":
-			return errors.New("restored ledgers have taken over from the ones that were salvaged, so it is their disks that need salvaging")
-		}
-	}
-}
-
-// shutOut takes a number's next free generation. Once a mark has moved, it only sees that a peer did so before.
-func (c LedgerConfig) shutOut(ctx context.Context, s *Store, node layout.Node, mayClaim bool) (err error) {
-	own := move{Format: moveFormat, Resumption: c.Resumes.ID}
-	var holder move
-	for generation := node.Generation + 1; holder.Resumption == "" && err == nil; generation++ {
-		if key := c.moveKey(s, node.ID, generation); mayClaim {
-			holder, err = s.claimMove(ctx, key, own)
-		} else {
-			holder, err = s.readMove(ctx, key)
-		}
-	}
-	if errors.Is(err, blob.ErrNotFound) || err == nil && holder != own {
-		return ErrOutrun
+	id, err := c.claims(s).resumption(ctx, former)
+	if id != "" {
+		return errors.New("restored ledgers have taken over from the ones that were salvaged, so it is their disks that need salvaging")
 	}
 	return err
 }

@@ -87,8 +87,9 @@ type Replica struct {
 	Leading bool        `json:"leading"`
 	// Cleared is true once it holds all that it may have promised before its node started.
 	Cleared bool `json:"cleared"`
-	// HoldsMark is true if its log has all that the group's mark covered when it last looked.
-	HoldsMark bool `json:"holds_mark"`
+	// HoldsMark is true if its log has all that the group's mark covered when it last looked, which was up to MarkIndex.
+	HoldsMark bool   `json:"holds_mark"`
+	MarkIndex uint64 `json:"mark_index"`
 	// Waiting says what keeps it from serving.
 	Waiting   string `json:"waiting,omitempty"`
 	Halt      Halt   `json:"halt,omitempty"`

@@ -80,18 +80,19 @@ func (h Health) PlanMove(id NodeID, place string) (Node, error) {
 }
 
 // CheckMove reports why a ledger's host must not be shut out: it runs, or it may have the only copy of something confirmed.
-func (h Health) CheckMove(id NodeID) error {
+// A replica's look at its mark may be out of date, so marked may give the index at which each of the layout's groups has its mark.
+func (h Health) CheckMove(id NodeID, marked []uint64) error {
 	node, _ := h.Layout.Node(id)
 	if !h.isSilent(id) {
 		return fmt.Errorf("ledger %d answers at %s, so its number stays there", id, node.Addr)
 	}
 	var unheld []ident.Shard
-	for _, group := range h.Layout.Groups {
+	for i, group := range h.Layout.Groups {
 		held := slices.ContainsFunc(h.Nodes, func(n NodeHealth) bool {
 			r, _ := h.Replica(n.ID, group.ID)
-			return r.HoldsMark && slices.Contains(r.Voters, n.ID)
+			return r.HoldsMark && (i >= len(marked) || r.MarkIndex >= marked[i]) && slices.Contains(r.Voters, n.ID)
 		})
-		if h.needs(group, id) && !held {
+		if h.Needs(group, id) && !held {
 			unheld = append(unheld, group.ID)
 		}
 	}

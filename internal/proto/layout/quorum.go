@@ -54,8 +54,8 @@ func (h Health) HasQuorum(group ident.Shard) bool {
 	return led && 2*len(silent) < len(r.Voters)
 }
 
-// needs reports whether a group that has been made has a node as a member, or should.
-func (h Health) needs(group Group, node NodeID) bool {
+// Needs reports whether a group that has been made has a node as a member, or should.
+func (h Health) Needs(group Group, node NodeID) bool {
 	counts, _ := h.Counts(group.ID, node)
 	return !group.Creating && (counts || slices.Contains(group.Members, node))
 }
@@ -63,7 +63,7 @@ func (h Health) needs(group Group, node NodeID) bool {
 // Stuck lists the groups that could not give a node's place to another.
 func (h Health) Stuck(node NodeID) (stuck []ident.Shard) {
 	for _, group := range h.Layout.Groups {
-		if h.needs(group, node) && !h.HasQuorum(group.ID) {
+		if h.Needs(group, node) && !h.HasQuorum(group.ID) {
 			stuck = append(stuck, group.ID)
 		}
 	}

@@ -97,8 +97,9 @@ type Status struct {
 	// Cleared is true once the replica holds all that it may have promised before
 	// this boot. Restart the next node only when it is.
 	Cleared bool
-	// HoldsMark is true if the log has all that the mark covered when it was last read or written.
+	// HoldsMark is true if the log has all that the mark covered when it was last read or written, which was up to MarkIndex.
 	HoldsMark bool
+	MarkIndex uint64
 	// Waiting says in words what keeps the replica from serving, if anything.
 	Waiting string
 	Halt    Halt

@@ -20,7 +20,7 @@ func (r *Replica[T]) Status() Status {
 		SnapshotIndex: r.snapshots.current.Index, LogBytes: r.log.DiskSize(), SnapshotBytes: r.snapshots.current.Size,
 	}
 	s.Role, s.Waiting = r.role()
-	s.HoldsMark = r.holdsMark() && r.marks.readErr == nil
+	s.HoldsMark, s.MarkIndex = r.holdsMark() && r.marks.readErr == nil, r.marks.seen.Index
 	if s.Waiting != "" && r.recovery.lost != "" {
 		s.Waiting += " (" + r.recovery.lost + ")"
 	}
