@@ -118,6 +118,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [pieces-and-saved-work.md](pieces-and-saved-work.md) | A machine spreads a task's documents over its cores, and saves the finished ones, bound to their input. |
 | [each.md](each.md) | A function that declares `each` is called on one document at a time, and groups have room for their records. |
 | [function-data.md](function-data.md) | A model's weights are fetched before any charge, with what input leaves over, and mapped once for all cores. |
+| [shared-data.md](shared-data.md) | Large data is stored once, with no lock, comes from mirrors, and is fetched only by machines that it would reach in time. |
 | [models.md](models.md) | Models are converted, rounded to 8 bits after a rotation, and tokenized from tables. Parameters lie with the job's key. |
 | [transformer.md](transformer.md) | The example transformer multiplies 16-bit integers, in twice its native time. |
 | [holding-ahead.md](holding-ahead.md) | How much work a machine holds beyond one task a core. |

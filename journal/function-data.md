@@ -52,8 +52,8 @@ It stops while 128 MiB waits for slow readers, and slows to 10 MB/s a turn while
 That is about 1 GB a second for a placer's core, which is TLS and the socket. In the third it was under half of that, and the fetching took over seven minutes.
 Every promise held. The running job took 4.00 to 4.01 reads a group, and the third run's job with data 4.04.
 
-## Not done
-Every machine with room fetches the data, however small the job. For 40,000 machines and 1 GiB that is 43 TB. The seed could name a sample of owners, several times as many as the job needs.
+## Later
+Every machine with room fetched the data, however small the job: 43 TB for 40,000 machines and 1 GiB. [Shared data](shared-data.md) changed that, and when a job starts.
 
 ## An owner who is still fetching counts toward the limit
 

@@ -1,0 +1,57 @@
+# Large data: stored once, mirrored, and fetched by those who need it
+
+## The problem
+Each job stored its own copy of its model, of at most 1 GiB, and placers sent that to every machine. A job with 1 GB dealt nothing for 384 s on 380 home links, and one of 100 groups took 150 s.
+A usual model has 5 GB.
+
+## One copy
+Sharing is easy, since parts are named by their hashes and a placer admits only those that the index lists. The hard part is removal: a job may find a copy whole just as its last user is deleted.
+These were weighed, and only the last was built.
+
+| option | why, or why not |
+|---|---|
+| count users in the directory | It forgets jobs at a restore, knows none before its submit, and knows nothing of another cluster on the store. |
+| a fixed name, and a grace period or a lease | A store may carry out a deletion long after its sender died. That would hit the next upload of the same model. |
+| a tombstone that the ledger writes | Placers read only `jobs/`, where ledgers may not write. Every operator would have to change its policies. |
+| **a note for each user, a random name for each copy, and a blob that says which is open** | A job writes its note and then reads that blob. A sweep deletes the blob and then lists the notes. One sees the other, and a name is never used again. |
+
+A test runs 120 seeded orders of their requests. A race can leave two copies until the older one's jobs go.
+
+Data of one part stays with its job, since to share it takes seven more requests than to send it. That is also how earlier releases' jobs are read, so nothing is migrated.
+
+**Costs.** A lost or damaged part now stops every job with that model, where each had its own. A submit puts back a missing part, but only the operator can remove a damaged one: to hash the copy at each submit would read 5 GB.
+Each job counts the whole toward its quota, which allows 870 undeleted jobs of 5 GB by default. An upload that a restore left behind keeps its copy, as it kept its own before. A store in a folder keeps a few empty folders.
+Jobs that are never submitted could have stored 32 times as much as before, so their different data is bounded at the former 1,000 GiB a customer, in the leader's memory.
+
+## Hashing
+One core's SHA-256 runs at 1.6 GB/s. These are from `BenchmarkData` with four threads, on a host with a load of 450.
+
+| | before, by arithmetic | now | bound |
+|---|---|---|---|
+| naming a file | 0.8: two hashes in turn | 1.0 to 1.1 | 1.6, since the name has the hash of the whole |
+| checking a copy, in a worker or a job's folder | 0.8 | 3.6 to 4.7 | 6.4 |
+
+A check leaves out the hash of the whole, since the index covers every byte. A customer who gives a false one misleads only itself. A whole file yields its own index, so a restarted worker asks nobody for anything.
+To trust a file's size and date would be quicker still, but a rotten bit would then cost each task a further reader.
+
+## Mirrors
+A mirror is a folder of files, so any server will do. Four parts are on their way at once, and are written in order: a file's size then tells what it lacks.
+A mirror that sends nothing for 15 s rests. That alone would let one trickle for days, and no rate tells a slow mirror from a slow link. So after two minutes the placer is asked for the part too, and a mirror that loses rests.
+
+## Who fetches
+The shard knows how long the job will last, and only the machine knows its link. So a need carries minutes, in powers of two since each change is sent to the whole fleet, and the machine decides.
+A link that has not been timed is taken for a gigabit. By arithmetic, a guess of 100 Mbit/s would keep fibre from a job of six minutes. The hope costs a slow machine a few parts, which it keeps.
+
+While those who have the data suffice, the others count for no lot, since they may never come, and the window does not widen, so that few holders cannot earn more allowance. The limit goes by all owners, as before.
+
+`drills/shared-model-tenth.json`, one run on a busy host:
+
+| | |
+|---|---|
+| time | 508 s, 1.40 times the floor. That counts the 90 slow machines, which could never have the data in time |
+| from the mirror, and from placers | 30.9 GB, and 2.6 MB. The 60 fibre machines need 29.4 GB |
+| the trial | 12 s, and no download. The first began 2 s after the large job's submit |
+
+## Not done
+A stream of short jobs never makes more machines fetch, unless they slow each other to over a minute. A fleet in which nobody has the data all starts to fetch, until enough have it.
+`plan` does not know machines' disks. The drill has not been run at its full size.
