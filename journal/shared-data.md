@@ -32,7 +32,7 @@ One core's SHA-256 runs at 1.6 GB/s. These are from `BenchmarkData` with four th
 | checking a copy, in a worker or a job's folder | 0.8 | 3.6 to 4.7 | 6.4 |
 
 A check leaves out the hash of the whole, since the index covers every byte. A customer who gives a false one misleads only itself. A whole file yields its own index, so a restarted worker asks nobody for anything.
-To trust a file's size and date would be quicker still, but a rotten bit would then cost each task a further reader.
+A worker checks a file once each time that it starts, and not for each job. To trust its size and date across restarts too would be quicker still, but a rotten bit would then never be found.
 
 ## Mirrors
 A mirror is a folder of files, so any server will do. Four parts are on their way at once, and are written in order: a file's size then tells what it lacks.

@@ -25,6 +25,7 @@ func (v vanishing) Hold(context.Context, spec.Data, datacache.Get) (string, erro
 }
 
 func (vanishing) Lacks(spec.Data) int64 { return 0 }
+func (vanishing) Doubt(spec.Data)       {}
 func (vanishing) Intact(spec.Data) bool { return true }
 
 func TestASoundJobFinishesBesideEachKindOfBadOne(t *testing.T) {

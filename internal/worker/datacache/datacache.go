@@ -113,7 +113,14 @@ func (c *Cache) Intact(d spec.Data) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	then := c.checked[nameOf(d)]
-	return err == nil && then != nil && os.SameFile(now, then) && now.Size() == then.Size() && now.ModTime().Equal(then.ModTime())
+	return err == nil && then != nil && os.SameFile(now, then) && now.Size() == then.Size() && now.Size() == int64(d.Bytes) && now.ModTime().Equal(then.ModTime())
+}
+
+// Doubt has the next Hold read the file again. Otherwise an intact one is checked only once, however many jobs use it in turn.
+func (c *Cache) Doubt(d spec.Data) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.checked, nameOf(d))
 }
 
 // Trim brings the folder within a limit that has been lowered.
@@ -136,6 +143,9 @@ func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (e
 
 // complete asks for nothing if the file is whole. The index covers every byte, so the hash of the whole is not checked too.
 func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, get Get) error {
+	if c.Intact(d) {
+		return nil
+	}
 	writeAt := c.writeAt
 	if writeAt == nil {
 		writeAt = (*os.File).WriteAt

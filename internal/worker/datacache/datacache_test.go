@@ -133,3 +133,17 @@ func TestTheOldestDataThatIsNotInUseMakesRoom(t *testing.T) {
 	must(0, cache.Trim())
 	expect("d")
 }
+
+func TestAnIntactFileIsReadAgainOnlyOnceItIsDoubted(t *testing.T) {
+	cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, 1000)
+	path := must(cache.Hold(t.Context(), s.Data, s.get))
+	checkedAt := must(os.Stat(path)).ModTime()
+	must(0, errors.Join(os.WriteFile(path, make([]byte, 1000), 0o600), os.Chtimes(path, time.Time{}, checkedAt)))
+	if must(0, use(cache, s.Data, s.get)); s.sent != 1 {
+		t.Error("it was read again for the next job")
+	}
+	cache.Doubt(s.Data)
+	if must(0, use(cache, s.Data, s.get)); !bytes.Equal(must(os.ReadFile(path)), s.content) {
+		t.Error("it was not mended")
+	}
+}

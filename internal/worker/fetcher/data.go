@@ -38,6 +38,8 @@ type Store interface {
 	Lacks(data spec.Data) int64
 	// Intact reports that the copy has not been touched since.
 	Intact(data spec.Data) bool
+	// Doubt has the next Hold check the copy, even if it seems intact.
+	Doubt(data spec.Data)
 }
 
 // A dataFile is data that the machine has a use for. The loop's lock guards it.
@@ -198,6 +200,7 @@ func (f *Fetcher) recheckData(file *dataFile) {
 		file.changed = make(chan struct{})
 		file.doubted, f.data = true, slices.Delete(f.data, at, at+1)
 		f.config.Forget(file.Data)
+		f.config.Store.Doubt(file.Data)
 		f.startData(file.Need, true, 0)
 		f.machine.Rebid()
 	}

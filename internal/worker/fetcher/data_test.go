@@ -47,3 +47,5 @@ func TestATaskWaitsForTheCheckOfItsDataButNotForADownload(t *testing.T) {
 }
 
 func (slowDisk) Lacks(spec.Data) int64 { return 0 }
+
+func (slowDisk) Doubt(spec.Data) {}

@@ -154,3 +154,6 @@ func (m *machine) Lacks(data spec.Data) int64 {
 
 // Intact implements fetcher.Store. Only the slice writes its files.
 func (m *machine) Intact(spec.Data) bool { return true }
+
+// Doubt implements fetcher.Store, and likewise has nothing to do.
+func (m *machine) Doubt(spec.Data) {}
