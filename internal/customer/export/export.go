@@ -111,6 +111,9 @@ type Source struct {
 	Each func(report *Report, write func(results.Label) error) error
 }
 
+// writeBytes is how much of the rows is written at a time.
+const writeBytes = 512 << 10
+
 // Fill writes a source's rows, and counts them in the report.
 func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) error {
 	columns, err := flags.layoutOf(source, chosen)
@@ -121,7 +124,7 @@ func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) 
 		return err
 	}
 	r.Summary.Counts = map[string]uint64{}
-	buffer := bufio.NewWriterSize(w, 64<<10)
+	buffer := bufio.NewWriterSize(w, writeBytes)
 	cells := Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}
 	write, err := columns.start(buffer, chosen, &cells)
 	if err != nil {

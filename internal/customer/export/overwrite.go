@@ -3,11 +3,13 @@ package export
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
@@ -57,44 +59,62 @@ func (g Guard) Write(d Destination, fill func(io.Writer) error) error {
 	if stream := g.streamOf(d.Path); stream != nil { // Whoever opened the stream chose whether to empty its file.
 		return fill(stream)
 	}
-	return replaceFile(d.Path, fill, func(staged string) error {
+	sum, unrecorded := g.sumFor(d.Path)
+	return replaceFile(d.Path, fill, sum, func() error {
 		// The record comes first, so that a crash leaves no file without one. Failing that, the next command needs --overwrite.
-		if record, err := g.recordOf(d.Path, staged); err == nil {
-			_ = safefile.Write(record, nil)
+		if unrecorded == nil {
+			_ = safefile.Write(g.recordOf(sum), nil)
 		}
 		return g.Check(d)
 	})
 }
 
+// hashing returns a fill that also adds its bytes to sum, on another core.
+func hashing(fill func(io.Writer) error, sum hash.Hash) func(io.Writer) error {
+	return func(w io.Writer) error {
+		var hashed sync.WaitGroup
+		from, to := io.Pipe()
+		hashed.Go(func() { _, _ = io.CopyBuffer(sum, from, make([]byte, writeBytes)) }) // Neither end can fail.
+		defer hashed.Wait()
+		defer func() { _ = to.Close() }()
+		return fill(io.MultiWriter(to, w))
+	}
+}
+
 // wrote reports whether the profile has a record of a file, which did not change while it was read.
 func (g Guard) wrote(path string, file fs.FileInfo) bool {
-	record, err := g.recordOf(path, path)
-	if err != nil {
+	sum, err := g.sumFor(path)
+	if err != nil || addFile(sum, path) != nil {
 		return false
 	}
-	_, unrecorded := os.Stat(record)
+	_, unrecorded := os.Stat(g.recordOf(sum))
 	now, err := os.Stat(path)
 	return unrecorded == nil && err == nil && os.SameFile(file, now) && now.Size() == file.Size() && now.ModTime().Equal(file.ModTime())
 }
 
-// recordOf names the record which says that the bytes of the file content were written to place.
-func (g Guard) recordOf(place, content string) (string, error) {
+// sumFor returns the hash that, once it has had a file's bytes, names the record of their being written to place.
+func (g Guard) sumFor(place string) (hash.Hash, error) {
+	sum := sha256.New()
 	if g.Profile == "" {
-		return "", fs.ErrNotExist
+		return sum, fs.ErrNotExist
 	}
 	place, err := realPath(place)
+	sum.Write([]byte(place + "\x00"))
+	return sum, err
+}
+
+func (g Guard) recordOf(sum hash.Hash) string {
+	return filepath.Join(g.Profile, writtenFolder, fmt.Sprintf("%x", sum.Sum(nil)))
+}
+
+func addFile(sum hash.Hash, path string) error {
+	file, err := os.Open(path)
 	if err != nil {
-		return "", err
-	}
-	file, err := os.Open(content)
-	if err != nil {
-		return "", err
+		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	sum := sha256.New()
-	sum.Write([]byte(place + "\x00"))
 	_, err = io.Copy(sum, file)
-	return filepath.Join(g.Profile, writtenFolder, fmt.Sprintf("%x", sum.Sum(nil))), err
+	return err
 }
 
 // isProfiles reports whether a file lies where a profile keeps its tokens and secrets, which nothing can make again.

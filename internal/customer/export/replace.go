@@ -1,19 +1,26 @@
 package export
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"hash"
 	"io"
 	"os"
 	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/safefile"
+	"capline/internal/base/sleep"
 	"capline/internal/proto/api"
 )
 
 // replaceFile writes a file beside path and renames it, so that a run that fails leaves no half a file that
 // could pass for the whole. A link stays, and its target is replaced. A device or a pipe is written in place.
-// It asks allow last of all, when only the rename of the staged file is left.
-func replaceFile(path string, fill func(io.Writer) error, allow func(staged string) error) error {
+// It asks allow last of all, when only the rename of the staged file is left, and sum has had its bytes.
+func replaceFile(path string, fill func(io.Writer) error, sum hash.Hash, allow func() error) error {
 	target, err := followLinks(path)
 	if err != nil {
 		return api.Errorf(api.Invalid, "cannot write %s: %v", path, err)
@@ -31,14 +38,14 @@ func replaceFile(path string, fill func(io.Writer) error, allow func(staged stri
 	if err != nil {
 		return api.Errorf(api.Invalid, "cannot write %s: %v", path, errors.Unwrap(err))
 	}
-	if err = fill(staged); err == nil && target != path && info != nil { // Others may read it where it lies.
+	if err = syncingMeanwhile(staged, hashing(fill, sum)); err == nil && target != path && info != nil { // Others may read it where it lies.
 		err = staged.Chmod(info.Mode().Perm())
 	}
 	if err == nil {
 		err = staged.Sync()
 	}
 	if err = errors.Join(err, staged.Close()); err == nil {
-		err = allow(staged.Name())
+		err = allow()
 	}
 	if err == nil {
 		err = os.Rename(staged.Name(), target)
@@ -48,6 +55,22 @@ func replaceFile(path string, fill func(io.Writer) error, allow func(staged stri
 	}
 	_ = safefile.SyncDir(filepath.Dir(target)) // A user's folder may be one that can only be written, or a share that syncs none.
 	return nil
+}
+
+// syncingMeanwhile keeps the disk at work while a file is filled, so that its last sync is short.
+func syncingMeanwhile(file *os.File, fill func(io.Writer) error) error {
+	const every = 250 * time.Millisecond
+	filling, stop := context.WithCancel(context.Background())
+	var syncs errgroup.Group
+	syncs.Go(func() (err error) {
+		for err == nil && sleep.For(filling, every) {
+			err = file.Sync()
+		}
+		return err
+	})
+	err := fill(file)
+	stop()
+	return cmp.Or(err, syncs.Wait())
 }
 
 // streamOf returns the command's standard output or error if that is the file at path, and otherwise nil.

@@ -64,7 +64,7 @@ func (d description) read(stored string) (Record, error) {
 		if numbers = numbers[count*numberBytes:]; vector == nil {
 			return Record{}, errBadResult
 		}
-		record.Fields[i] = Field{field.Name, vectorJSON(vector), vector}
+		record.Fields[i] = VectorField(field.Name, vector)
 	}
 	return record, err
 }
@@ -90,15 +90,18 @@ func readVector(raw string) []float32 {
 	return vector
 }
 
+// VectorField returns the field that has these numbers.
+func VectorField(name string, vector []float32) Field { return Field{name, vectorJSON(vector), vector} }
+
 // vectorJSON gives each number the fewest digits that read back as the same float32.
 func vectorJSON(vector []float32) json.RawMessage {
 	const usualWidth = len("-0.012345678,")
-	text := append(make([]byte, 0, 2+len(vector)*usualWidth), '[')
+	text, digits := append(make([]byte, 0, (2+len(vector))*usualWidth), '['), threeDigits()
 	for i, number := range vector {
 		if i > 0 {
 			text = append(text, ',')
 		}
-		text = strconv.AppendFloat(text, float64(number), 'g', -1, 32)
+		text = digits.appendNumber(text, number)
 	}
 	return append(text, ']')
 }

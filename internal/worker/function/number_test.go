@@ -1,0 +1,48 @@
+package function
+
+import (
+	"bytes"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+)
+
+var numberStep = flag.Uint("number-step", 61, "check one in so many of the float32s that are printed without strconv")
+
+func TestNumbersArePrintedAsStrconvDoes(t *testing.T) {
+	t.Parallel()
+	var got, want []byte
+	check := func(x float32) {
+		got, want = threeDigits().appendNumber(got[:0], x), strconv.AppendFloat(want[:0], float64(x), 'g', -1, 32)
+		if !bytes.Equal(got, want) {
+			t.Fatalf("%s is printed as %s", want, got)
+		}
+	}
+	for bits := math.Float32bits(leastQuick); bits <= math.Float32bits(pastQuick); bits += uint32(*numberStep) {
+		check(math.Float32frombits(bits))
+	}
+	for i := range uint32(1 << 18) { // These have few bits, or few decimals.
+		check(math.Float32frombits(i << 14))
+		check(-float32(i) / 10_000)
+	}
+}
+
+func BenchmarkPrintingAnEmbedding(b *testing.B) {
+	dice, numbers := rand.New(rand.NewPCG(1, 2)), make([]float32, 1<<18)
+	for i := range numbers {
+		numbers[i] = float32(dice.NormFloat64() / math.Sqrt(384))
+	}
+	for name, appendNumber := range map[string]func([]byte, float32) []byte{
+		"strconv": func(text []byte, x float32) []byte { return strconv.AppendFloat(text, float64(x), 'g', -1, 32) },
+		"own":     threeDigits().appendNumber,
+	} {
+		b.Run(name, func(b *testing.B) {
+			var text []byte
+			for i := 0; b.Loop(); i++ {
+				text = appendNumber(text[:0], numbers[i%(1<<18)])
+			}
+		})
+	}
+}
