@@ -58,8 +58,9 @@ func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
 const Start = results.Start
 
 // Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did.
-// From [Start] to the end of the job that gives each such row once. It gives none that was made on this machine or by
-// another run, and none again whose state a merge has changed. After an error, read from the same cursor again.
+// From [Start] to the end of the job that gives each such row once, after those of the documents that it kept from the cluster.
+// It gives none that Finish or another run made for a document that was sent, and none again whose state a merge has changed.
+// After an error, read from the same cursor again.
 func (c *Client) Since(ctx context.Context, j *Job, after Cursor, visit func(Label) error) (News, error) {
 	return c.reader.Since(ctx, j.folder(), after, visit)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"capline/client"
+	"capline/internal/lab/drill/embedder"
 	"capline/internal/lab/functiontest"
 )
 
@@ -119,4 +120,36 @@ func TestSinceGivesEachRowOnceAsItComes(t *testing.T) {
 		p.exits(2, "is no cursor", "results", ids[0], "--since", cursor)
 	}
 	p.exits(2, "one job", "results", ids[0], ids[1], "--since", "start")
+}
+
+func TestSinceLeavesNoDocumentOutInSilence(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	unread := p.ok("submit", folderOf(t, numbered(500, 20)), "--cap", "100%")
+	p.ok("cancel", unread)
+	p.exits(7, "was cancelled", "results", unread, "--since", "start")
+	p.ok("results", unread, "--since", "start", "--partial")
+
+	p.addWorkers("w", 4)
+	kept := p.ok("submit", exportOf(t, numbered(0, 200), firstAreKin(150)), "--cap", "70%", "--no-combine", "--merge-margin", "1", "--large-families", "local", "--wait")
+	p.checkSinceGivesAll(kept)
+	_, news := p.rowsSince(kept, client.Start)
+	if again, _ := p.rowsSince(kept, news.Cursor); len(again) > 0 {
+		t.Errorf("%d rows came twice", len(again))
+	}
+}
+
+func TestLongRowsThatWaitForTheirTurnOnDiskComeBackUnchanged(t *testing.T) {
+	t.Parallel()
+	const families = 60
+	p, rows := newCluster(t), "id,family,text\n"
+	for i := range 2 * families { // Each family's second row waits for all of the first, which is 60 MB.
+		rows += fmt.Sprintf("d%d,f%d,text %[1]d\n", i, i%families)
+	}
+	p.addWorkers("w", 2)
+	input := []string{fileOf(t, "in.csv", rows), "--function", fileOf(t, "f.wasm", string(embedder.Module(250_000, 250_000)))}
+	id := p.ok(append([]string{"submit", "--cap", "100%", "--wait"}, input...)...)
+	if p.ok("results", id) != p.ok(append([]string{"try"}, input...)...) {
+		t.Error("the rows are not those of a local run")
+	}
 }

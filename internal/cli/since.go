@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 	"capline/internal/customer/export"
 	"capline/internal/customer/results"
@@ -34,6 +35,9 @@ func (a *app) resultsSince(ctx context.Context, names []string, flags export.Opt
 	status, err := c.Status(ctx, id)
 	if err != nil {
 		return err
+	}
+	if report.Cancelled && !partial && len(status.Overruns) == 0 {
+		return exitErrorf(exitIncomplete, "the job was cancelled with %s done, so these are its last rows, and some documents have had none", jobtext.Done(status.Status))
 	}
 	return judge(status, report.Lacking, true)
 }

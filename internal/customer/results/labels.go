@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 
 	"capline/internal/customer/jobdir"
-	"capline/internal/customer/roll"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -65,54 +63,20 @@ var errEnough = errors.New("the caller wants no more labels")
 // It may be used while the job runs, but leaves out the documents that an unfinished upload has not come to.
 func (rd *Reader) Labels(ctx context.Context, j *jobdir.Job) iter.Seq2[Label, error] {
 	return func(yield func(Label, error) bool) {
-		show, err := inRowOrder(j, func(label Label) error {
+		rows, err := inRowOrder(j, func(label Label) error {
 			if !yield(label, nil) {
 				return errEnough
 			}
 			return nil
 		})
 		if err == nil {
-			err = rd.eachOutcome(ctx, j, j.GroupsSoFar(), show)
+			defer rows.close()
+			err = rd.eachOutcome(ctx, j, j.GroupsSoFar(), rows.add)
 		}
 		if err != nil && !errors.Is(err, errEnough) {
 			yield(Label{}, err)
 		}
 	}
-}
-
-// inRowOrder returns a function that takes each of the job's outcomes in turn, and shows their labels to visit as
-// the documents stand in the input. Those that were kept follow the others.
-func inRowOrder(j *jobdir.Job, visit func(Label) error) (func(outcome) error, error) {
-	groups, err := j.Roll()
-	if err != nil {
-		return nil, err
-	}
-	sent := int(j.Record().Terms.Groups)
-	var order *roll.Order[*outcome]
-	return func(o outcome) error {
-		number := int(o.Place)
-		if number >= len(groups) {
-			for i := range o.IDs {
-				if err := visit(o.label(i)); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-		switch number {
-		case 0:
-			order = roll.NewOrder[*outcome](groups, 0, sent)
-		case sent:
-			order = roll.NewOrder[*outcome](groups, sent, len(groups))
-		}
-		o.IDs, o.combined, o.records = slices.Clone(o.IDs), nil, nil
-		return order.Add(number, &o, func(o *outcome, i int) error {
-			if i >= len(o.IDs) || o.rows[i].state == elsewhere { // It has no ID until the upload has come to it.
-				return nil
-			}
-			return visit(o.label(i))
-		})
-	}, nil
 }
 
 func (o outcome) label(document int) Label {

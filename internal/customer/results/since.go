@@ -8,6 +8,7 @@ import (
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/worker/function"
 )
 
@@ -44,20 +45,26 @@ type News struct {
 	Cursor Cursor `json:"cursor"`
 	// Ended tells that the job has, so that no row will follow.
 	Ended bool `json:"ended"`
+	// Cancelled tells that it ended early, so that some documents may have had no row.
+	Cancelled bool `json:"cancelled,omitempty"`
 }
 
 // idsAtOnce is about how many bytes of the cluster's pages share one pass over the job's IDs.
 const idsAtOnce = 16 << 20
 
 // Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did.
-// From [Start] to the end of the job that gives each such row once. It gives none that was made on this machine or by
-// another run, and none again whose state a merge has changed. After an error, read from the same cursor again.
+// From [Start] to the end of the job that gives each such row once, after those of the documents that it kept from the cluster.
+// It gives none that Finish or another run made for a document that was sent, and none again whose state a merge has changed.
+// After an error, read from the same cursor again.
 func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit func(Label) error) (News, error) {
 	at, err := after.position(j.ID())
 	if err != nil {
 		return News{}, err
 	}
 	status, err := rd.caller.Status(ctx, j.ID())
+	if err == nil && after == Start && j.Input() == j {
+		err = showKept(j, visit)
+	}
 	if err != nil {
 		return News{}, err
 	}
@@ -77,7 +84,18 @@ func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit 
 	if err := rd.showRows(ctx, j, batch, unchecked, visit); err != nil {
 		return News{}, err
 	}
-	return News{cursorAt(j.ID(), at), status.State.Ended()}, nil
+	return News{cursorAt(j.ID(), at), status.State.Ended(), status.State == job.Cancelled}, nil
+}
+
+func showKept(j *jobdir.Job, visit func(Label) error) error {
+	return eachKept(j, func(o outcome) (err error) {
+		for i := 0; i < len(o.IDs) && err == nil; i++ {
+			if o.rows[i].state != elsewhere {
+				err = visit(o.label(i))
+			}
+		}
+		return err
+	})
 }
 
 // resultBytes is about what a result and its IDs take in memory, beside its sealed bytes.

@@ -57,10 +57,12 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 	}
 	groups, show := j.BareOrNamedGroups(), func(outcome) error { return nil }
 	if visit != nil {
-		groups = j.GroupsSoFar()
-		if show, err = inRowOrder(j, visit); err != nil {
+		rows, err := inRowOrder(j, visit)
+		if err != nil {
 			return Summary{}, err
 		}
+		defer rows.close()
+		groups, show = j.GroupsSoFar(), rows.add
 	}
 	var summary Summary
 	err = rd.eachOutcome(ctx, j, groups, func(o outcome) error {
