@@ -218,7 +218,9 @@ func (r *Room) promised(state *directory.State, l layout.Layout) map[layout.Node
 
 func tooLarge(order *job.Order, limit int64) error {
 	remedy := "put more documents in a group"
-	if !order.Terms.Function.IsBuiltIn() {
+	if f := order.Terms.Function; f.Large && order.Terms.Combine {
+		remedy = "do without combines with --no-combine"
+	} else if !f.Large && !f.IsBuiltIn() {
 		remedy = "declare smaller results with --result-bytes and --summary-bytes"
 	}
 	return api.Errorf(api.Refused, "the job needs %s of a ledger's memory, and a ledger has %s for all jobs: "+
