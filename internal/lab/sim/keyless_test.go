@@ -14,6 +14,26 @@ import (
 	"capline/internal/worker/agent"
 )
 
+// restartWithoutKeys kills every ledger for a time, in which the store loses all jobs' keys.
+func (w *world) restartWithoutKeys(down time.Duration) (giveBack func()) {
+	var revivals []func()
+	for _, p := range w.ledgers {
+		revivals = append(revivals, kill(p))
+	}
+	w.bucket.mu.Lock()
+	lost := maps.Clone(w.bucket.blobs)
+	maps.DeleteFunc(lost, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "keys/") })
+	maps.DeleteFunc(w.bucket.blobs, func(key string, _ []byte) bool { return lost[key] != nil })
+	w.bucket.mu.Unlock()
+	time.Sleep(down)
+	inTurn(revivals...)()
+	return func() {
+		w.bucket.mu.Lock()
+		maps.Copy(w.bucket.blobs, lost)
+		w.bucket.mu.Unlock()
+	}
+}
+
 func TestAJobWhoseKeyIsLostHoldsUpNoOtherAndGoesOnWhenItIsBack(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
@@ -26,17 +46,7 @@ func TestAJobWhoseKeyIsLostHoldsUpNoOtherAndGoesOnWhenItIsBack(t *testing.T) {
 		for must.Get(w.customer.Status(w.ctx, first.ID())).Grants < 2 {
 			time.Sleep(50 * time.Millisecond)
 		}
-		var revivals []func()
-		for _, p := range w.ledgers {
-			revivals = append(revivals, kill(p))
-		}
-		w.bucket.mu.Lock()
-		lost := maps.Clone(w.bucket.blobs)
-		maps.DeleteFunc(lost, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "keys/") })
-		maps.DeleteFunc(w.bucket.blobs, func(key string, _ []byte) bool { return lost[key] != nil })
-		w.bucket.mu.Unlock()
-		time.Sleep(3 * time.Second)
-		inTurn(revivals...)()
+		giveBack := w.restartWithoutKeys(3 * time.Second)
 
 		var others []*client.Job
 		for range 6 { // one for each shard
@@ -51,9 +61,7 @@ func TestAJobWhoseKeyIsLostHoldsUpNoOtherAndGoesOnWhenItIsBack(t *testing.T) {
 			}
 		}
 		expectFinished(others...)
-		w.bucket.mu.Lock()
-		maps.Copy(w.bucket.blobs, lost)
-		w.bucket.mu.Unlock()
+		giveBack()
 		time.Sleep(5 * time.Minute)
 		expectFinished(first)
 	})

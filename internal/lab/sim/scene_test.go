@@ -12,6 +12,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/childtest"
+	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/lab/long"
 	"capline/internal/proto/api"
@@ -102,16 +103,16 @@ func (w *world) clientOf(name, token string) *client.Client {
 // volunteer starts a machine for each of so many new owners.
 func (w *world) volunteer(owners int) []*agent.Agent { return w.volunteerWith(owners, agent.Hooks{}) }
 
-func (w *world) volunteerWith(owners int, hooks agent.Hooks) (fleet []*agent.Agent) {
+func (w *world) volunteerWith(owners int, hooks agent.Hooks) (machines []*agent.Agent) {
 	for i := range owners {
 		token, _ := w.account(client.Owner, fmt.Sprint("volunteer-", i))
 		line := w.visitor("machine")
 		identity := must.Get(agent.EnrollVia(w.ctx, line.dial, must.Get(agent.NewIdentity(token.Encode()))))
-		machine := must.Get(agent.New(identity, agent.Config{Cores: 1, Loader: &w.loader, Dial: line.dial, Hooks: hooks}))
+		machine := must.Get(agent.New(identity, agent.Config{Cores: 1, Loader: &w.loader, Dial: line.dial, Saved: new(fleet.Disk), Hooks: hooks}))
 		go func() { _ = machine.Run(w.ctx) }()
-		fleet = append(fleet, machine)
+		machines = append(machines, machine)
 	}
-	return fleet
+	return machines
 }
 
 // submit sends a job of a few new documents.

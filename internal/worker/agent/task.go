@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/proto/exchange"
@@ -80,6 +81,9 @@ func (a *Agent) move(t *task, to stage) {
 		a.runner.FreeRecord(&t.work)
 	}
 	if to == gone {
+		if slices.Contains(t.lane.hidden, t.Job) {
+			a.runner.Shelve(&t.work)
+		}
 		a.runner.Close(&t.work)
 	}
 }

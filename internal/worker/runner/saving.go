@@ -37,10 +37,10 @@ func (m *Runner) Recover() {
 	m.leftovers = tasks
 }
 
-// DropLeftovers deletes the work of earlier processes that no task has taken up, at the shards where the machine is known to hold no more.
-func (m *Runner) DropLeftovers(known func(ident.Shard) bool) {
+// DropLeftovers deletes the saved work that no task has taken up, where its task is known to be closed.
+func (m *Runner) DropLeftovers(closed func(ident.Shard, ident.Job) bool) {
 	m.leftovers = slices.DeleteFunc(m.leftovers, func(task saved.Task) bool {
-		if !known(task.Shard) {
+		if !closed(task.Shard, task.Job) {
 			return false
 		}
 		m.deleteSaved(task)
@@ -53,6 +53,13 @@ func (t *Task) savedName() saved.Task { return saved.Task{Shard: t.Shard, Name: 
 func (m *Runner) findSaved(t *Task) {
 	t.hasSaved = slices.Contains(m.leftovers, t.savedName())
 	m.leftovers = without(m.leftovers, t.savedName())
+}
+
+// Shelve comes before Close for a task that may be granted again. Its saved work becomes a leftover.
+func (m *Runner) Shelve(t *Task) {
+	if t.hasSaved {
+		t.hasSaved, m.leftovers = false, append(m.leftovers, t.savedName())
+	}
 }
 
 // Close follows the end of the machine's hold on a task. A run that is still stopping may yet write, so the last to end deletes.
