@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"capline/internal/base/must"
 	"capline/internal/base/safefile"
@@ -65,6 +66,22 @@ func (f Folder) Write(task Task, number int, entry []byte, durable bool) error {
 
 // Delete implements Store.
 func (f Folder) Delete(task Task) error { return os.RemoveAll(f.path(task)) }
+
+// keptFor is far longer than any shard waits for a task.
+const keptFor = 30 * 24 * time.Hour
+
+// Trim deletes the tasks that have gained no entry for a month. Only its shard can close a task, and a shard may be gone for good.
+func (f Folder) Trim() error {
+	tasks, failures := f.Tasks()
+	for _, task := range tasks {
+		info, err := os.Stat(f.path(task))
+		if err == nil && time.Since(info.ModTime()) > keptFor {
+			err = f.Delete(task)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
 
 // Clear deletes all.
 func (f Folder) Clear() error { return os.RemoveAll(string(f)) }

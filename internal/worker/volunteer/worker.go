@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// stopGrace is how long a stopping worker may take to finish and report what it holds, which is a few seconds' work.
+	// stopGrace is how long a stopping worker may take to finish and report what it holds, which is enough for short tasks.
 	// Past it the worker just goes, and its next start takes those tasks up again at no new charge.
 	stopGrace = 10 * time.Second
 	// saveEvery bounds the totals that a crash can lose.
@@ -109,6 +109,9 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	data := f.dataCache()
 	if err := data.Trim(); err != nil {
 		w.log.Warn("cannot bring the data of jobs within --disk", "error", err)
+	}
+	if err := f.savedWork().Trim(); err != nil {
+		w.log.Warn("cannot delete old saved work", "error", err)
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
 		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data, Saved: f.savedWork(), Collect: debug.FreeOSMemory,
