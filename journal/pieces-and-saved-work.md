@@ -48,10 +48,32 @@ On tasks of 100 to 600 ms, a grant took a drill's fleet 101 to 106 µs before, 9
 
 A restart had one more way to lose a task. One waited two minutes for its data, and checking a model on a slow disk takes longer. It now waits for the check, and only a download is bounded.
 
+A review found two more holes.
+
+- **A job whose key the leader lacked lost all its saved work,** finished results too. The shard hides such tasks, and a machine took that for their closing. Four groups were computed ten times for eight reads.
+  A reply now names the hidden jobs, and their work is kept. One flag would not do: while a key stays lost, every other job's work would pile up. The documents that were running still start again.
+- **The work of a shard that never answers stayed for ever.** A start now deletes what is a month old.
+
+Left as it is: a task that is granted again while its files are being deleted can lose a new file. That costs one entry, and only if the machine then restarts.
+
+## Pausing
+
+A pause, the hours and a battery all finished the work in hand, which could now drain a laptop for hours. It has 20 s, which covers the queue of short tasks. These options were reasoned, and not measured.
+
+| then | loses | costs |
+|---|---|---|
+| give the tasks back | all their work | a read each, even for a minute's pause |
+| end the calls, and keep the tasks | up to a day of each core, and a whole group without `each` | |
+| **freeze the sandboxes** | nothing | their memory stays taken |
+
+A halted machine stops its letters, so the policy's rules for sleepers apply and it needs no new ones. It asks for its list every ten minutes, or a closed task would keep its memory for the whole pause.
+The shard then counts it as present for some seconds. Windows has no signal for this, and its `NtSuspendProcess` has only been compiled.
+
 ## The time limit
 
 A limit by the clock ended a long document whenever the machine was stopped, or busy with its owner's programs. On Linux the worker now reads the sandbox's CPU clock each second. Elsewhere it counts the seconds in which it was awake.
 `RLIMIT_CPU` was not used, since a process serves many calls. One that gets no processor time for five minutes is ended as the machine's fault.
+It first counted every thread. A document on four borrowed cores takes up to 47% more processor time, so one that fits its limit everywhere else could fail near its job's end. A second now counts as a second at most.
 A group under `each` had an hour in all. That limit is gone, since a family's time is the sum of its documents'.
 
 ## `each` on tiny documents is still dear

@@ -30,7 +30,7 @@ func (a *app) workerCommand() *cobra.Command {
 
 The invitation is needed the first time only, and the other flags are remembered too. To keep the invitation
 out of the shell's history, give "-" and paste it, or set CAPLINE_INVITATION. Use one invitation on all your machines.
-Ctrl-C finishes the work in hand and stops.`,
+Ctrl-C gives the work in hand 10 seconds, and stops.`,
 		Example: `  capline worker capline-owner-AQx...
   capline worker --cores 4 --memory 8GiB
   capline worker --hours 18:00-08:00 --download-rate 500KB
@@ -53,8 +53,8 @@ Ctrl-C finishes the work in hand and stops.`,
 	chosen.declare(cmd.Flags())
 	cmd.AddCommand(
 		a.orderCommand(&options.Dir, volunteer.Report, "Show what the worker is doing, and what it has contributed"),
-		a.orderCommand(&options.Dir, volunteer.Pause, "Finish the work in hand, and take no more until resumed"),
-		a.orderCommand(&options.Dir, volunteer.Resume, "Take work again after a pause"),
+		a.orderCommand(&options.Dir, volunteer.Pause, "Halt the work in hand in 20 seconds, and take no more until resumed"),
+		a.orderCommand(&options.Dir, volunteer.Resume, "Carry on after a pause"),
 		a.orderCommand(&options.Dir, volunteer.Drain, "Finish the work in hand, and stop"),
 		a.orderCommand(&options.Dir, volunteer.Leave, "Give back the work in hand, stop, and erase this machine's identity"),
 	)

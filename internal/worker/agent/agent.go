@@ -173,7 +173,9 @@ type Agent struct {
 	channel  keys.Channel
 	stamps   stampBook
 	// wish is "", or the Paused, Draining or Leaving that the volunteer asked for.
-	wish      State
+	wish State
+	// haltAt is when a pause halts the work in hand.
+	haltAt    moment
 	suspended bool
 	stats     Stats
 	// finish ends Run.
@@ -294,18 +296,6 @@ func (a *Agent) Run(ctx context.Context) error {
 		return err
 	}
 	return nil
-}
-
-// Pause finishes the work in hand, and takes no more until Resume.
-func (a *Agent) Pause() { a.loop.Change(func() { a.wish = cmp.Or(a.wish, Paused) }) }
-
-// Resume undoes Pause.
-func (a *Agent) Resume() {
-	a.loop.Change(func() {
-		if a.wish == Paused {
-			a.wish = ""
-		}
-	})
 }
 
 // Drain finishes and reports the work in hand, and then ends Run.

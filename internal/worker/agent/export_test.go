@@ -15,6 +15,15 @@ func Hasty(config Config) Config {
 	return config
 }
 
+// Hastier makes a halted machine ask what it holds about every second.
+func Hastier(config Config) Config {
+	config.haste = 9
+	return config
+}
+
+// Halted reports that a pause has taken hold.
+func (a *Agent) Halted() bool { return a.runner.Halted() }
+
 // SharingAName makes each of a machine's placers seem to share its name with another.
 func SharingAName(config Config, other string) Config {
 	config.siblings = func(context.Context, string, net.Addr) []string { return []string{other} }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"capline/internal/proto/spec"
+	"capline/internal/worker/brake"
 )
 
 // BuiltIn returns the built-in classifier, which reads each document cost
@@ -24,11 +25,11 @@ func (b builtIn) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	if err := checkGroup(docs); err != nil {
 		return nil, err
 	}
-	result := make([]byte, len(docs))
+	result, halt := make([]byte, len(docs)), brake.Of(ctx)
 	for i, doc := range docs {
 		var found evidence
 		for range b.spec.Cost {
-			if err := ctx.Err(); err != nil {
+			if err := halt.Wait(ctx); err != nil {
 				return nil, err
 			}
 			found.read(doc)

@@ -40,7 +40,7 @@ func (m *Runner) work(s step) {
 // nextStep ends the tasks that have started, oldest first, before it starts another. Only a combine passes them,
 // since it is short and its job waits on it.
 func (m *Runner) nextStep() step {
-	if m.busy >= m.config.Cores || m.loop.Ctx.Err() != nil {
+	if m.busy >= m.config.Cores || m.Halted() || m.loop.Ctx.Err() != nil {
 		return nil
 	}
 	if len(m.queue) > 0 && m.queue[0].Task.IsCombine() {

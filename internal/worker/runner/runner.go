@@ -13,6 +13,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/brake"
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
 	"capline/internal/worker/saved"
@@ -89,8 +90,11 @@ type Runner struct {
 	lastInPieces bool
 	lastDocs     int
 	paces        []jobPace
+	// brake is on while the machine is halted, as it has been since haltedAt.
+	brake    brake.Brake
+	haltedAt loop.Moment
 
-	// leftovers has the saved work of earlier processes, until its task is granted again.
+	// leftovers has the saved work of earlier processes and shelved tasks, until its task is granted again.
 	leftovers []saved.Task
 	diskFails atomic.Bool
 

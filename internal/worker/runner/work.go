@@ -11,6 +11,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/brake"
 	"capline/internal/worker/fetcher"
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
@@ -82,7 +83,7 @@ func (m *Runner) nextRun() *run {
 		m.makeRoom(t)
 	}
 	r := &run{runner: m, task: t, record: t.Record, size: t.Size, workspace: workspace, overhead: overhead, buffers: t.buffers(), resumes: t.hasSaved}
-	r.ctx, r.stop = context.WithCancel(m.loop.Ctx)
+	r.ctx, r.stop = context.WithCancel(brake.With(m.loop.Ctx, &m.brake))
 	r.takeCore(m.loop.Now())
 	t.run, t.Record, m.workspaceBytes = r, nil, m.workspaceBytes+workspace+overhead
 	m.bufferBytes += r.buffers

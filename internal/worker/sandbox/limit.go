@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"capline/internal/worker/brake"
 )
 
 // A time limit counts the processor time of the sandbox's process, on all of its threads. So a call is not ended because
 // the machine slept, was stopped, or gave its cores to the volunteer's own programs. Where the system does not tell
 // that time, the limit counts the time for which the worker was awake.
+//
+// It never counts more than one core's time. Borrowed cores waste some, and must not fail a call that fits on one.
 const (
 	// readEvery is the longest gap between two readings. In a longer one the worker did not run.
 	readEvery = time.Second
@@ -48,40 +52,48 @@ func (p *process) call(ctx context.Context, limit time.Duration, operation Opera
 	return output, err
 }
 
-// A meter ends a process when a request has had its time.
+// A metered is a process as its meter sees it.
+type metered interface {
+	// processorTime fails where the system does not tell, and once the process has gone.
+	processorTime() (_ time.Duration, ok bool)
+	setFrozen(frozen bool)
+	kill()
+}
+
+// A meter ends a process when a request has had its time, and keeps it frozen while a brake is on.
 type meter struct {
-	// clock reads the process's processor time. It fails where the system does not tell, and once the process has gone.
-	clock func() (_ time.Duration, ok bool)
-	kill  func()
-	limit time.Duration
+	process metered
+	limit   time.Duration
+	brake   *brake.Brake
 
 	mu    sync.Mutex
 	timer *time.Timer
 	// wait is what the timer was last set to, at setAt, and reading is the clock's last.
 	wait, reading, used, stalled time.Duration
 	setAt                        time.Time
-	stopped                      bool
+	stopped, frozen              bool
 	verdict                      error
 }
 
-func startMeter(limit time.Duration, clock func() (time.Duration, bool), kill func()) *meter {
-	m := &meter{clock: clock, kill: kill, limit: limit, wait: min(limit, readEvery), setAt: time.Now()}
+func startMeter(p metered, limit time.Duration, b *brake.Brake) *meter {
+	m := &meter{process: p, limit: limit, brake: b, wait: min(limit, readEvery), setAt: time.Now()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.reading, _ = clock()
+	m.reading, _ = p.processorTime()
 	m.timer = time.AfterFunc(m.wait, m.check)
 	return m
 }
 
 // count adds the time since the last reading, during which the worker was awake for at least so long.
 func (m *meter) count(awake time.Duration) {
-	switch now, ok := m.clock(); {
+	switch now, ok := m.process.processorTime(); {
+	case m.frozen:
 	case !ok:
 		m.used += awake
 	case now == m.reading:
 		m.stalled += awake
 	default:
-		m.used, m.reading, m.stalled = m.used+now-m.reading, now, 0
+		m.used, m.reading, m.stalled = m.used+min(now-m.reading, time.Since(m.setAt)), now, 0
 	}
 }
 
@@ -98,11 +110,16 @@ func (m *meter) check() {
 	case m.stalled >= longestStall:
 		m.verdict = errStalled
 	default:
+		// It freezes again at each reading, since a shell's fg wakes the whole family.
+		if on := m.brake.IsOn(); on || m.frozen {
+			m.frozen = on
+			m.process.setFrozen(on)
+		}
 		m.wait, m.setAt = min(max(m.limit-m.used, readEvery/100), readEvery), time.Now()
 		m.timer.Reset(m.wait)
 		return
 	}
-	m.kill()
+	m.process.kill()
 }
 
 // stop returns the time used, and why the meter has ended the process, if it has.
@@ -112,5 +129,8 @@ func (m *meter) stop() (time.Duration, error) {
 	m.stopped = true
 	m.timer.Stop()
 	m.count(min(time.Since(m.setAt), m.wait))
+	if m.frozen { // Its answer was on the way.
+		m.process.setFrozen(false)
+	}
 	return m.used, m.verdict
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"capline/internal/proto/ident"
+	"capline/internal/worker/brake"
 )
 
 // A process is the parent's hold on one sandbox. One goroutine uses it at a time.
@@ -36,8 +37,8 @@ type process struct {
 	lastUsed time.Duration
 
 	// The pool's watch shares these. overhead is what the process may take beyond its module's limit.
-	imageBytes, overhead  atomic.Int64
-	crowdedOut, isStarted atomic.Bool
+	imageBytes, overhead          atomic.Int64
+	crowdedOut, isStarted, frozen atomic.Bool
 }
 
 // checkProcessor reports why wazero has no compiler for it.
@@ -167,7 +168,9 @@ func (p *process) askCall(ctx context.Context, limit time.Duration, operation Op
 
 // ask sends a request and returns the answer. It ends the process if ctx ends or the limit passes first.
 func (p *process) ask(ctx context.Context, limit time.Duration, send func() error) ([]byte, error) {
-	meter, unwatch := startMeter(limit, p.processorTime, p.kill), context.AfterFunc(ctx, p.kill)
+	halt := brake.Of(ctx)
+	_ = halt.Wait(ctx) // If ctx has ended, the process is ended below.
+	meter, unwatch := startMeter(p, limit, halt), context.AfterFunc(ctx, p.kill)
 	sendErr := send()
 	// A process that stopped reading may have said why.
 	kind, body, err := p.readAnswer()

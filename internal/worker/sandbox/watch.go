@@ -61,6 +61,9 @@ func (pool *Pool) measure() {
 		return
 	}
 	time.AfterFunc(watchEvery, pool.measure)
+	if pool.isFrozen() {
+		return
+	}
 	over, greediest := pool.endIdle(keptFree)
 	if over > 0 && pool.Shed != nil {
 		pool.mu.Unlock()
@@ -72,6 +75,16 @@ func (pool *Pool) measure() {
 		greediest.crowdedOut.Store(true)
 		greediest.kill()
 	}
+}
+
+// isFrozen reports that no process can grow.
+func (pool *Pool) isFrozen() bool {
+	for p := range pool.busy {
+		if !p.frozen.Load() {
+			return false
+		}
+	}
+	return true
 }
 
 // endIdle ends the idle processes that do not fit. It returns the excess that is left, and the process furthest past its limit.

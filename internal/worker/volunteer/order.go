@@ -20,7 +20,7 @@ type Order string
 const (
 	// Report changes nothing.
 	Report Order = "status"
-	// Pause finishes the work in hand and takes no more, also after a restart, until Resume.
+	// Pause soon halts the work in hand and takes no more, also after a restart, until Resume.
 	Pause  Order = "pause"
 	Resume Order = "resume"
 	// Drain finishes the work in hand and stops.

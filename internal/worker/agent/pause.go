@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"time"
+
+	"capline/internal/proto/exchange"
+)
+
+// A task may take hours, and a volunteer who pauses wants the machine now. So a paused machine soon halts what it has not
+// finished, and then behaves like one that sleeps: it says nothing, and the shards decide how long to wait for it.
+// Giving the tasks back would lose their work, and cost each a read.
+const (
+	// pauseGrace is time enough for all that a machine holds of short tasks.
+	pauseGrace = 20 * time.Second
+	// haltedListEvery is how often a halted machine asks what it still holds, to free the memory and disk of the rest.
+	// It is long beside the silence after which a shard counts a machine as away.
+	haltedListEvery = 10 * time.Minute
+)
+
+// Pause takes no more work until Resume, and halts whatever is still in hand after pauseGrace.
+func (a *Agent) Pause() {
+	a.loop.Change(func() {
+		if a.wish == "" {
+			grace := pauseGrace >> a.config.haste
+			a.wish, a.haltAt = Paused, a.loop.Now()+grace
+			time.AfterFunc(grace, func() { a.loop.Change(func() {}) })
+		}
+	})
+}
+
+// Resume undoes Pause.
+func (a *Agent) Resume() {
+	a.loop.Change(func() {
+		if a.wish == Paused {
+			a.wish = ""
+		}
+	})
+}
+
+// stillEvery is how often the machine writes to a shard at which it holds work. That leaves the request time to arrive.
+func (a *Agent) stillEvery() time.Duration {
+	if a.runner.Halted() {
+		return haltedListEvery >> a.config.haste
+	}
+	return exchange.StillEvery * 9 / 10
+}
