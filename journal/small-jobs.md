@@ -13,14 +13,14 @@ Profiles showed the processor time, and dumps of goroutines the queues. The queu
 | A shard destroyed ended jobs' keys one at a time, at seven round trips each, and looked for no new ended job meanwhile | each job has its own task, 16 at a time | of 1,000 jobs, the last was archived 17.4 s after the last ended, and then 1.3 s |
 | A ledger held one of 8 slots for manifests through six round trips and two synced copies | the slot covers one read. Claim, spare manifest, header and list are then checked side by side | 66 trips a submit, and then 60. It did not speed a burst, which the next row bound |
 | A placer gave each upload one of 8 buffers, even a manifest of a kilobyte. Of 2,000 submits, 1,774 waited there | up to 1 MiB, an upload weighs its own size | 300 waited there. The host was too busy to time the burst |
-| Each write first checked the store's identity | in a bucket, a check covers a second of new blobs | 60 trips, and then 53 |
 | Lists were fetched one by one | twelve at a time, and one at a time if over 1 MiB | a new profile's first submit after 200 uploads, 20 ms from the store: 12.1 s, and then 2.5 s |
 | Copies that arrived together spun for their folder's lock, for an eighth of the ledgers' time | one draft is created at a time | 3,000 copies: 8.9, 4.2 and 7.5 s of system time, and then 4.7, 4.3 and 4.5 |
 
 The first guess was the archives, which were already written side by side. The second was the ledger's slots. The drill's own store also passed over all its objects for each listing, and no longer does.
 
-**Why a second of trust is safe.** The check is for a share that is not mounted, and a folder still has it before each change. If a bucket is exchanged within the second, the cluster's store has lost its last writes,
-which [the copies](../docs/blob-stores.md) mend, and no entry commits without its mark. Deletions, listings and misses keep their own checks.
+**A second of trust was tried, and taken back.** Each write first checks the store's identity. Letting one check cover a bucket's new blobs for a second took a submit from 60 round trips to 53.
+The argument was that a bucket which is exchanged in that second has only lost its last writes, which [the copies](../docs/blob-stores.md) mend. But no ledger copies a job's key or its input,
+and a create that succeeds in another bucket says that a claim is free when it may not be. A check before each write leaves that open for one round trip, and not for a second.
 
 ## The lists of large jobs
 [`capacity` had lost 30%](cost-of-the-rules.md) to its lists. Sending them beside the packs was not needed. A part went as base64 inside two layers of JSON, which scanned it seven times, and the drill computed each list on the clock.
@@ -53,4 +53,4 @@ The shards divide the fleet by customer, so a burst takes turns on one share. A 
   With jobs of ten groups, which leaves little but opening and archiving, they took 64 to 82 ms.
   At `eb73eb6` the whole drill had every job open by 18 s, in place of 50. It then missed its deadline of 300 s while dealing, as the host's load rose to 646. Whether the load was the cause is not known.
 - **A small archive still goes up in parts,** which is five round trips more than one write. Its size is known once it is spooled, so the change is one line in `escrow.Put`. The scripts that test uploads in parts all use small archives, and would lose their subject.
-- **53 round trips remain.** Each of six calls reads a mark first, the register takes five, and the feed six. Fewer would take fewer calls: the list and the second ticket could ride with the submit.
+- **60 round trips remain.** Each of six calls reads a mark first, the register takes five, and the feed six. Fewer would take fewer calls: the list and the second ticket could ride with the submit.

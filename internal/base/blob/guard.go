@@ -6,49 +6,22 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"sync/atomic"
-	"time"
 )
 
 // Guard returns a store that changes nothing, and calls nothing absent, unless check passes at that moment.
 // So the empty folder under a share that is not mounted cannot pass for the share. A read that finds its blob
 // costs nothing more, and nor does a swap of a cell that exists.
 func Guard(store Store, check func(context.Context) error) Store {
-	g := guarded{store, check, check}
+	g := guarded{store, check}
 	if local, ok := store.(Local); ok {
 		return guardedLocal{g, local}
 	}
 	return g
 }
 
-// bucketTrust is how long a check that has passed covers a bucket's new blobs.
-const bucketTrust = time.Second
-
-// GuardBucket is Guard for an object store, where each check is a round trip. A blob may be added within a second of a
-// check that passed. If the bucket was exchanged in that second, the store has lost its last writes, as it may anyway.
-// Nothing is deleted, listed or called absent without a check of its own.
-func GuardBucket(store Store, check func(context.Context) error) Store {
-	var passed atomic.Pointer[time.Time]
-	noted := func(ctx context.Context) error {
-		began := time.Now()
-		if err := check(ctx); err != nil {
-			passed.Store(nil)
-			return err
-		}
-		passed.Store(&began)
-		return nil
-	}
-	return guarded{store, noted, func(ctx context.Context) error {
-		if at := passed.Load(); at != nil && time.Since(*at) < bucketTrust {
-			return nil
-		}
-		return noted(ctx)
-	}}
-}
-
 type guarded struct {
-	store             Store
-	check, checkToAdd func(context.Context) error
+	store Store
+	check func(context.Context) error
 }
 
 type guardedLocal struct {
@@ -71,17 +44,11 @@ func (g guarded) checked(ctx context.Context, change func() error) error {
 }
 
 func (g guarded) Put(ctx context.Context, key string, r io.Reader, size int64) error {
-	if err := g.checkToAdd(ctx); err != nil {
-		return err
-	}
-	return g.store.Put(ctx, key, r, size)
+	return g.checked(ctx, func() error { return g.store.Put(ctx, key, r, size) })
 }
 
 func (g guarded) Create(ctx context.Context, key string, data []byte) error {
-	if err := g.checkToAdd(ctx); err != nil {
-		return err
-	}
-	return g.store.Create(ctx, key, data)
+	return g.checked(ctx, func() error { return g.store.Create(ctx, key, data) })
 }
 
 func (g guarded) Delete(ctx context.Context, key string) error {

@@ -6,6 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/proto/pki"
 )
 
 func foundLedgers(t *testing.T) (ledgers []LedgerConfig) {
@@ -50,6 +54,20 @@ func TestANewClusterClaimsOnlyTheStoreThatMostLedgersShare(t *testing.T) {
 	prove(t, ledgers[2], nil)
 	prove(t, stray, ErrStrangeStore)
 	prove(t, ledgers[0], nil)
+}
+
+// No ledger has a copy of a job's key, and a claim that is created elsewhere excludes nobody.
+func TestNothingIsAddedToABucketThatWasExchangedJustNow(t *testing.T) {
+	ctx, bare := t.Context(), must.Get(blob.Open(t.TempDir()))
+	store := GuardStore(bare, "s3://bucket", pki.Root{})
+	if err := errors.Join(bare.Create(ctx, store.key("identity"), []byte("x")), store.Create(ctx, "a", []byte("x")), bare.Delete(ctx, store.key("identity"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, err := range []error{store.Create(ctx, "b", []byte("x")), store.Put(ctx, "c", strings.NewReader("x"), 1)} {
+		if !errors.Is(err, ErrStrangeStore) {
+			t.Errorf("a write gave %v", err)
+		}
+	}
 }
 
 func TestAStrangeStoreIsNeitherMadeNorUsed(t *testing.T) {
