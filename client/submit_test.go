@@ -246,6 +246,9 @@ func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 		t.Error("a job with another cap was offered for resuming")
 	}
 	j := must(FindUnsubmitted(root, in, halfCap))
+	if !j.IsFor(in, must(halfCap.Terms(in.Groups))) || j.IsFor(in, must(JobOptions{Cap: Percent(25)}.Terms(in.Groups))) || j.IsFor(Input{}, j.Terms()) {
+		t.Error("the job is not for just its own input and terms")
+	}
 	// A pack that arrived and was never recorded is not sent again.
 	m.stored[j.ID()] = must(j.folder().LoadPart(0)).Groups
 	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
