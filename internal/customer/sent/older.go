@@ -96,30 +96,93 @@ func (c *comparison) isWrapped(ctx context.Context, source Source) (bool, error)
 
 func plainText(text []byte) uint64 { return intake.DigestOf(intake.Document{Bytes: text}).Text }
 
-// innerTexts yields what a text may have been before it was wrapped like the other, the likeliest first. A cut at one end may
-// lie anywhere near that end. Cuts at both must lie a little inside of what the two share, since their own texts may begin alike too.
+// A cut is how many bytes to take from the start of a text, and from its end.
+type cut struct{ head, tail int }
+
+// A part that differs from row to row may take up to reach bytes. One that is the same in two rows ends up to
+// slack bytes inside of what they share, since their own texts may begin or end alike too.
+const slack, reach = 64, 4 << 10
+
+// innerTexts yields what a text may have been before it was wrapped like the other, the likeliest first.
+// A template also tends to trim a text, so each that is cut between words is tried with a last line break too.
 func innerTexts(text, other []byte) iter.Seq[[]byte] {
-	const slack, reach, mostBytes = 64, 4 << 10, 32 << 20
-	head, tail := sharedEnds(zeroDigits(bytes.Clone(text)), zeroDigits(bytes.Clone(other)))
-	var cuts [][2]int
-	for width := range slack {
-		for i := range width + 1 {
-			cuts = append(cuts, [2]int{head - i, tail - (width - i)})
+	var shared cut
+	shared.head, shared.tail = sharedEnds(zeroDigits(bytes.Clone(text)), zeroDigits(bytes.Clone(other)))
+	return func(yield func([]byte) bool) {
+		for inner := range cutBy(text, cutsAnywhere(text, shared), 32<<20) {
+			if !yield(inner) {
+				return
+			}
+		}
+		var untrimmed []byte
+		for inner := range cutBy(text, cutsBetweenWords(text, shared), 8<<20) {
+			if untrimmed = append(append(untrimmed[:0], inner...), '\n'); !yield(inner) || !yield(untrimmed) {
+				return
+			}
 		}
 	}
-	for i := range min(len(text), reach) {
-		cuts = append(cuts, [2]int{i, 0}, [2]int{0, i}, [2]int{i, tail}, [2]int{head, i})
-	}
+}
+
+// cutBy yields what each cut leaves of a text, until that has come to about mostBytes.
+func cutBy(text []byte, cuts []cut, mostBytes int) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		left := max(slack, mostBytes/max(1, len(text)))
-		for _, cut := range cuts {
-			if start, end := cut[0], len(text)-cut[1]; 0 <= start && start < end && end <= len(text) {
+		for _, c := range cuts {
+			if start, end := c.head, len(text)-c.tail; 0 <= start && start < end && end <= len(text) {
 				if left--; left < 0 || !yield(text[start:end]) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// cutsAnywhere has slack at both ends, or else reach at one and no slack at the other.
+func cutsAnywhere(text []byte, shared cut) (cuts []cut) {
+	for width := range slack {
+		for i := range width + 1 {
+			cuts = append(cuts, cut{shared.head - i, shared.tail - (width - i)})
+		}
+	}
+	for i := range min(len(text), reach) {
+		cuts = append(cuts, cut{i, 0}, cut{0, i}, cut{i, shared.tail}, cut{shared.head, i})
+	}
+	return cuts
+}
+
+// cutsBetweenWords are few enough to have reach at one end together with some slack at the other.
+func cutsBetweenWords(text []byte, shared cut) (cuts []cut) {
+	const mostFixed = 8
+	isInWord := func(i int) bool {
+		return 0 <= i && i < len(text) && ('a' <= text[i]|0x20 && text[i]|0x20 <= 'z' || isDigit(text[i]))
+	}
+	isEdge := func(i int) bool {
+		return (i == len(text) || utf8.RuneStart(text[i])) && (!isInWord(i-1) || !isInWord(i))
+	}
+	heads, tails := []int{0}, []int{0}
+	for i := range slack {
+		if head := shared.head - i; head > 0 && len(heads) < mostFixed && isEdge(head) {
+			heads = append(heads, head)
+		}
+		if tail := shared.tail - i; tail > 0 && len(tails) < mostFixed && isEdge(len(text)-tail) {
+			tails = append(tails, tail)
+		}
+	}
+	pair := func(heads, tails []int) {
+		for _, head := range heads {
+			for _, tail := range tails {
+				if isEdge(head) && isEdge(len(text)-tail) {
+					cuts = append(cuts, cut{head, tail})
+				}
+			}
+		}
+	}
+	pair(heads, tails)
+	for i := range min(len(text), reach) {
+		pair([]int{i}, tails)
+		pair(heads, []int{i})
+	}
+	return cuts
 }
 
 // seekRecoded marks the rows that the list has in another reading, under any ID, if it has one of a sample.

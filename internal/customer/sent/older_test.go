@@ -29,6 +29,23 @@ func TestPromptedTextsOfTheLastReleaseAreKnownAndAnotherMatterIsNot(t *testing.T
 	}
 }
 
+func TestTextsOfTheLastReleaseAreKnownInATemplate(t *testing.T) {
+	for _, end := range []string{"", "\n", "\r\n"} {
+		plain := func(_ int, text string) string { return "Dear Sir, " + text + "." + end }
+		list := encoded(t, unsketchedVersion, api.Secret{1}, nil, lettersOf(1, 20, plain)...)
+		for _, form := range []string{
+			"Classify this:\n%[2]s", "<doc>%[2]s</doc>", "Custodian: %[1]s\n<doc>%[2]s</doc> Answer in a word.", "Classify this: %[2]s (kept by %[1]s)",
+		} {
+			wrap := func(row int, text string) string {
+				return fmt.Sprintf(form, strings.Repeat(string(rune('a'+row)), 3+row), strings.TrimSpace(plain(row, text)))
+			}
+			if same, other := compare(t, list, lettersOf(1, 20, wrap)...).Known, compare(t, list, lettersOf(2, 20, wrap)...).Known; same != 20 || other != 0 {
+				t.Errorf("trimmed of %q and as %q, %d are known, and %d of another matter", end, form, same, other)
+			}
+		}
+	}
+}
+
 func TestMisreadTextsOfTheLastReleaseAreKnownUnderNewIDs(t *testing.T) {
 	// export has rows that were saved in one charset, and read under another.
 	export := func(word, prefix, savedIn, readUnder string, rows int) Source {
