@@ -66,6 +66,16 @@ Seven forms of prompt and seven pairs of encodings were all missed before. All a
 The part marks the jobs that kept something, and not those that kept nothing, so that an ordinary submit makes no further write. A store that loses the part reopens the gap for that job.
 At first every job with a kept row was marked. An existing test showed that an ordinary `--only-new` batch then stopped a colleague, since it keeps copies of what was sent. Those no longer count.
 
+A later reading found three ways past these rules, each with exit code 0:
+
+| hole | now |
+|---|---|
+| A family was sent, and then kept by a job with `--fresh-budget`. All that it kept was known, so it had no mark | only `--only-new` goes unmarked, since only there is being known the reason |
+| A job of `73d01d6` that had been deleted was never marked | it is, since its list outlasts it |
+| A template trimmed the texts' last line break. Or it had a part that differs from row to row at one end, and the texts ended alike at the other, if only in a full stop. 10 of 12 such exports got a second budget | cuts between words are few enough to try with slack at one end, and with a line break. All 12 are found, and none of 12 other matters. The benchmark went from 149 to 182 ms |
+
+Lists that the real `73d01d6` wrote were then tried through an upgrade: five templates and two misreadings were known, another matter was sent, and four repeated commands found their jobs.
+
 ## The combine's default
 
 A module with no `combine` gets no network combine. Jobs of earlier releases have one, and a repeat finds its job by equal terms, so it would have found none.

@@ -10,7 +10,9 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/base/words"
+	"capline/internal/lab/clustertest"
 	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/api"
 )
 
 func TestAFreshBudgetWithoutTheKeyDoesNotSendWhatAColleagueKept(t *testing.T) {
@@ -34,6 +36,38 @@ func TestAFreshBudgetWithoutTheKeyDoesNotSendWhatAColleagueKept(t *testing.T) {
 	if again := colleague.submit(fresh...); again.ID != own.ID || own.Local != 50 {
 		t.Errorf("after %s, which kept %d, came %s", own.ID, own.Local, again.ID)
 	}
+}
+
+// keyless is another profile with the customer's token, and without its key.
+func (c idleCustomer) keyless() idleCustomer {
+	token := must.Get(api.ParseToken(strings.TrimSpace(c.run(exitOK, "login", "--share"))))
+	token.Key, c.home = api.Secret{}, c.t.TempDir()
+	c.run(exitOK, "login", token.Encode())
+	return c
+}
+
+func (c idleCustomer) checkStopsAtKeeper(id, input string) {
+	c.t.Helper()
+	said := c.run(exitHeld, "submit", input, "--cap", "40%", "--fresh-budget", "--large-families", "accept")
+	if !strings.Contains(said, "--send-kept "+words.ShortID(must.Get(client.ParseJobID(id)))) {
+		c.t.Errorf("it says %s", said)
+	}
+}
+
+func TestAFamilyThatWasSentAndThenKeptStopsALoginWithoutTheKey(t *testing.T) {
+	t.Parallel()
+	keeper, input := newIdleCustomer(t), batchOf(t, 0, 100, "F", 50)
+	keeper.submit(input, "--cap", "40%", "--large-families", "accept")
+	id := keeper.submit(input, "--cap", "40%", "--large-families", "local", "--fresh-budget").ID
+	keeper.keyless().checkStopsAtKeeper(id.String(), input)
+}
+
+func TestWhatADeletedJobOfTheLastReleaseKeptStopsALoginWithoutTheKey(t *testing.T) {
+	t.Parallel()
+	release, keeper, input := clustertest.Release(t, "73d01d6"), newIdleCustomer(t), batchOf(t, 0, 100, "F", 50)
+	id := keeper.submitWith(release, append(keepingLarge, input)...)
+	keeper.run(exitOK, "delete", id, "--yes")
+	keeper.keyless().checkStopsAtKeeper(id, input)
 }
 
 func TestKnownADATWithOneByteForALetterAndALineBreakIsNew(t *testing.T) {

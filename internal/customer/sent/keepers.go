@@ -31,13 +31,13 @@ func (b *Book) isKeeper(ctx context.Context, upload api.Upload) (bool, error) {
 	return false, nil
 }
 
-// markEarlierKeepers is for the jobs of releases that marked none.
+// markEarlierKeepers is for the jobs of releases that marked none. What a job kept stays kept when the job is gone.
 func (b *Book) markEarlierKeepers(ctx context.Context) error {
 	kept, _ := b.Kept() // Review reports the damage.
 	for _, upload := range b.index.Uploads {
 		l := b.lists[upload.Job]
 		hasKept := l.Kept > 0 || slices.ContainsFunc(kept, func(l List) bool { return l.Job == upload.Job })
-		if !hasKept || l.Version == version || upload.Gone || !b.canFetch(upload) {
+		if !hasKept || l.Version == version || !b.canFetch(upload) {
 			continue
 		}
 		isMarked, err := b.isKeeper(ctx, upload)

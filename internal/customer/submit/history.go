@@ -106,12 +106,13 @@ func (h *History) fatesOfNew() []sent.Fate {
 	return fates
 }
 
-// knowsAllKept reports whether some rows are kept, and none of them is new.
-func (h *History) knowsAllKept(fates []sent.Fate) bool {
+// keepsOnlyKnown reports whether some rows are kept, and each for no other reason than that it was sent before.
+// Under a fresh budget that is no reason, so what is kept then is secret.
+func (d Decided) keepsOnlyKnown(fates []sent.Fate) bool {
 	for row, fate := range fates {
-		if fate == sent.Keep && h.Likeness[row] == sent.New {
+		if fate == sent.Keep && d.Likeness[row] == sent.New {
 			return false
 		}
 	}
-	return slices.Contains(fates, sent.Keep)
+	return d.Verdict == SendNew && slices.Contains(fates, sent.Keep)
 }

@@ -145,7 +145,7 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	if err := s.adopt(ctx); err != nil {
 		return err
 	}
-	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: d.knowsAllKept(fates), Fates: fates})
+	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: d.keepsOnlyKnown(fates), Fates: fates})
 	return err
 }
 
