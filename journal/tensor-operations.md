@@ -26,7 +26,7 @@ One frozen set, `capline_tensor_1` ([docs/tensors.md](../docs/tensors.md)). Loop
 A core's limits, in billions of products a second, are 435, 219 and 95 for bytes with AVX-512 VNNI, AVX-VNNI and AVX2, and 108 or 54 for floats.
 MiniLM at 256 tokens takes 2.72 billion products of bytes and 0.30 of floats. SmolLM2 135M at 507 takes 52 and 4.3.
 docs/tensors.md has the table. Through `capline try`, MiniLM ran at 1.66 times the speed of ONNX Runtime's 8 bits (rounds: 1.66, 2.11, 1.61), and SmolLM2 at 1.86 (1.86, 1.83, 1.91).
-ONNX Runtime was not run on AVX2.
+ONNX Runtime was not run on AVX2. Against [its fastest export](models.md#a-fair-peer), over 1,600 documents, MiniLM's ratio was 1.28.
 
 | change, by itself | MiniLM, ms | SmolLM2, ms |
 |---|---|---|
