@@ -16,6 +16,7 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/clustertest"
@@ -91,6 +92,7 @@ func TestOnRealProcesses(t *testing.T) {
 		"a class that is rarely online enrolls":  rarelyOnlineEnrolls,
 		"slices join an attached cluster":        slicesJoin,
 		"links, cores and the store take effect": realismTakesEffect,
+		"data is shared and mirrored":            dataIsSharedAndMirrored,
 		"keys that were never read are recorded": unreadKeysAreRecorded,
 		"starved servers are slowed":             starvingSlows,
 		"machines fetch data through faults":     dataIsFetched,
@@ -129,6 +131,20 @@ func rarelyOnlineEnrolls(u user) {
 	u.drill(0, u.file("rare.json", `{
 		"fleet": [{"name": "home", "owners": 16}, {"name": "rare", "owners": 4, "on_s": 0.0001, "off_s": 100000}],
 		"jobs": [{"name": "j", "groups": 20, "cap": 1}]}`))
+}
+
+// The warm machines are too few for the jobs, so all others fetch.
+func dataIsSharedAndMirrored(u user) {
+	summary, out := u.drill(0, u.file("data.json", `{"cluster": {"mirror": true},
+		"fleet": [{"name": "warm", "owners": 1, "has_data": ["model"]}, {"name": "cold", "owners": 2}],
+		"jobs": [{"name": "j", "count": 2, "groups": 10, "cap": 1, "checks": 2, "combine": false, "data_mb": 9, "data": "model"}]}`), "--keep")
+	if got := summary.DataBytes; got.Mirror/1e6 != 18 || got.Placers > 1e3 || summary.FirstFetch == nil {
+		u.Errorf("the data's bytes are off in %+v", summary)
+	}
+	copies, _ := filepath.Glob(filepath.Join(out, "*", "jobs", "*", "data"))
+	if len(copies) != 2 || !os.SameFile(must.Get(os.Stat(copies[0])), must.Get(os.Stat(copies[1]))) {
+		u.Errorf("the jobs' folders do not share one file: %q", copies)
+	}
 }
 
 func realismTakesEffect(u user) {

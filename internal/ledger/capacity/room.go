@@ -72,6 +72,8 @@ type Room struct {
 	bound map[*job.Order]ident.Shard
 	// crowdedOut has when each customer was last refused for want of room that others had taken.
 	crowdedOut map[uint32]time.Time
+	// uploading has the data of jobs that may not be bound.
+	uploading map[ident.Job]Data
 	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
 	ticketed   map[uint32]map[ident.Job]bool
 	lastTicket map[uint32]time.Time

@@ -3,11 +3,13 @@ package control
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"maps"
 	"path"
 	"sync"
 	"time"
 
+	"capline/internal/ledger/capacity"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
@@ -130,6 +132,12 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	claim, invalid := ticket.Verify(s.Vault.TicketKey().Public().(ed25519.PublicKey), upload.Ticket, now.Earliest)
 	if invalid != nil {
 		return false, api.Errorf(api.Unauthorized, "%v", invalid)
+	}
+	if path.Base(path.Dir(upload.Key)) == string(pack.DataIndexes) {
+		data := capacity.Data{Name: path.Base(upload.Key), Bytes: upload.Bytes / sha256.Size * spec.DataPartBytes}
+		if err := s.Room.AllowData(d, claim.Job, data); err != nil {
+			return false, err
+		}
 	}
 	// A submit that is missed here has not begun, and will count the blob, or has ended, and the directory shows it.
 	if err := s.headers.allow(claim.Job, upload); err != nil {
