@@ -241,3 +241,12 @@ func TestSeveralCoresGiveTheSameBits(t *testing.T) {
 		}
 	}
 }
+
+// A sandbox collects no garbage during a call, which may last for hours.
+func TestAnOperationOnSeveralCoresLeavesNoGarbage(t *testing.T) {
+	h := New(nil)
+	h.UseCores(8)
+	if allocations := testing.AllocsPerRun(1000, func() { h.run(&h.norm, 8, 8*workForACore) }); allocations > 0 {
+		t.Errorf("it makes %v allocations", allocations)
+	}
+}

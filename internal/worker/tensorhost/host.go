@@ -30,6 +30,8 @@ type Host struct {
 	product   product
 	attention attention
 	norm      norm
+	task      task
+	pieces    int
 	next      atomic.Int64
 	helpers   sync.WaitGroup
 }
@@ -59,6 +61,8 @@ type core struct {
 	attentionScratch
 	tile     vector.Tile
 	to, from [vector.Side][]float32
+	// help is the body of its goroutine, made once.
+	help func()
 }
 
 // A task is work in pieces, of which no two write the same output.
@@ -71,19 +75,26 @@ const workForACore = 32 << 20
 func (h *Host) run(t task, pieces int, work int64) {
 	cores := int(max(1, min(int64(min(h.mayUse, pieces)), work/workForACore)))
 	for len(h.cores) < cores {
-		h.cores = append(h.cores, new(core))
+		c := new(core)
+		c.help = func() {
+			h.take(c)
+			h.helpers.Done()
+		}
+		h.cores = append(h.cores, c)
 	}
+	h.task, h.pieces = t, pieces
+	h.helpers.Add(cores - 1)
 	h.next.Store(0)
 	for _, c := range h.cores[1:cores] {
-		h.helpers.Go(func() { h.take(t, pieces, c) })
+		go c.help()
 	}
-	h.take(t, pieces, h.cores[0])
+	h.take(h.cores[0])
 	h.helpers.Wait()
 }
 
-func (h *Host) take(t task, pieces int, c *core) {
-	for piece := h.next.Add(1) - 1; piece < int64(pieces); piece = h.next.Add(1) - 1 {
-		t.do(c, int(piece))
+func (h *Host) take(c *core) {
+	for piece := h.next.Add(1) - 1; piece < int64(h.pieces); piece = h.next.Add(1) - 1 {
+		h.task.do(c, int(piece))
 	}
 }
 
