@@ -47,6 +47,7 @@ A customer's share was nine tenths of the room over the number of customers, wha
 | **a customer may use what the others leave** | a newcomer may find only the last tenth, as it did beside a lone customer |
 
 The shards divide the fleet by customer, so a burst takes turns on one share. A customer that is refused has its share kept for an hour, as before. One with 1,000 jobs begun and not open is told to wait while they are still opening.
+Nobody is refused while other submits settle, so at first a steady stream kept a large job of another customer waiting, with no share kept: in a test, 50 later jobs passed it. The share is now kept during that wait too.
 
 ## Not done
 - **The drill's limits, 40 s and 60 ms, are not shown.** With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.

@@ -17,6 +17,8 @@ const (
 	sharedPercent = 90
 	// wantingFor is how long a customer that was crowded out keeps its share, so that room which comes free is left for it.
 	wantingFor = time.Hour
+	// waitingFor stands in for it while other submits settle, and lasts until the one that waits is next judged.
+	waitingFor = time.Second
 	// burstWithin is how long after a customer's last new ticket its jobs that are not bound may be a burst that is still opening.
 	burstWithin   = 30 * time.Second
 	defaultStored = 4 << 40
@@ -54,7 +56,7 @@ func (r *Room) accounting(state *directory.State, now time.Time) accounting {
 	for j := range state.LiveJobs() {
 		a.uses[j.Customer] = a.uses[j.Customer].plus(useOf(&j.Order), 1)
 	}
-	maps.DeleteFunc(r.crowdedOut, func(_ uint32, at time.Time) bool { return now.Sub(at) > wantingFor })
+	maps.DeleteFunc(r.crowdedOut, func(_ uint32, until time.Time) bool { return now.After(until) })
 	for customer := range r.crowdedOut {
 		a.wanting[customer] = true
 	}
@@ -67,6 +69,18 @@ func (r *Room) accounting(state *directory.State, now time.Time) accounting {
 		}
 	}
 	return a
+}
+
+// keepShare is for a customer that finds no room. It is not refused while other submits settle, and a stream of
+// those may never pause, so its share is kept while it waits too.
+func (r *Room) keepShare(customer uint32, now time.Time) {
+	until := now.Add(wantingFor)
+	if len(r.binding) > 0 {
+		until = now.Add(waitingFor)
+	}
+	if until.After(r.crowdedOut[customer]) {
+		r.crowdedOut[customer] = until
+	}
 }
 
 func (a accounting) usedBy(customer uint32) use {

@@ -70,7 +70,7 @@ type Room struct {
 	binding map[uint32]use
 	// bound has the shard that each of those goes to.
 	bound map[*job.Order]ident.Shard
-	// crowdedOut has when each customer was last refused for want of room that others had taken.
+	// crowdedOut has until when a share is kept for each customer that found no room, since others had taken it.
 	crowdedOut map[uint32]time.Time
 	// uploading has the data of jobs that may not be bound.
 	uploading map[ident.Job]Data
@@ -165,8 +165,8 @@ func (r *Room) judge(state *directory.State, order *job.Order, now time.Time) (i
 		return 0, err
 	}
 	best, noPlace := slices.MinFunc(seats, seat.compare), accounts.taken.jobs >= directory.MaxLiveJobs
-	if (best.full || noPlace) && len(r.binding) == 0 {
-		r.crowdedOut[order.Customer] = now
+	if best.full || noPlace {
+		r.keepShare(order.Customer, now)
 	}
 	switch {
 	case noPlace:

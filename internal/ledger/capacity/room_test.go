@@ -160,6 +160,31 @@ func TestACustomerCannotKeepAnotherOut(t *testing.T) {
 	m.expect(2, 1, 600_000, 1, "")
 }
 
+func TestAStreamOfSubmitsCannotKeepAnotherCustomerWaiting(t *testing.T) {
+	m := newMarket(t, 3, usableOf(8))
+	m.expect(2, 1, 1000, 1, "")
+	m.submit(1, 50, 600_000)
+	// As each job ends the next takes its room, before the one ahead of it has settled.
+	var ahead *job.Order
+	for ended := range 50 {
+		m.archive(ended + 1)
+		next := m.order(1, 600_000)
+		if admitted, _ := m.reserve(m.state, next, m.now); admitted {
+			m.do(directory.Command{Bind: &directory.Bind{Customer: 1, Order: *next}})
+		} else {
+			next = nil
+		}
+		if ahead != nil {
+			m.settle(ahead)
+		}
+		ahead = next
+		if admitted, _ := m.reserve(m.state, m.order(2, 5_000_000), m.now); admitted {
+			return
+		}
+	}
+	t.Error("a job within its customer's share waited while 50 later ones got in")
+}
+
 func TestACustomerThatGivesUpLosesItsShare(t *testing.T) {
 	m := newMarket(t, 3, usableOf(8))
 	m.submit(1, 100, 600_000)
