@@ -102,6 +102,7 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		n.log.Info("layout offered", "offered", commands[0].Layout.Version, "version", current.Version, "ledgers", current.Nodes, "added_placers", current.AddedPlacers)
 	}
 	n.mesh.Learn(current) // before the answer, so that a survey made after a change shows it
+	n.control.Presence.NoteMirrors(current.Mirrors)
 	if placing {
 		if err := n.control.AwaitPlacersSaved(ctx); err != nil {
 			return nil, fmt.Errorf("%w: %w", err, replica.ErrOutcomeUnknown)

@@ -213,6 +213,15 @@ func (p *presence) follow(state *directory.State) {
 	p.provisional = state.Closed()
 }
 
+// NoteMirrors has heartbeats answered with a new list at once, so that a machine which connects after the change is not left without it.
+func (t *Tracker) NoteMirrors(mirrors []string) {
+	if p := t.heard.Load(); p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.mirrors = strings.Join(mirrors, " ")
+	}
+}
+
 func (p *presence) copyBars(state *directory.State) {
 	defer func() { p.barred = state.Version() }()
 	if state.LastBarring() <= p.barred {
