@@ -28,8 +28,7 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	switch away = away && kind != delayed; {
 	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
 	case w.fleet.now < h.relayedUntil:
-	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked) && (kind != slow || h.spent > 0 || r.unfinishedGroups() > int(r.terms.Groups)/100):
-		// It holds nothing up yet, unless it is still waiting for a core when the last groups end.
+	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked): // it holds nothing up yet
 	case away && (h.calledUntil == 0 && w.relay(r, m, h) || w.callBack(r, m, h)):
 	case r.copies.shareLeft(kind) > 0 && w.isWorthCopy(r, m, h, kind) && r.copies.pay(kind, h.task):
 		w.copy(r, m, h, kind)
