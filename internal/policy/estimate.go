@@ -26,13 +26,14 @@ func (f *fleet) estimate(r *run, m *machine, h *holding) (left, size time.Durati
 		size = v.size(f)
 	} else {
 		size = max(size, scale(h.spent+max(0, h.saidDueAt-f.now), 1/m.pace))
+		left = scale(h.spent, pace/m.pace/2) // of a task that nobody has sized, half as long again
 	}
 	dueAt := h.awayFor + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
 	late := f.now - dueAt - f.graceFor(m, r.liveJob)
 	if h.saidDueAt > 0 {
 		return max(h.saidDueAt-f.now, late/2), size
 	}
-	return max(dueAt-f.now, late), size
+	return max(dueAt-f.now, late, left), size
 }
 
 // graceFor is how long a machine's result may take to arrive.

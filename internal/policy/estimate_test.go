@@ -130,3 +130,24 @@ func TestAPlacerThatIsAlwaysALittleLateExcusesNoMachineThatHasGone(t *testing.T)
 	}
 	f.finish(j, 90*time.Second)
 }
+
+func TestAShortRestartCostsASmallJobsLongTaskNoRead(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 500 * ms
+	f.takes(20*time.Minute, 20*time.Minute)
+	f.tellTheTruth(f.enroll(40, 1))
+	asked := withLimit(terms(4, 4), 3600)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runFor(10 * time.Minute)
+	for _, m := range f.machines {
+		if m.dealt > 0 {
+			m.awayUntil = f.now + time.Minute
+			f.p.Gone(m.id)
+		}
+	}
+	if f.finish(j, 12*time.Minute); j.Counts().Reads != 8 {
+		t.Errorf("it took %d reads", j.Counts().Reads)
+	}
+}

@@ -89,8 +89,8 @@ func (j *liveJob) pieces() uint64 {
 
 // timeLimit is a group's. Each of its pieces has the function's.
 func (j *liveJob) timeLimit() time.Duration {
-	limit := uint64(cmp.Or(j.terms.Function.WithDefaults().Seconds, builtInSeconds))
-	return time.Duration(min(limit*j.pieces(), spec.MaxSeconds)) * time.Second
+	limit := uint64(j.terms.Function.WithDefaults().Seconds) * min(j.pieces(), spec.MaxGroupDocs)
+	return time.Duration(cmp.Or(limit, builtInSeconds)) * time.Second
 }
 
 // mostPieces is as many as a group is believed to have.

@@ -62,8 +62,14 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int) evidence {
 
 // isWorthCopy reports whether an attempt would end well after its copy, and after all else that the job has to do.
 func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence) bool {
-	if w.isAway(m, h) || kind == abandoned {
+	if kind == abandoned && !w.isAway(m, h) {
 		return r.retries.canSpareReader(h.task)
+	}
+	if w.isAway(m, h) {
+		// A machine that restarts keeps its work. So it has as long as it has worked, up to a quarter of a copy's time.
+		worked := min(h.spent, m.heardAt-h.dealtAt)
+		_, size := w.fleet.estimate(r, m, h)
+		return (h.neglected || h.awayFor >= min(worked, scale(size, r.quickPace/4))) && r.retries.canSpareReader(h.task)
 	}
 	if _, known := r.knownLongTask(); !known || w.fleet.now < h.dealtAt+h.inputDelay {
 		return false
