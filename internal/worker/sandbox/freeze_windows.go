@@ -7,13 +7,13 @@ var (
 	suspendProcess, resumeProcess = ntdll.NewProc("NtSuspendProcess"), ntdll.NewProc("NtResumeProcess")
 )
 
-// setFrozen stops all of the process's threads, or lets them go on. It fails only if the process is gone.
-func (p *process) setFrozen(frozen bool) {
-	call, was := resumeProcess, p.frozen.Swap(frozen)
+// suspend stops all of the process's threads, or lets them go on. It fails only if the process is gone.
+func (p *process) suspend(frozen bool) {
+	call := resumeProcess
 	if frozen {
 		call = suspendProcess
 	}
-	if was != frozen { // Windows counts suspensions.
+	if p.frozen.Load() != frozen { // Windows counts suspensions.
 		_ = p.command.Process.WithHandle(func(handle uintptr) { _, _, _ = call.Call(handle) })
 	}
 }

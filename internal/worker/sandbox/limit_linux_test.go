@@ -48,6 +48,7 @@ func TestABrakeStopsACallWhereItStands(t *testing.T) {
 		return len(p), nil
 	})
 	m := open(t, functiontest.Tiny{Text: "a", Code: printsAndSpins}.Assemble(), options)
+	m.pool.Memory = 4 << 30
 	pid, ended := m.pool.idleNow()[0].command.Process.Pid, make(chan error, 1)
 	ctx, abandon := context.WithCancel(brake.With(t.Context(), b))
 	defer abandon()
@@ -55,10 +56,15 @@ func TestABrakeStopsACallWhereItStands(t *testing.T) {
 		_, err := m.Call(ctx, ident.Job{1}, time.Hour, Run, nil)
 		ended <- err
 	}()
+	isIn := func(state string) bool {
+		m.pool.mu.Lock()
+		defer m.pool.mu.Unlock()
+		return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))), state) && m.pool.watching != b.IsOn()
+	}
 	await := func(state string) {
-		for deadline := time.Now().Add(patience); !strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))), state); time.Sleep(20 * time.Millisecond) {
+		for deadline := time.Now().Add(patience); !isIn(state); time.Sleep(20 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("its state never became %q", state)
+				t.Fatalf("its state never became %q, with its memory watched only while it runs", state)
 			}
 		}
 	}

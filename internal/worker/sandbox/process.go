@@ -39,6 +39,8 @@ type process struct {
 	// The pool's watch shares these. overhead is what the process may take beyond its module's limit.
 	imageBytes, overhead          atomic.Int64
 	crowdedOut, isStarted, frozen atomic.Bool
+	// watcher is the pool that measures it, if any does.
+	watcher *Pool
 }
 
 // checkProcessor reports why wazero has no compiler for it.

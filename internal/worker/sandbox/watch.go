@@ -47,9 +47,25 @@ func (pool *Pool) watch(p *process, m *Module) {
 	if pool.busy == nil {
 		pool.busy = map[*process]*Module{}
 	}
-	if pool.busy[p] = m; !pool.watching {
+	pool.busy[p], p.watcher = m, pool
+	pool.keepWatching()
+}
+
+func (pool *Pool) keepWatching() {
+	if !pool.watching {
 		pool.watching = true
 		time.AfterFunc(watchEvery, pool.measure)
+	}
+}
+
+// setFrozen lets the watch rest too, since its timer would drain a battery.
+func (p *process) setFrozen(frozen bool) {
+	p.suspend(frozen)
+	p.frozen.Store(frozen)
+	if pool := p.watcher; pool != nil && !frozen {
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		pool.keepWatching()
 	}
 }
 
@@ -57,13 +73,10 @@ func (pool *Pool) watch(p *process, m *Module) {
 func (pool *Pool) measure() {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if pool.watching = len(pool.busy) > 0; !pool.watching {
+	if pool.watching = !pool.isFrozen(); !pool.watching {
 		return
 	}
 	time.AfterFunc(watchEvery, pool.measure)
-	if pool.isFrozen() {
-		return
-	}
 	over, greediest := pool.endIdle(keptFree)
 	if over > 0 && pool.Shed != nil {
 		pool.mu.Unlock()
