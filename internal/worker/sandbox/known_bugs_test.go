@@ -103,7 +103,7 @@ func TestCodeThatCannotBeReachedStaysValid(t *testing.T) {
 
 func TestAConstantAddressThatIsNotHiddenIsInNoMemory(t *testing.T) {
 	t.Parallel()
-	if most := int64(spec.MaxMemoryMiB<<20 + spec.MaxDataBytes); most > 1<<32-wasmPage {
+	if most := int64(spec.MaxMemoryMiB<<20 + maxDataInMemory); most > 1<<32-wasmPage {
 		t.Errorf("a memory of %d bytes has the last page", most)
 	}
 	for _, address := range []int{-4, -wasmPage} {
