@@ -58,6 +58,7 @@ func TestSavedWorkIsTakenUpOnlyWhereItBelongs(t *testing.T) {
 		"torn":      {func(_ *sample, files []string) { rewrite(files[0], func(b []byte) []byte { return b[:len(b)-1] }) }, 160},
 		"emptied":   {func(_ *sample, files []string) { rewrite(files[1], func([]byte) []byte { return nil }) }, 120},
 		"one bit":   {func(_ *sample, files []string) { rewrite(files[1], func(b []byte) []byte { b[20] ^= 1; return b }) }, 120},
+		"zeroed":    {func(_ *sample, files []string) { rewrite(files[1], func(b []byte) []byte { clear(b); return b }) }, 120},
 		"one document's in another's place": {func(_ *sample, files []string) {
 			rewrite(files[1], func([]byte) []byte { return must.Get(os.ReadFile(files[0])) })
 		}, 120},
