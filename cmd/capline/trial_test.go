@@ -42,6 +42,11 @@ func TestGroupsHaveRoomForTheirRecordsOrAreNotSent(t *testing.T) {
 		return append([]string{"submit", fileOf(t, "in.csv", rows), "--cap", "100%", "--no-combine", "--wait"}, flags...)
 	}
 	longest := []string{"--function", module, "--result-bytes", "1048576"}
+	var short []string
+	for i := range 80 {
+		short = append(short, fmt.Sprint(i, " ", strings.Repeat("y", 230)))
+	}
+	p.exits(2, "room for 63 records", "submit", folderOf(t, short), "--cap", "100%", "--function", module, "--result-bytes", "255", "--docs-per-group", "80")
 	p.exits(6, "no room for the records", submit("a", 65, longest...)...)
 	for _, command := range [][]string{submit("a", 65, "--function", module), submit("b", 65, append(longest, "--large-families", "split")...)} {
 		if rows := p.ok("results", p.ok(command...)); strings.Count(rows, strings.Repeat("y", 5000)) != 65 {

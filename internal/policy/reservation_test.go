@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
 
@@ -24,6 +26,28 @@ func TestOnlyAJobThatUnderstatesItsDocumentsIsCancelledForItsResults(t *testing.
 		f.runUntil(10*time.Minute, j.Ended)
 		if cancelled, _ := j.Cancelled(); !j.Ended() || cancelled != wantCancelled || j.LeastResultBytes() > 2*job.Reservation() {
 			t.Errorf("with %d documents declared, the job is %+v", declared, f.status(j))
+		}
+	}
+}
+
+func TestOnlyAJobThatUnderstatesItsDocumentsIsCancelledForItsLargeResults(t *testing.T) {
+	t.Parallel()
+	const groups, documents = 2000, 20
+	for declared, wantCancelled := range map[uint64]bool{groups: true, groups * documents: false} {
+		f, large := newFleet(t, 1), terms(groups, groups)
+		large.Documents, large.Combine, large.Function = declared, false, spec.Spec{Format: spec.Current, Large: true, ResultBytes: 1000}
+		f.scribe.Locate = func(ident.Job, ident.Task, []byte) job.Location { return job.Segment{1}.At(0) }
+		stub := exchange.NewStub(nil, make([]byte, large.Function.ResultSize(documents)+16))
+		for _, m := range f.enroll(50, 1) {
+			m.behave = func(r *exchange.Report) bool {
+				r.Sealed = stub
+				return true
+			}
+		}
+		j := f.submit(large)
+		f.runUntil(10*time.Minute, j.Ended)
+		if cancelled, _ := j.Cancelled(); !j.Ended() || cancelled != wantCancelled || j.StoredBytes() > 3*large.StoredRoom() {
+			t.Errorf("with %d documents declared, the job stores %d bytes and is %+v", declared, j.StoredBytes(), f.status(j))
 		}
 	}
 }
