@@ -59,7 +59,7 @@ A letter waits for the store for at most a second. Otherwise a store that refuse
 Cards are drawn at random from a window, so neighbouring groups lie in different segments, and a page in the groups' order would cost a request for each.
 The transcript already has every verdict in order, which is nearly the segments' order. So readers page by a place in it, at no cost in memory. That place is also the cursor of `--since`, which thus works on small results, and on every earlier release's archives.
 
-A million embeddings of 384 numbers, which are 1.6 GB in the store and 4.7 GB as JSON Lines (`read.sh`):
+A million embeddings of 384 numbers, which are 1.6 GB in the store and 4.7 GB as JSON Lines (`read.sh`), as first built:
 
 | | time | the command's CPU | its memory |
 |---|---|---|---|
@@ -69,9 +69,57 @@ A million embeddings of 384 numbers, which are 1.6 GB in the store and 4.7 GB as
 | the last 78,705 rows | 1.1 s | 5.1 s | |
 | the last 6,150 | 0.3 s | 0.6 s | |
 
-The command got two to four cores of the busy host, so these are 85 to 270 MB/s. **300 MB/s has not been shown.** It needs 4.3 such cores. Printing the numbers is 44% of the CPU, and opening the records 8%.
+The command got two to four cores of the busy host, so these are 85 to 270 MB/s. 300 MB/s needed 4.3 such cores. Printing the numbers is 44% of the CPU, and opening the records 8%.
 Opening pages side by side, in place of each on all cores in turn, took 21 to 25 s against 26 to 27 in three runs in turn, and 170 MiB more. Other runs did not tell them apart.
-A file also costs its sync, and a second pass for the hash that guards it.
+
+Then, on 300,000 embeddings, with the same bytes out (`scripts/read-embeddings` makes such a job):
+
+| change | before | after |
+|---|---|---|
+| Numbers from 2^-13 to 8 are printed by exact 64-bit arithmetic, and not by `strconv` | 8.7 CPU s of the command's 19.4 | 2.1 of 12.5 |
+| A file is hashed on another core as it is written, and synced every 250 ms | 1.2 s of hashing and the whole sync came after the last row | its own gain was lost in the host's noise |
+
+`TestNumbersArePrintedAsStrconvDoes -number-step 1` compares all 134 million of those float32s with `strconv`.
+No other function now takes a tenth of the CPU. 300 MB/s needs 2.6 cores of the busy host. The command got 1.9, and wrote 400,000 at 216 MB/s to a pipe and 204 to a file, in 335 MiB.
+**300 MB/s has not been shown, nor have 3 million.** A third or more of that time is fetching, before the first row. `GOGC=300` saved an eighth of the CPU for twice the memory, and was left.
+
+### Rows that wait
+
+Those inputs had no families. A group's rows wait until the input's order comes to them, and real families and copies lie far apart.
+With each family's two documents 100,000 rows apart, 200,000 embeddings took 1,904 MiB. Now long fields past 32 MiB wait in a second scratch file, vectors as their numbers: 443 MiB.
+Reading such a group again from the first file would need no second, but a row may be joined from several runs and from `finish`.
+
+## Short records in a large job
+
+100 million documents under `examples/topics` have 900 bytes a group, and lines of 112. So at first they stayed in memory.
+
+| results | a group reserves | a ledger needs |
+|---|---|---|
+| in memory | 1,150 bytes | 68 GiB |
+| in the store, with summaries of 320 bytes for the combines | 627 | 37 GiB |
+| in the store, with `--no-combine`, which now keeps no summary | 169 | 10 GiB |
+
+These are by the formula: no such job was run. The last two hold for records of any size. On 10,000 groups of `topics`, the store cost the servers 18.2 CPU s against 14.2, and 757 writes.
+So short records go there only where a job's would take over 256 MiB, which is 300,000 such groups. The terms are made before the documents are counted, so the rule takes a group to have five.
+
+With combines, what is left is mostly summaries and partials. Cutting a stub's summary to a partial's 128 bytes would give 26 GiB, and no combine of a longer one.
+Keeping summaries in the store too would give about 18, but a combine's grant would wait for up to 64 reads under a new leader. Neither was built.
+
+## What a second look found
+
+No lost, changed or unchecked result. Most faults were bounds that held for one result and not for many.
+
+| fault | the rule now |
+|---|---|
+| A copy left as much of a ledger's disk free as it took itself, so small segments filled the disk, and a log with no room stops its ledger | Segments count together, and leave up to 4 GiB, which is more than other copies do |
+| A worker kept all of a group's pieces, up to 2 GiB, before it chose 64 MiB of them | They are fitted one by one. A group that was spread over cores and passes 72 MiB runs again on one |
+| A saved piece was padded to its declared 1 MiB though its length varies | It is rounded as the result is |
+| A result of 1 MiB that repeats one vector 2,048 times opened as 8 GB | Long equal lines are opened once |
+| A chunk that the spool refused held a ledger's 128 MiB for letters for a second, so one owner's 130 machines could keep out all others | It counts only until the depot has looked at it |
+| An upload kept its room after its task was decided | It is dropped once its vote cannot count |
+| A merged owner's two enrollments made a quorum of ballots, and had a lie stored, though never accepted | Ballots count by owner |
+| `--since` gave no row for kept documents, and ended a cancelled job as it did a whole one | It gives them from `start`, and says so |
+| Whether results are large was part of what makes two commands the same. So a command that `73d01d6` had run with long lines looked new, and a rerun would cost its reads again | `Spec.AsAsked` leaves it out |
 
 ## What else was learned
 
@@ -82,7 +130,9 @@ A file also costs its sync, and a second pass for the hash that guards it.
 
 ## What it leaves
 
-- Lines of up to 255 bytes stay in memory, as does every summary. So 100 million documents under `examples/topics` need as much as before.
+- A job with combines keeps each group's summary in memory.
+- A row that waits for its turn still takes a few hundred bytes, and the rows of `finish` are all read into memory.
+- A machine whose chunk is refused sends it again each second.
 - A job whose results come seldom has a segment for nearly each, and reading it costs a request for each. Nothing compacts them, though locations are in no signed digest, so that something could.
 - A segment that is lost after its ten minutes is found only when it is read.
 - An enrollment may have 256 MiB of unfinished uploads on a ledger, of 16 GiB. So 64 in league who hold large tasks, and trickle, can keep others' chunked results waiting.

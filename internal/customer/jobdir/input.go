@@ -98,6 +98,7 @@ func (o Options) Terms(groups int) (job.Terms, error) {
 	}
 	// For any other function a combine only counts labels, which Summary does from the rows anyway.
 	terms.Function, terms.Combine = pinned, !o.NoCombine && (o.Combine || pinned.IsBuiltIn() || program.HasOwnCombine())
+	terms.PlaceResults()
 	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
 		err = terms.Validate()
 	}
@@ -128,5 +129,6 @@ func (s Share) String() string { return strconv.FormatFloat(s.percent, 'g', 10, 
 // a combine unless noCombine declined it, and the same request must still find such a job.
 func Meets(own, asked job.Terms, noCombine bool) bool {
 	asked.Combine = asked.Combine || own.Combine && !noCombine
+	own.Function, asked.Function = own.Function.AsAsked(), asked.Function.AsAsked()
 	return own == asked
 }

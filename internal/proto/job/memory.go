@@ -3,6 +3,7 @@ package job
 import (
 	"capline/internal/base/sparse"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
 )
 
 // What the kernel takes, in bytes.
@@ -16,6 +17,8 @@ const (
 	// bytesForReader is an attempt, and its events in the transcript.
 	bytesForReader = 22
 	bytesForSeal   = 16
+	// bytesForStub is what a large result takes beside its summary.
+	bytesForStub = exchange.StubTrailer + len(Location{})
 	// bytesForCombine is what a combine takes beyond a task.
 	bytesForCombine = 48
 	// firstFormatResult is a guess at a result in format 0, where it has no known size.
@@ -35,6 +38,26 @@ func (t Terms) MaxCombines() uint32 {
 	return t.Groups/fanIn + t.Groups/fanIn/4 + exchange.MaxFanIn
 }
 
+// Short results are quicker in memory, and cost the blob store nothing. They stay there while a job's would take at most
+// mostResultsInMemory, in groups of usualDocuments. journal/large-results.md has the costs of both.
+const mostResultsInMemory, usualDocuments = 256 << 20, 5
+
+// PlaceResults completes a new job's terms. It makes a module's results large if that spares the ledgers much memory,
+// and leaves out summaries that no combine will read.
+func (t *Terms) PlaceResults() {
+	f := &t.Function
+	if f.IsBuiltIn() {
+		return
+	}
+	stored := *f
+	stored.Large, stored.Unsummed = true, !t.Combine
+	whole, stub := f.ResultSize(usualDocuments), stored.SummarySize()+bytesForStub
+	hasShortLines := f.ResultBytes > 0 && f.ResultBytes <= spec.MaxLabelBytes
+	if f.Large || hasShortLines && stub < whole && int64(t.Groups)*int64(whole) > mostResultsInMemory {
+		*f = stored
+	}
+}
+
 // Reservation is the memory that a ledger sets aside for a job on these terms, with all its results.
 func (t Terms) Reservation() int64 {
 	groups := int64(t.Groups)
@@ -44,7 +67,7 @@ func (t Terms) Reservation() int64 {
 		total += groups * firstFormatResult
 	}
 	if t.Function.Large {
-		total += groups * int64(exchange.StubTrailer+len(Location{}))
+		total += groups * int64(bytesForStub)
 	}
 	return total + int64(t.MaxCombines())*(perTask+bytesForCombine)
 }

@@ -27,10 +27,10 @@ func (s Spec) PaddedSize(docs, length int) int {
 	return s.ResultSize(docs)
 }
 
-// SummarySize is the exact length of what follows a result's records, which is nothing unless the job is Large.
+// SummarySize is the exact length of what follows a result's records, which is nothing unless the job is Large, and has combines.
 func (s Spec) SummarySize() int {
 	switch {
-	case !s.Large:
+	case !s.Large || s.Unsummed:
 		return 0
 	case s.IsBuiltIn():
 		return s.PartialSize(1)
@@ -46,4 +46,13 @@ func (s Spec) StoredRoom(groups, documents uint64) int64 {
 		return 0
 	}
 	return int64(s.recordsRoom(groups, documents))
+}
+
+// AsAsked leaves out how a module's results are kept. No customer chooses that, and releases differ in it,
+// so it must not make a repeated command look like a new one.
+func (s Spec) AsAsked() Spec {
+	if !s.IsBuiltIn() {
+		s.Large, s.Varies, s.Unsummed = false, false, false
+	}
+	return s
 }

@@ -53,6 +53,8 @@ type Spec struct {
 	// Large results have their records in the blob store. With Varies, the records' length is rounded, and not fixed.
 	Large  bool `json:"large,omitzero"`
 	Varies bool `json:"varies,omitzero"`
+	// Unsummed ones have no summary, since their job has no combine to give it to.
+	Unsummed bool `json:"unsummed,omitzero"`
 	// Needs is what a machine must be able to do to run the module. The client sets it.
 	Needs Abilities `json:"needs,omitzero"`
 	// Data is the file that the module reads, if it has one.
@@ -90,7 +92,7 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
 	case s.SummaryBytes > MaxSummaryBytes:
 		return fmt.Errorf("a group's summary is at most %d bytes, not %d", MaxSummaryBytes, s.SummaryBytes)
-	case s.Varies && (!s.Large || s.IsBuiltIn()) || s.Large && (s.Format == 0 || s.ResultBytes == 0):
+	case (s.Varies || s.Unsummed) && (!s.Large || s.IsBuiltIn()) || s.Large && (s.Format == 0 || s.ResultBytes == 0):
 		return errors.New("only a function that declares the size of its records can have large results, and only those can vary")
 	}
 	return s.validateData()

@@ -78,7 +78,7 @@ func parseDescription(output []byte, abi int) (description, error) {
 func (d description) size(s spec.Spec) spec.Spec {
 	s.ResultBytes = cmp.Or(s.ResultBytes, d.ResultBytes)
 	s.Large = len(d.Fields) > 0 && s.ResultBytes > spec.MaxLabelBytes
-	s.Varies = s.Large && d.Varies
+	s.Varies, s.Unsummed = s.Large && d.Varies, false
 	if s.SummaryBytes = cmp.Or(s.SummaryBytes, d.SummaryBytes); !d.Combine {
 		s.SummaryBytes = 0
 	} else if s.ResultBytes == 0 && s.SummaryBytes == 0 {

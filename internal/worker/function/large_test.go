@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"reflect"
 	"strings"
 	"testing"
 
 	"capline/internal/lab/drill/embedder"
+	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 )
@@ -90,5 +92,30 @@ func TestALongLineThatIsRepeatedIsOpenedOnce(t *testing.T) {
 	records := must(p.Records(must(p.Run(t.Context(), group("a", "b", "a")))))
 	if first := &records[0].Fields[0].Vector[0]; first != &records[2].Fields[0].Vector[0] || first == &records[1].Fields[0].Vector[0] {
 		t.Error("just the equal records should share their numbers")
+	}
+}
+
+func TestShortLinesGiveTheSameRowsAndSumsAsLargeResults(t *testing.T) {
+	t.Parallel()
+	docs := group("an invoice", "our attorney", "an invoice", "panic")
+	for _, small := range []moduleProgram{probe(t), load(t, functiontest.Example(t))} {
+		read := func(p moduleProgram) ([]Record, Summary) {
+			result := must(p.Run(t.Context(), docs))
+			if len(result) != p.spec.ResultSize(len(docs))+p.spec.SummarySize() {
+				t.Errorf("under %#v a result has %d bytes", p.spec, len(result))
+			}
+			if p.spec.Unsummed {
+				return must(p.Records(result)), must(p.Summarize(t.Context(), [][]byte{result, result}))
+			}
+			return must(p.Records(result)), must(p.Fold(t.Context(), [][]byte{must(p.Combine(t.Context(), [][]byte{result, result}))}))
+		}
+		rows, sum := read(small)
+		for _, unsummed := range []bool{false, true} {
+			large := small
+			large.spec.Large, large.spec.Unsummed = true, unsummed
+			if gotRows, gotSum := read(large); !reflect.DeepEqual(gotRows, rows) || !reflect.DeepEqual(gotSum, sum) {
+				t.Errorf("got %v and %v, not %v and %v", gotRows, gotSum, rows, sum)
+			}
+		}
 	}
 }

@@ -94,7 +94,7 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 // finish pads a result's encoding, and gives a large one the summary that is all that a combine sees of it.
 func (p moduleProgram) finish(result moduleResult, encoded []byte) []byte {
 	encoded = pad(encoded, p.spec.PaddedSize(len(result.entries), len(encoded)))
-	if !p.spec.Large {
+	if p.spec.SummarySize() == 0 {
 		return encoded
 	}
 	return append(encoded, p.partialOf(result)...)

@@ -53,7 +53,7 @@ func (p moduleProgram) partialOf(result moduleResult) []byte {
 	summary := Summary{Text: string(result.summary), Counts: map[string]uint64{}}
 	for _, e := range result.entries {
 		if e.failure == exchange.NoFailure && !p.HasOwnCombine() {
-			summary.Counts[labelOf(e.line)]++
+			summary.Counts[p.lines().labelOf(e.line)]++
 		}
 	}
 	return encodePartial(summary.encode(), p.spec.SummarySize())

@@ -84,8 +84,11 @@ func parseRecord(line string, fields []string) (Record, error) {
 	return record, nil
 }
 
-// labelOf reads no more than the start of a line with fields that parseRecord has passed.
-func labelOf(line string) (label string) {
+// labelOf reads no more than the start of a line that parseRecord has passed.
+func (d description) labelOf(line string) (label string) {
+	if len(d.Fields) == 0 {
+		return line
+	}
 	values := json.NewDecoder(strings.NewReader(line))
 	_, _ = values.Token() // the bracket
 	_ = values.Decode(&label)

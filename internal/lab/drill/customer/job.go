@@ -102,12 +102,12 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	} else if recordBytes > 0 { // With data too, machines fetch that and this module leaves it unread.
 		terms.Module = embedder.Module(class.ResultBytes.Low, class.ResultBytes.High)
 		terms.Function.Module, terms.Function.MemoryMiB = function.ModuleSpec(terms.Module).Module, 1
-		var err error
-		if _, program, err = loader.LoadNew(ctx, terms.Function, terms.Module, terms.Data, nil); err != nil {
-			return nil, err
-		}
+		program = nil // The form of its results follows from the job's terms.
 	}
 	sealed, err := newJob(options.Dir, in, terms, class.Data != "")
+	if err == nil && program == nil {
+		program, err = jobdir.Function{Spec: sealed.Terms().Function, Module: terms.Module, Data: terms.Data}.Load(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
