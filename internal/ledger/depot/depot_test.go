@@ -15,6 +15,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -213,4 +214,15 @@ func TestARefusedChunkTakesNoMemoryWhileItsLetterWaits(t *testing.T) {
 			t.Errorf("got %+v, %v after the chunk was given up", again, waited)
 		}
 	})
+}
+
+func TestManyOwnersWhoTrickleKeepNoOtherFromUploading(t *testing.T) {
+	s := spool{dir: t.TempDir(), byOwner: map[ident.Enrollment]int64{}}
+	const league = 64
+	for e := range ident.Enrollment(league) {
+		for length := ownerSpoolBytes; length >= 1<<20; length /= 2 {
+			s.reserve(e, length)
+		}
+	}
+	knownbugs.Expect(t, "tricklers-take-the-spool", !s.reserve(league, 2<<20), "uploads of which no byte has come take all the room")
 }
