@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +16,11 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 // halfRun starts a job and stalls the fleet partway. It returns the job and the results that a customer has seen.
@@ -259,6 +262,36 @@ func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
 }
 
 func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
+	t.Run("short of a mark", func(t *testing.T) {
+		salvageOneDisk(t, client.Cancelled, func(r *rig, survivor *localcluster.Process) {
+			survivor.Kill()
+			_, err := r.operator.Invite(t.Context(), client.Owner, "later")
+			check(t, err)
+		})
+	})
+	t.Run("at every mark", func(t *testing.T) {
+		salvageOneDisk(t, client.Finished, func(r *rig, survivor *localcluster.Process) { r.leaveOnly(survivor) })
+	})
+}
+
+// leaveOnly kills two of three ledgers, in such a way that the third has all that is confirmed.
+func (r *rig) leaveOnly(survivor *localcluster.Process) {
+	others := slices.DeleteFunc(slices.Clone(r.Ledgers), func(p *localcluster.Process) bool { return p == survivor })
+	others[0].Kill()
+	config := must.Get(setup.LoadLedger(survivor.Config))
+	marks := restore.Marks(must.Get(config.OpenStore()), config.Vault())
+	r.await("the survivor to be in every quorum", func() bool {
+		points, err := setup.ReadMarks(r.t.Context(), marks, config.Layout)
+		health := r.Health(r.t.Context())
+		return err == nil && !slices.ContainsFunc(health.Layout.Groups, func(g layout.Group) bool {
+			held, _ := health.Replica(config.Node, g.ID)
+			return !health.HasQuorum(g.ID) || held.Applied < points[g.ID].Index
+		})
+	})
+	others[1].Kill()
+}
+
+func salvageOneDisk(t *testing.T, ends client.State, before func(r *rig, survivor *localcluster.Process)) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	running, seen := r.halfRun()
@@ -266,6 +299,7 @@ func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
 	check(t, err)
 	// A follower may lack the last entries, so keep the disk that has surely applied what the customer saw.
 	survivor := clustertest.Leader(t, r.Cluster, status.Shard)
+	before(r, survivor)
 	for _, p := range r.Ledgers {
 		if p.Kill(); p != survivor {
 			check(t, os.RemoveAll(p.DataDir))
@@ -274,13 +308,11 @@ func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	r.capline("backup", backup, "--salvage", survivor.Config)
 	r.restore(backup)
-	state := client.Cancelled
-	if r.resumed() { // The disk happens to reach every mark.
+	if ends == client.Finished {
 		_, err = r.customer.Wait(t.Context(), running.ID())
 		check(t, err)
-		state = client.Finished
 	}
-	r.checkEndedWith(running, seen, state)
+	r.checkEndedWith(running, seen, ends)
 	_, err = r.runJob()
 	check(t, err)
 }
@@ -311,5 +343,40 @@ func TestADamagedOrMixedBackupIsRefusedAndWritesNothing(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(dir, name)); code == 0 || err == nil || !strings.Contains(out, "group-2.sealed is damaged") {
 			t.Errorf("%s: exit code %d, folder error %v, output %s", name, code, err, out)
 		}
+	}
+}
+
+func TestARestoreNamesTheRerunThatAPartialBackupLacksAndAllowsNoOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the backup first waits for an election")
+	}
+	r := newRig(t, localcluster.Options{Ledgers: 6})
+	r.startFleet()
+	input, err := r.runJob()
+	check(t, err)
+	r.pauseFleet()
+	groups := r.whole().Layout.Groups
+	var rerun client.Rerun
+	var down []layout.NodeID
+	for len(down) < 2 { // until the run is on a shard that can stop without the directory
+		if rerun.Job != nil {
+			must.Get(r.customer.Cancel(t.Context(), rerun.Job.ID()))
+			r.await("an archive", func() bool { return r.status(rerun.Job).Archived })
+			must.Get(r.submit(t.Context()))
+		}
+		rerun, err = r.customer.Rerun(t.Context(), input, client.RerunOptions{})
+		check(t, err)
+		down = slices.DeleteFunc(slices.Clone(groups[rerun.Status.Shard].Members), func(id layout.NodeID) bool { return slices.Contains(groups[0].Members, id) })
+	}
+	r.Ledger(down[0]).Kill()
+	r.Ledger(down[1]).Kill()
+	backup, restored := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
+	r.try("backup", backup, "--config", r.Ledgers[0].Config)
+	if out, code := r.try("restore", backup, restored, "--config", r.Ledgers[0].Config); code != 0 || !strings.Contains(out, rerun.Job.ID().String()) {
+		t.Errorf("restore exits with %d:\n%s", code, out)
+	}
+	r.install(restored)
+	if _, err := r.customer.Rerun(t.Context(), input, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
+		t.Errorf("another run gave: %v", err)
 	}
 }

@@ -81,14 +81,6 @@ func (r *rig) confirmWithoutTheFirst() (token string) {
 	return invited[0].Token.Encode()
 }
 
-// leaveOnlyTheFirst kills two of three ledgers, in such a way that the first has all that is confirmed.
-func (r *rig) leaveOnlyTheFirst() {
-	r.commitEverywhere()
-	r.Ledgers[1].Kill()
-	r.await("leaders", func() bool { return len(r.Health(r.t.Context()).Stuck(2)) == 0 })
-	r.Ledgers[2].Kill()
-}
-
 func (r *rig) checkServes(token string, old *localcluster.Process) {
 	customer := connect(r.t, token)
 	r.await("the old host to serve what it confirmed", func() bool {
@@ -104,7 +96,8 @@ func TestOldHostsThatConfirmSomethingDuringAMoveAreNotShutOut(t *testing.T) {
 		t.Skip("the old host waits before it withdraws a claim")
 	}
 	r := newRig(t, localcluster.Options{})
-	r.leaveOnlyTheFirst()
+	r.commitEverywhere()
+	r.leaveOnly(r.Ledgers[0])
 	var token string
 	log := r.takeOverWhile(r.join("replace", "2").Config, func() {
 		token = r.confirmWithoutTheFirst()
@@ -173,7 +166,8 @@ func TestAMoveWhoseHostDiedBeforeItToldAnybodyCanBeMadeAgain(t *testing.T) {
 		t.Skip("each move first waits for an election")
 	}
 	r := newRig(t, localcluster.Options{})
-	r.leaveOnlyTheFirst()
+	r.commitEverywhere()
+	r.leaveOnly(r.Ledgers[0])
 	dead, next := must.Get(setup.LoadLedger(r.join("replace", "2").Config)), r.join("replace", "2")
 	must.Get(dead.MakeMove(t.Context(), must.Get(dead.OpenStore()), func(context.Context) error { return nil }))
 	check(t, next.Start())
@@ -182,4 +176,24 @@ func TestAMoveWhoseHostDiedBeforeItToldAnybodyCanBeMadeAgain(t *testing.T) {
 	last := r.join("replace", "2")
 	check(t, last.Start())
 	r.checkServes(r.CustomerToken, last)
+}
+
+// The folders cannot tell an end that was confirmed from one that the old ledgers went on to replace.
+func TestASalvageOfAResumptionThatNeverHappenedVouchesForNoEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a restore first waits for a sign of life")
+	}
+	r := newRig(t, localcluster.Options{})
+	job := r.waitingJob()
+	mend := r.block("archives")
+	must.Get(r.customer.Cancel(t.Context(), job.ID()))
+	outrun, backup := r.writeRestored(r.salvage()), filepath.Join(t.TempDir(), "backup")
+	r.confirmWithoutTheFirst()
+	mend()
+	r.capline("backup", backup, "--salvage", filepath.Join(outrun, "ledger-1"))
+	r.restore(backup)
+	r.await("an archive", func() bool { return r.status(job).Archived })
+	if _, err := r.customer.Rerun(t.Context(), job, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
+		t.Errorf("another run gave: %v", err)
+	}
 }

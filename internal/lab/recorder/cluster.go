@@ -94,6 +94,7 @@ type server struct {
 	slot      int
 	folder    string
 	removed   atomic.Bool
+	moved     atomic.Bool
 	suspended atomic.Bool
 	told      atomic.Bool
 	pid       atomic.Int64
@@ -174,7 +175,7 @@ func (s *server) start() {
 		}
 		started <- err
 		err = c.Wait()
-		if left := s.removed.Load() && err == nil; !left && !s.told.Load() {
+		if left := s.removed.Load() && (err == nil || s.moved.Load()); !left && !s.told.Load() {
 			say("UNEXPECTED EXIT of %s: %v", s.name(), err)
 			bad("no server exits unasked", fmt.Sprint(s.name(), " exited: ", err))
 		}

@@ -35,6 +35,7 @@ func changeMembers(kind string, ledgers []*server) {
 		return rc == 0
 	}
 	old.removed.Store(kind != "add")
+	old.moved.Store(false)
 	done := false
 	switch x := dice.IntN(3); {
 	case x == 0 && kind != "add":
@@ -44,7 +45,8 @@ func changeMembers(kind string, ledgers []*server) {
 		each(down, (*server).kill)
 		done = command()
 		if successor, err := setup.LoadLedger(folder); done && err == nil && successor.Move != nil {
-			down = down[1:] // A number moves only from a host that stays away.
+			down = down[1:]
+			old.moved.Store(true)
 		}
 		each(down, (*server).start)
 	}
@@ -58,11 +60,23 @@ func changeMembers(kind string, ledgers []*server) {
 		lastLedger++
 		addServer(lastLedger, folder).start()
 	}
+	if old.moved.Load() && dice.IntN(2) == 0 { // It returns during the move. If it comes first, the move waits until it has gone again.
+		nap(0, 0.3)
+		old.start()
+		nap(0, 4)
+		old.kill()
+	}
 	if old.pid.Load() != 0 && dice.IntN(2) == 0 {
 		fault(pick([]string{"kill", "pause", "store", "cut"}))
 	}
 	if !whole("180s") {
 		bad("the cluster becomes whole", "after "+kind)
+	}
+	if old.moved.Load() {
+		old.start()
+		if !await(time.Minute, func() bool { return old.pid.Load() == 0 }) {
+			bad("a change of ledgers works", "the old host of a moved number runs on")
+		}
 	}
 	alone.Lock()
 	defer alone.Unlock()

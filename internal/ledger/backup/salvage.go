@@ -114,8 +114,10 @@ func (s shardCopy) doubtEnds(disk setup.LedgerConfig, group ident.Shard, d *dire
 		return err
 	}
 	sure.Convert()
+	// A resumption's first snapshot has the old log's unconfirmed end, which holds only once the old ledgers are shut out.
+	unproven := disk.Resumes != nil && !disk.HasResumed()
 	for _, j := range s.kernel.Jobs() {
-		if committed := sure.kernel.Job(j.Order().ID); j.Ended() && (committed == nil || !committed.Ended()) {
+		if committed := sure.kernel.Job(j.Order().ID); j.Ended() && (unproven || committed == nil || !committed.Ended()) {
 			d.DoubtEnd(j.Order().ID)
 		}
 	}

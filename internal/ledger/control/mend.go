@@ -7,6 +7,7 @@ import (
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
 )
 
@@ -16,7 +17,11 @@ func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.
 	if bound.Place != directory.Live {
 		return nil
 	}
-	if has, err := c.Vault.HasKey(ctx, id); has || err != nil {
+	running, err := c.runningOrder(ctx, id)
+	if running == nil {
+		return err
+	}
+	if lost, err := c.Vault.HasLostKey(ctx, running); !lost {
 		return err
 	}
 	var input []keys.JobSecret
@@ -25,9 +30,6 @@ func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.
 			return api.Errorf(api.Invalid, "the rerun does not fit the documents of job %s", rerun.Input)
 		}
 	}
-	if ended, err := c.hasEnded(ctx, id); ended || err != nil {
-		return err
-	}
 	if err := checkParams(bound.Order.Terms, request.Params, keys.JobSecret(request.Secret), input); err != nil {
 		return err
 	}
@@ -35,16 +37,21 @@ func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.
 		return err
 	}
 	c.Logger.Warn("the blob store had lost a job's key, and its customer has given the secret again", "job", id)
-	ended, err := c.hasEnded(ctx, id)
-	if ended { // Its shard may have destroyed its keys just before this one came.
+	running, err = c.runningOrder(ctx, id)
+	if running == nil && err == nil { // Its shard may have destroyed its keys just before this one came.
 		return c.Vault.DestroyKey(ctx, id)
 	}
 	return err
 }
 
-func (c *caller) hasEnded(ctx context.Context, id ident.Job) (bool, error) {
+// runningOrder returns a job's order with its wrapped secret, or nil if it has ended.
+func (c *caller) runningOrder(ctx context.Context, id ident.Job) (*job.Order, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
-	_, found, err := c.ask(ctx, id, query{})
-	return err == nil && found.Status.State.Ended(), err
+	bound, found, err := c.ask(ctx, id, query{WrappedSecret: true})
+	if err != nil || found.Status.State.Ended() {
+		return nil, err
+	}
+	bound.Order.WrappedSecret = found.WrappedSecret
+	return &bound.Order, nil
 }

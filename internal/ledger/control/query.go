@@ -43,6 +43,8 @@ type query struct {
 	Records    *api.RecordsRequest
 	Preview    roster.Merge
 	GivenTo    []ident.Enrollment
+	// WrappedSecret is answered only for a job that has not ended. The directory has dropped its own copy.
+	WrappedSecret bool
 }
 
 type finding struct {
@@ -51,12 +53,13 @@ type finding struct {
 	// Unchecked tells that the shard has heard of a token that ended after the version Checked.
 	Unchecked bool
 	// Status comes with every answer but a page.
-	Status     job.Status
-	Exposures  []job.Exposure
-	Checkpoint []byte
-	Covered    int
-	Effect     job.MergeEffect
-	Groups     []uint32
+	Status        job.Status
+	Exposures     []job.Exposure
+	Checkpoint    []byte
+	Covered       int
+	Effect        job.MergeEffect
+	Groups        []uint32
+	WrappedSecret []byte `json:",omitempty"`
 	// The attachment is a page of records, or one of results, which More and either Next or Reached go with.
 	rpc.Attachment
 	Next    ident.Task
@@ -232,6 +235,8 @@ func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found 
 		found.Exposures = slices.Collect(j.Exposures())
 	case q.GivenTo != nil:
 		found.Groups = j.GivenTo(q.GivenTo)
+	case q.WrappedSecret && !j.Ended():
+		found.WrappedSecret = slices.Clone(j.Order().WrappedSecret)
 	case q.Preview != nil:
 		found.Effect = j.PreviewMerge(q.Preview)
 	}

@@ -3,7 +3,6 @@ package custody
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -35,7 +34,7 @@ func (v *Vault) readParams(ctx context.Context, order *job.Order) ([]byte, error
 	}
 	params, mendedErr := v.paramsIn(ctx, v.mendedAt(order.ID), mendedSize(order))
 	if mendedErr != nil {
-		return nil, fmt.Errorf("cannot read the parameters of job %s from the blob store: %w", order.ID, errors.Join(err, mendedErr))
+		return nil, fmt.Errorf("cannot read the parameters of job %s from the blob store: %w", order.ID, err)
 	}
 	return params, nil
 }
@@ -50,7 +49,11 @@ func (v *Vault) paramsIn(ctx context.Context, at string, offset int) ([]byte, er
 	if err != nil {
 		return nil, err
 	} else if len(stored) < offset {
-		return nil, io.ErrUnexpectedEOF
+		return nil, fmt.Errorf("what is left of them %w", errUnopened)
 	}
-	return v.wrapper(stored[:jobKeySize]).Open(nil, nil, stored[offset:], []byte(paramsLabel))
+	params, err := v.wrapper(stored[:jobKeySize]).Open(nil, nil, stored[offset:], []byte(paramsLabel))
+	if err != nil {
+		return nil, fmt.Errorf("their blob %w", errUnopened)
+	}
+	return params, nil
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/erase"
 	"capline/internal/base/must"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -73,14 +74,19 @@ func (v *Vault) wrap(before, key []byte, secret keys.JobSecret, input []keys.Job
 // mendedAt holds a job key and then the secrets under it, for a job whose own key is lost. It lies where that did, and so ends as that would.
 func (v *Vault) mendedAt(id ident.Job) string { return v.ownKeys() + id.String() + "/mended" }
 
-// HasKey reports whether the store has a key of a job that is not cut short.
-func (v *Vault) HasKey(ctx context.Context, id ident.Job) (bool, error) {
-	for info, err := range v.store.List(ctx, v.ownKeys()+id.String()) {
-		if err != nil || info.Size >= jobKeySize {
-			return err == nil, err
+var errUnopened = errors.New("does not open under its key and this cluster's")
+
+// HasLostKey reports whether Admit would fail for what the store holds, and not for want of an answer.
+func (v *Vault) HasLostKey(ctx context.Context, order *job.Order) (lost bool, err error) {
+	erase.After(func() {
+		if _, err = v.unwrap(ctx, order); err == nil {
+			_, err = v.readParams(ctx, order)
 		}
+	})
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) || errors.Is(err, errUnopened) {
+		return true, nil
 	}
-	return false, nil
+	return false, err
 }
 
 // Mend is WrapWithParams for a running job whose key the store has lost.
@@ -97,30 +103,29 @@ func mendedSize(order *job.Order) int {
 	return jobKeySize + firstWrapSize
 }
 
-func (v *Vault) readMended(ctx context.Context, order *job.Order) (key, sealed []byte, found bool) {
+// unwrap returns the secrets that Wrap or Mend was given, in order.
+func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.JobSecret, err error) {
+	sealed := order.WrappedSecret
+	if len(sealed) <= firstWrapSize || sealed[0] != wrapVersion {
+		return v.openSecrets(order.ID, nil, sealed)
+	}
+	key, err := v.read32(ctx, v.jobKeyAt(order.ID, sealed[1:1+nameSize]))
+	if err != nil {
+		err = fmt.Errorf("cannot read the key of job %s from the blob store: %w", order.ID, err)
+	} else if secrets, err = v.openSecrets(order.ID, key[:], sealed[1+nameSize:]); err == nil {
+		return secrets, nil
+	}
 	mended := make([]byte, mendedSize(order))
-	err := v.store.ReadAt(ctx, v.mendedAt(order.ID), mended, 0)
-	return mended[:jobKeySize], mended[jobKeySize:], err == nil
+	if unmended := v.store.ReadAt(ctx, v.mendedAt(order.ID), mended, 0); unmended != nil {
+		return nil, err
+	}
+	return v.openSecrets(order.ID, mended[:jobKeySize], mended[jobKeySize:])
 }
 
-// unwrap returns the secrets that Wrap was given, in order.
-func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.JobSecret, err error) {
-	var key []byte
-	sealed := order.WrappedSecret
-	if len(sealed) > firstWrapSize && sealed[0] == wrapVersion {
-		stored, err := v.read32(ctx, v.jobKeyAt(order.ID, sealed[1:1+nameSize]))
-		found := err == nil
-		key, sealed = stored[:], sealed[1+nameSize:]
-		if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) {
-			key, sealed, found = v.readMended(ctx, order)
-		}
-		if !found {
-			return nil, fmt.Errorf("cannot read the key of job %s from the blob store: %w", order.ID, err)
-		}
-	}
-	plain, err := v.wrapper(key).Open(nil, nil, sealed, order.ID[:])
+func (v *Vault) openSecrets(id ident.Job, key, sealed []byte) (secrets []keys.JobSecret, _ error) {
+	plain, err := v.wrapper(key).Open(nil, nil, sealed, id[:])
 	if err != nil {
-		return nil, fmt.Errorf("the secret of job %s does not open under its key and this cluster's", order.ID)
+		return nil, fmt.Errorf("the secret of job %s %w", id, errUnopened)
 	}
 	for secret := range slices.Chunk(plain, secretSize) {
 		secrets = append(secrets, keys.JobSecret(secret))

@@ -15,9 +15,9 @@ type Copy struct {
 }
 
 // Restart fits a directory from a backup to its shards' copies, which must know no merge or job that it does not.
-// A job that its shard's copy lacks is Lost: it may have dealt since, so it must never open again.
+// A job that its shard's copy lacks is Lost: it may have dealt since, so it must never open again. It returns those.
 // What was decided after the backup comes later, by Inherit.
-func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
+func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []ident.Job) {
 	defer s.forgetTouches()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.RolledBack = 0
@@ -46,9 +46,11 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) {
 		}
 		if j.Copied = copies[j.Shard].Jobs[j.Order.ID]; j.Copied == 0 {
 			s.move(j, Lost, nil)
+			lost = append(lost, j.Order.ID)
 		}
 	}
 	s.nextPressingVersion()
+	return lost
 }
 
 // DoubtEnd notes that a job has ended only in entries that a later leader may have replaced.

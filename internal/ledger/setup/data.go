@@ -12,7 +12,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-const noteFormat = "capline-data/1"
+const noteFormat = "capline-data/2"
 
 // A note labels a data folder, and remembers where the node last knew its peers to be.
 // Losing it costs nothing while any ledger in the config still answers.

@@ -98,8 +98,8 @@ func TestAnEditedConfigReadsTheSameOrSaysWhyNot(t *testing.T) {
 	for edited, want := range map[string]string{
 		"\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"):       "",
 		strings.Replace(text, `"listen"`, `"listn"`, 1):         `unknown field "listn"`,
-		strings.Replace(text, "ledger/1", "ledger/2", 1):        `format is "capline-ledger/2"`,
-		string(read(t, dir, "placer-1", ConfigName)):            `format is "capline-placer/1"`,
+		strings.Replace(text, "ledger/2", "ledger/3", 1):        `format is "capline-ledger/3"`,
+		string(read(t, dir, "placer-1", ConfigName)):            `format is "capline-placer/2"`,
 		strings.Replace(text, `"node": 1`, `"node": 0`, 1):      "needs node",
 		strings.Replace(text, `"replicas": 3`, `"nodes":[]`, 1): "malformed",
 		text[:len(text)/2]: "not valid JSON",

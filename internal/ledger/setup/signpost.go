@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// firstSignpostFormat names no life.
-	signpostFormat, firstSignpostFormat = "capline-ledgers/2", "capline-ledgers/1"
+	signpostFormat = "capline-ledgers/2"
 
 	lifeWithin      = time.Second
 	signpostTimeout = 3 * time.Second
@@ -63,7 +62,7 @@ func (s *Store) signpost(ctx context.Context) (signpost, error) {
 	defer func() { _ = stored.Close() }()
 	var posted signpost
 	text, err := io.ReadAll(io.LimitReader(stored, maxSignpost))
-	if err != nil || decode(text, signpostFormat, &posted) != nil && decode(text, firstSignpostFormat, &posted) != nil {
+	if err != nil || decode(text, signpostFormat, &posted) != nil {
 		return signpost{}, err
 	}
 	return posted, nil
