@@ -188,7 +188,11 @@ func TestASalvageOfAResumptionThatNeverHappenedVouchesForNoEnd(t *testing.T) {
 	mend := r.block("archives")
 	must.Get(r.customer.Cancel(t.Context(), job.ID()))
 	outrun, backup := r.writeRestored(r.salvage()), filepath.Join(t.TempDir(), "backup")
-	r.confirmWithoutTheFirst()
+	r.whileDown(func() {})
+	r.status(job) // The old ledgers have run on.
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
 	mend()
 	r.capline("backup", backup, "--salvage", filepath.Join(outrun, "ledger-1"))
 	r.restore(backup)
