@@ -20,15 +20,29 @@ To a group, the same number on an empty disk is an old story: see [the recovery 
 | **the new host, in the store, as it first starts** | A folder that is never started changes nothing. The directory records the move when it can. |
 
 The marks already keep one history, whoever votes twice. The harm that was left is that two old hosts return together, commit between themselves, and are then shut out with the only copies.
-So the new host raises each stuck group's fence after its claim, and a replica looks for a later generation of its own after each new fence. That is one request for each replica and election, made by followers in the background.
-Looking just before the fence would have put it in every failover.
+So after its claim the new host raises the fence of each group that no ledger in reach leads, and a replica looks for a claim on its own number after each new fence. That is one request for each replica and election.
 
 The plan said that a new host votes only once it reaches the mark. With two of three lost, nobody could then be elected to fill it. It votes only *for a log* that reaches the mark, as any empty disk does.
 
 `model/moves.pml` holds in 4.6 million states, and fails with any of five parts removed. Its first form kept each host's copy of the mark, and passed 70 million states without an end; one bit for "has the present version" says the same.
 The variant `NO_REFUSAL` shows little, since the property nearly restates that rule.
 
-**Limit.** Old hosts that return between the new host's last survey and its fence can still commit. Nothing is lost, but that group then needs their disks.
+### A claim is not yet a verdict
+At first the claim itself shut the old host out, after a check that the survivors had everything. Old hosts that confirmed something between that check and the fence were then refused for good, with the only copies.
+That had been written down as a limit. A test that holds the claim back shows it every time, for a move and for a [resumed salvage](resumed-salvage.md).
+
+| design | verdict |
+|---|---|
+| check again after the fence | It finds the harm, and cannot undo it. |
+| an old host vetoes any claim that it sees | A zone that is cut off, and still reaches the store, would veto its own replacement for ever. |
+| only the claimant withdraws | One that dies halfway holds the old host back for good. |
+| **claim, fence, check, and then one verdict, which anybody may give as "withdrawn" after 15 s** | Only this was built. The store takes the first verdict, so the 15 s decide nothing but time. |
+
+The second check compares each survivor with the mark as it is then, since its own last look may be a second old.
+A winner of an election now looks for a claim after its own fence too, or it could take a group that the move had spared. That adds one request to each failover.
+The model has the fence and the refusal, but no withdrawal, which only Go tests cover.
+
+A host that died after its verdict, before it told anybody, also left every later replacement with a generation that was taken. The one that finds this now tells the others.
 
 ## Measured
 `zone-and-brownout` has a floor of 176.9 s. Each row is one run, on a host of 32 cores at a load of 90 to 230, and the two did not lose the same zone.
