@@ -48,14 +48,18 @@ One run each, on a 32-core host whose load from other work was 50 to 550, so tim
 | `beside-held-jobs` | 117 s | 12.7 s | 91 s at a load of 1,000 |
 | `after-most-leave` | 94 s | 1.0 s | |
 | `two-thousand-jobs` | 100 s on a busy host | 110 s, and 249 ms a job | The model takes 29 s. Each job has about 650 lots, for combines of one group, and those are half of the model's CPU |
-| `real-work` | 2.2 | 1.73, 4.09 reads, 363 µs a grant | before progress was heard in every letter, and while a delay excused everything |
+| `real-work` | 2.2 floors, 477 µs a grant | **1.22**, 4.12 reads, 276 µs | It fails, since 44 of its 120 small jobs took over 90 s: 85 at the median, and 150 at most. In a quarter of it, the model gives 52 and 94 |
+
+Before progress was heard in every letter, and while a delay excused everything, `real-work` took 1.73 floors. The policy is a fifth of its ledgers' CPU.
+The slowest small jobs that were looked at had met an election, after which a dead machine has 25 s afresh, or had a last combine waiting for a core on a slow machine.
+`real-fleet` gains nothing in the model: a fifth of it takes 1.16 to 1.21 floors, where it took 1.15 to 1.19.
 
 ## What it costs
 - **Reads.** `fast-and-slow`'s large job reads 4.13 times a group. A job of a few thousand groups in such a fleet reads 4.3 to 5.0 times, since it is dealt before anything is timed.
 - **A quick owner gets more of the last copies.** One that is truly fifty times as fast, and stands idle, got 0.69% of chosen copies, where the bound is 1% and an even share 0.05%.
   One that only claims it got 0.03%, and 0.07% when it claimed nothing.
 - **The audit** no longer counts as passed over the holders of tickets whom a list leaves out, if the list keeps the bound. It cannot check who was quickest.
-- **Size.** The aim was a policy no larger than before, and it is missed: 4,289 lines became about 5,000. The rules that went were short. Those for outages, missing keys and few owners,
+- **Size.** The aim was a policy no larger than before, and it is missed: 4,289 lines became about 5,100. The rules that went were short. Those for outages, missing keys and few owners,
   which are most of the watch, decide when an attempt is lost and not when it is copied, so the estimate replaces none of them.
 
 ## What failed
