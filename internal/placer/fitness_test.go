@@ -42,7 +42,7 @@ func TestAPlacerIsUnfitWhileItsClockIsLateAndCrowdedWhileItsAnswersAre(t *testin
 }
 
 func TestCrowdingLengthensTheQuietInProportionToTheMachines(t *testing.T) {
-	for machines, want := range map[int][2]time.Duration{50: {5, 20}, 3000: {15, 60}, 5000: {25, 90}, 100_000: {90, 90}} {
+	for machines, want := range map[int][2]time.Duration{50: {5, 20}, 3000: {15, 60}, 5000: {25, 90}, 10_000: {90, 90}, 100_000: {90, 90}} {
 		if got := [2]time.Duration{quietFor(machines, false) / time.Second, quietFor(machines, true) / time.Second}; got != want {
 			t.Errorf("%d machines keep quiet for %d s, want %d", machines, got, want)
 		}

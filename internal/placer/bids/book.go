@@ -52,6 +52,8 @@ type Bidder struct {
 	sated bool
 	// told is set once the machine has been told to bid again.
 	told bool
+	// atWork is set from when a bid is offered for fresh cards until one has to wait. Meanwhile its bids pass the line.
+	atWork bool
 	// dealt counts the new tasks that have been sent on the connection.
 	dealt uint32
 	last  ident.Shard
@@ -126,6 +128,7 @@ type Book struct {
 	// offers counts those that have credit.
 	offers   int
 	baseline baseline
+	stints   stints
 	// held is set while the placer can deliver nothing more.
 	held       bool
 	reckonedAt Moment
@@ -220,28 +223,43 @@ func (b *Bidder) Last() ident.Shard { return b.last }
 
 // Accompany returns the offer that should go with a letter to a shard, if any.
 func (k *Book) Accompany(b *Bidder, id ident.Shard, now Moment) Offer {
-	if at := k.table(id); k.keeps(at, b, now) {
+	if at := k.table(id); k.keeps(at, b) {
 		return k.offer(b, at, false, now)
 	}
 	return Offer{}
 }
 
-// Stand offers a bid to the machine's last shard, or else puts it in line at every shard.
+// Stand offers a bid to the machine's last shard, or to another if it is at work, or else puts it in line at every shard.
 func (k *Book) Stand(b *Bidder, now Moment) {
-	if at := k.table(b.last); k.keeps(at, b, now) {
-		b.Holder.Forward(k.offer(b, at, false, now))
-	} else if k.enter(b) {
-		k.Serve(now)
+	if b.fresh() == 0 || b.out != nil {
+		return
 	}
+	at := k.table(b.last)
+	if !k.keeps(at, b) {
+		at = k.neediest(func(at *table) bool { return k.admits(at, b) })
+	}
+	if at != nil {
+		b.Holder.Forward(k.offer(b, at, false, now))
+		return
+	}
+	b.atWork = false
+	k.enter(b)
+	k.Serve(now)
 }
 
-// keeps reports whether a machine that works for a shard should go on there, ahead of the line. One that stays sends its results
-// to one place and shares a turn with them, so it costs the servers half as much. It moves when the shares of the fleet call for it.
-func (k *Book) keeps(at *table, b *Bidder, now Moment) bool {
-	if at == nil || k.held || b.fresh() == 0 || !b.freeFor(at) || b.place(at.id).resting || !k.wants(at) || !at.credit.left(overdraft) {
+// admits reports whether a bid may go to a shard without standing in line. One that has had to wait does not pass the line again,
+// so in an overload the same machines go without, run dry and fall silent, and the others' requests stay full.
+func (k *Book) admits(at *table, b *Bidder) bool {
+	if k.held || b.fresh() == 0 || !b.freeFor(at) || b.place(at.id).resting || !k.wants(at) {
 		return false
 	}
-	if !at.credit.left(1) && at.isLineDue(now) && at.first() != nil {
+	return b.atWork && at.credit.overdraftLeft() || at.credit.left() && at.first() == nil
+}
+
+// keeps reports whether a machine that works for a shard should go on there. One that stays sends its results
+// to one place and shares a turn with them, so it costs the servers half as much. It moves when the shares of the fleet call for it.
+func (k *Book) keeps(at *table, b *Bidder) bool {
+	if at == nil || !k.admits(at, b) {
 		return false
 	}
 	seats, weight, least := 0.0, 0.0, at.load()
@@ -254,16 +272,15 @@ func (k *Book) keeps(at *table, b *Bidder, now Moment) bool {
 	return at.load() <= fair || at.load() <= fair*sharesWithin && least*sharesWithin >= fair
 }
 
-func (k *Book) enter(b *Bidder) (entered bool) {
+func (k *Book) enter(b *Bidder) {
 	if b.fresh() == 0 || b.out != nil {
-		return false
+		return
 	}
 	for _, at := range k.tables {
 		if at != nil {
 			at.enter(b)
 		}
 	}
-	return true
 }
 
 func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
@@ -275,8 +292,11 @@ func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 	if !noFresh && !b.place(at.id).refused {
 		o.tasks = b.fresh()
 	}
-	at.credit.spent, at.asked, k.offers = at.credit.spent+o.tasks, at.asked+o.cards, k.offers+1
 	b.out, b.outSince, b.place(at.id).occupied = at, now, true
+	if !noFresh {
+		b.atWork = at.credit.left() || at.first() == nil || k.stints.goesOn(now)
+	}
+	at.credit.spent, at.asked, k.offers = at.credit.spent+o.tasks, at.asked+o.cards, k.offers+1
 	k.out = append(k.out, sent{b, now})
 	return o
 }
@@ -320,7 +340,8 @@ func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
 // Delivered gives back an offer's credit, now that the input of its tasks is in hand, and judges how promptly that came.
 func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 	took = now - o.since
-	o.at.credit.judge(o.tasks, took, k.baseline.prompt(took, k.offers <= len(k.tables)), now)
+	prompt := k.baseline.prompt(took, k.offers <= len(k.tables))
+	o.at.credit.judge(o.tasks, took, prompt, k.stints.graceAfter(took <= prompt, now), now)
 	k.Release(o)
 	return took
 }

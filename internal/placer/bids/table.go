@@ -22,8 +22,6 @@ const (
 	shortestRest, longestRest = 100 * time.Millisecond, 30 * time.Second
 	// A shard that has had one core less than its share for makeUpAfter counts as having one fewer than it has.
 	makeUpAfter = 10 * time.Second
-	// In an overload the machines at work keep the credit spent. Every lineEvery the first in line takes the place of one.
-	lineEvery = 250 * time.Millisecond
 )
 
 // A table is one shard's line.
@@ -40,8 +38,6 @@ type table struct {
 	seats int
 	// owed is how far those have been short of its share, from -1 to 1. So a share of less than one core is had part of the time.
 	owed float64
-	// servedAt is when the first in line was last offered.
-	servedAt Moment
 
 	// turns has the end of the last rest of each enrollment that has several machines here.
 	turns map[ident.Enrollment]Moment
@@ -53,7 +49,7 @@ type table struct {
 func (k *Book) Post(id ident.Shard, offer wire.Offer, now Moment) {
 	slot := grow(&k.tables, id)
 	if *slot == nil {
-		*slot = &table{id: id, credit: credit{tasks: firstCredit}}
+		*slot = &table{id: id, credit: newCredit()}
 		for _, home := range k.households {
 			for _, b := range home.members {
 				(*slot).enter(b)
@@ -84,26 +80,24 @@ func (k *Book) Vacate(id ident.Shard, now Moment) {
 // Serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
 func (k *Book) Serve(now Moment) {
 	for !k.held {
-		var neediest *table
-		for _, at := range k.tables {
-			if at != nil && k.wants(at) && at.mayServe(now) && (neediest == nil || at.load() < neediest.load()) && at.first() != nil {
-				neediest = at
-			}
-		}
-		if neediest == nil {
+		at := k.neediest(func(at *table) bool { return k.wants(at) && at.credit.left() && at.first() != nil })
+		if at == nil {
 			return
 		}
-		b := neediest.first()
-		neediest.servedAt = now
-		b.Holder.Forward(k.offer(b, neediest, false, now))
+		b := at.first()
+		b.Holder.Forward(k.offer(b, at, false, now))
 	}
 }
 
-func (at *table) mayServe(now Moment) bool {
-	return at.credit.left(1) || at.isLineDue(now) && at.credit.left(overdraft)
+// neediest returns the shard that has least of its share, of those that would take a bid, or nil.
+func (k *Book) neediest(takes func(*table) bool) (chosen *table) {
+	for _, at := range k.tables {
+		if at != nil && (chosen == nil || at.load() < chosen.load()) && takes(at) {
+			chosen = at
+		}
+	}
+	return chosen
 }
-
-func (at *table) isLineDue(now Moment) bool { return now-at.servedAt >= lineEvery }
 
 // reckon adds the time since it was last called to what each shard that has cards is owed.
 func (k *Book) reckon(now Moment) {

@@ -1,0 +1,184 @@
+package bids
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
+)
+
+// What things cost a starved placer. Most is the machine's request and its answer, whatever they carry.
+const requestCost, forwardCost, grantCost = 1200 * time.Microsecond, 150 * time.Microsecond, 150 * time.Microsecond
+
+const crowdShards = 4
+
+// A crowd is a book whose placer does one thing at a time, and machines that gather results and hold work ahead as the agent does.
+type crowd struct {
+	*Book
+	dice           *rand.Rand
+	now, busyUntil Moment
+	// due is indexed by tick.
+	due        map[Moment][]func()
+	volunteers []*volunteer
+	// requests and results count what the placer has taken from machines.
+	requests, results int
+}
+
+type volunteer struct {
+	Bidder
+	c              *crowd
+	cores, running int
+	queue          []ident.Shard
+	held, finished [crowdShards + 1]int
+	// asking is set while a request is open, and reportAt while a result waits. wanted is what is left of its bid's idle cores.
+	asking   int
+	reportAt Moment
+	wanted   int
+	seen     uint32
+}
+
+func newCrowd(machines int, seed uint64) *crowd {
+	c := &crowd{Book: New(), dice: rand.New(rand.NewPCG(seed, 0)), now: time.Hour, due: map[Moment][]func(){}}
+	for i := range machines {
+		v := &volunteer{c: c, cores: 2 + c.dice.IntN(7), wanted: 2}
+		v.Holder, c.volunteers = v, append(c.volunteers, v)
+		c.Join(&v.Bidder, ident.Enrollment(i+1))
+		v.Place(&wire.Bid{Want: 2, Idle: 2, Sealed: []byte("bid")})
+	}
+	for shard := range ident.Shard(crowdShards) {
+		c.Post(shard+1, plenty, c.now)
+	}
+	return c
+}
+
+func (c *crowd) after(d time.Duration, do func()) {
+	tick := (c.now+d)/TickEvery + 1
+	c.due[tick] = append(c.due[tick], do)
+}
+
+func (c *crowd) serve(cost time.Duration, do func()) {
+	c.busyUntil = max(c.busyUntil, c.now) + cost
+	c.after(c.busyUntil-c.now, do)
+}
+
+// run returns the results a second. Now and then the placer stalls, as in a collection.
+func (c *crowd) run(d time.Duration) int {
+	c.requests, c.results = 0, 0
+	for end := c.now + d; c.now < end; c.Tick(c.now) {
+		if c.now += TickEvery; c.now%(10*time.Second) == 0 {
+			c.serve(700*time.Millisecond, func() {})
+		}
+		for _, do := range c.due[c.now/TickEvery] {
+			do()
+		}
+		delete(c.due, c.now/TickEvery)
+	}
+	return c.results / int(d.Seconds())
+}
+
+func (v *volunteer) BidAgain()       {}
+func (v *volunteer) Forward(o Offer) { v.forward(o.Shard, o, 0) }
+
+// forward passes results, an offer or both to a shard. The machine's last answer bears the cost of the write.
+func (v *volunteer) forward(id ident.Shard, o Offer, results int) {
+	c, n := v.c, 0
+	if o.Made() {
+		n = max(1, v.want-int(o.Taken))
+	}
+	v.asking++
+	c.after(150*time.Millisecond, func() {
+		c.serve(forwardCost+time.Duration(n)*grantCost, func() {
+			c.results, v.held[id] = c.results+results, v.held[id]+n-results
+			verdict := wire.Verdict{Grants: uint8(n), Used: uint8(n), Cores: uint16(min(v.held[id], v.cores)), Sealed: []byte("reply")}
+			c.Settle(&v.Bidder, id, &o, &verdict, c.now)
+			if c.Serve(c.now); n > 0 {
+				c.Delivered(&o, c.now)
+			}
+			if v.asking--; v.asking == 0 {
+				c.serve(requestCost*2/3, func() {})
+			}
+			for range n {
+				v.queue = append(v.queue, id)
+			}
+			v.seen, v.wanted = v.seen+uint32(n), max(0, v.wanted-n)
+			v.advance()
+		})
+	})
+}
+
+func (v *volunteer) advance() {
+	c := v.c
+	for ; v.running < v.cores && len(v.queue) > 0; v.queue = v.queue[1:] {
+		id := v.queue[0]
+		v.running++
+		c.after(3*time.Second+time.Duration(c.dice.Int64N(int64(9*time.Second))), func() {
+			if v.running, v.finished[id] = v.running-1, v.finished[id]+1; v.reportAt == 0 {
+				v.reportAt = c.now + exchange.ResultsWait
+				c.after(exchange.ResultsWait, v.advance)
+			}
+			v.advance()
+		})
+	}
+	if v.asking == 0 && (v.reportAt != 0 && (c.now >= v.reportAt || v.running == 0) || v.wanted == 0 && 2*v.running <= v.cores) {
+		v.request()
+	}
+}
+
+func (v *volunteer) request() {
+	c, finished, idle := v.c, v.finished, v.cores-v.running
+	bid := wire.Bid{Want: uint8(idle + v.cores - len(v.queue)), Idle: uint8(idle), Seen: v.seen, Sealed: []byte("bid")}
+	v.finished, v.reportAt, v.wanted, v.asking = [crowdShards + 1]int{}, 0, idle, 1
+	c.serve(requestCost/3, func() {
+		c.requests++
+		v.asking--
+		v.Place(&bid)
+		for i := range ident.Shard(len(finished)) {
+			if id := (v.Last() + i) % ident.Shard(len(finished)); finished[id] > 0 {
+				o := c.Accompany(&v.Bidder, id, c.now)
+				v.Occupy(id)
+				v.forward(id, o, finished[id])
+			}
+		}
+		c.Stand(&v.Bidder, c.now)
+	})
+}
+
+// The placer can carry about carried machines.
+const carried = 3000
+
+func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
+	rate := func(machines int) (results int, perRequest float64) {
+		c := newCrowd(machines, 1)
+		c.run(25 * time.Second)
+		return c.run(3 * time.Minute), float64(c.results) / float64(c.requests)
+	}
+	best, full := rate(carried)
+	got, perRequest := rate(4 * carried)
+	if t.Logf("%d results a second of %d, and %.2f a request of %.2f", got, best, perRequest, full); got < best*85/100 {
+		t.Error("the crowd costs more than 15%")
+	}
+}
+
+func TestEveryMachineOfACrowdHasItsStint(t *testing.T) {
+	c := newCrowd(4*carried, 2)
+	c.run(10 * time.Minute)
+	for i, v := range c.volunteers {
+		if v.seen == 0 {
+			t.Fatalf("machine %d has had no work", i)
+		}
+	}
+}
+
+func TestShardsShareACrowdByWeight(t *testing.T) {
+	c := newCrowd(4*carried, 3)
+	c.run(time.Minute)
+	c.Post(1, wire.Offer{Cards: 1 << 20, Weight: 3}, c.now)
+	c.run(30 * time.Second)
+	if heavy, light := c.table(1).seats, c.table(2).seats; heavy < 2*light {
+		t.Errorf("weights of 3 and 1 have %d and %d cores", heavy, light)
+	}
+}
