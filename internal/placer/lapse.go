@@ -1,10 +1,6 @@
 package placer
 
-import (
-	"time"
-
-	"capline/internal/placer/bids"
-)
+import "capline/internal/placer/bids"
 
 const (
 	// A machine that takes work beats every three of the silences that it is asked to keep, so its bid lapses after lapseQuiets.

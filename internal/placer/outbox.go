@@ -10,8 +10,14 @@ import (
 )
 
 // lingerFor is the longest that an answer waits to share a write with the machine's other answers, or with its input.
-// It is well under the time after which a machine would wonder.
-const lingerFor = 500 * time.Millisecond
+// It is well under the time after which a machine would wonder. That is longer at a crowded placer, where answers and input come far apart,
+// and a write for each would double the cost of a request just when there is no time for it.
+func lingerFor(notice wire.Notice) time.Duration {
+	if notice.Crowded {
+		return notice.Quiet / wire.WaitsPerQuiet / 2
+	}
+	return 500 * time.Millisecond
+}
 
 // An outbox holds the frames that go before anything else in a machine's next write. They are added under the
 // switchboard's lock, so they keep their order whichever goroutine comes to write them.

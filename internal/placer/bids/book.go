@@ -264,7 +264,7 @@ func (k *Book) keeps(at *table, b *Bidder) bool {
 	}
 	seats, weight, least := 0.0, 0.0, at.load()
 	for _, other := range k.tables {
-		if other != nil && (other == at || other.asked < k.share(other) && !b.place(other.id).resting) {
+		if other != nil && (other == at || other.asked < k.share(other) && other.credit.overdraftLeft() && !b.place(other.id).resting) {
 			seats, weight, least = seats+other.load()*other.weight(), weight+other.weight(), min(least, other.load())
 		}
 	}

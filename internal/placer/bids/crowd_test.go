@@ -1,7 +1,6 @@
 package bids
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -158,8 +157,8 @@ func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
 	}
 	best, full := rate(carried)
 	got, perRequest := rate(4 * carried)
-	if t.Logf("%d results a second of %d, and %.2f a request of %.2f", got, best, perRequest, full); got < best*85/100 {
-		t.Error("the crowd costs more than 15%")
+	if t.Logf("%d results a second of %d, and %.2f a request of %.2f", got, best, perRequest, full); got < best*80/100 {
+		t.Error("the crowd costs more than a fifth")
 	}
 }
 

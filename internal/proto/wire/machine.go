@@ -98,6 +98,10 @@ const (
 	MostQuiet  = exchange.BeatEvery
 )
 
+// WaitsPerQuiet divides Notice.Quiet into the least that a machine waits for a crowded placer's answer, and then for its pong.
+// MostQuiet and both waits leave time to beat through another placer before the directory misses the machine.
+const WaitsPerQuiet = 10
+
 // Append implements Message.
 func (n *Notice) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindNotice)

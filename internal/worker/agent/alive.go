@@ -13,8 +13,7 @@ import (
 // Slow is not dead. A machine that waits pings ever less often, and leaves only a placer that does not answer those,
 // or for one that says that it would do better.
 const (
-	// A placer that owes an answer is pinged once it has been silent for probeWhenOwed, or twice that if it is crowded,
-	// and again each time that the wait has doubled.
+	// A placer that owes an answer is pinged once it has been silent for probeWhenOwed, and again each time that the wait has doubled.
 	probeWhenOwed = 3 * time.Second / 2
 	// longestUnheard is well within the time after which a placer hangs up on a machine that sends nothing.
 	longestUnheard = exchange.BeatEvery
@@ -53,11 +52,9 @@ func (a *Agent) keepAlive(n need, now moment) (due moment, beat bool) {
 	}
 	switch {
 	case beat && l.pingedAt == 0:
-		probeAt = now + probeWhenOwed
-	case l.pingedAt != 0 && l.crowded:
-		probeAt = l.pingedAt + 2*l.patience
+		probeAt = now + a.lenient(probeWhenOwed)
 	case l.pingedAt != 0:
-		probeAt = l.pingedAt + l.patience
+		probeAt = l.pingedAt + a.lenient(l.patience)
 	}
 	switch {
 	case l.pingedAt != 0 && now >= probeAt:
@@ -82,14 +79,24 @@ func (a *Agent) keepAlive(n need, now moment) (due moment, beat bool) {
 // probeAfter is how long the placer may be silent before it is pinged.
 func (a *Agent) probeAfter(n need, owedSince moment) time.Duration {
 	switch l := a.link; {
-	case owedSince != never && l.crowded:
-		return min(max(2*probeWhenOwed, l.quietSince-owedSince), l.quiet)
 	case owedSince != never:
-		return min(max(probeWhenOwed, l.quietSince-owedSince), l.quiet)
+		return min(max(a.lenient(probeWhenOwed), l.quietSince-owedSince), l.quiet)
 	case n.idle == 0 && a.runner.Started() > 0: // its next report will tell
 		return wire.MostQuiet
 	}
 	return a.link.quiet
+}
+
+// lenient lengthens a wait for the placer if that is crowded, or the machine has nothing at stake.
+// The wait grows with the placer's machines, whose pings and tries elsewhere would otherwise take all the time of one that is late.
+func (a *Agent) lenient(wait time.Duration) time.Duration {
+	switch l := a.link; {
+	case l.crowded:
+		return max(2*wait, l.quiet/wire.WaitsPerQuiet)
+	case a.tally.owed() == 0:
+		return max(wait, l.quiet/wire.WaitsPerQuiet)
+	}
+	return wait
 }
 
 // beats is false for a machine that is paused or unfit, so that jobs do not count on it.
