@@ -83,6 +83,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [even-placers.md](even-placers.md) | Why machines gathered on some placers, and how they move now. |
 | [bids.md](bids.md) | A machine leaves a sealed bid at its placer, which any shard can fill or hand back. |
 | [flow-control.md](flow-control.md) | A placer offers bids only as fast as it delivers, waiting machines are silent, and servers move in rounds. |
+| [stints.md](stints.md) | In an overload the same machines stay at work, a few at a time make way, and the rest keep quiet on their connections. |
 | [overload.md](overload.md) | A machine keeps its connection until a fit placer gives it another, since leaving kept an overload going. |
 | [missing-placers.md](missing-placers.md) | How ledgers know that a placer is down. |
 | [added-placers.md](added-placers.md) | The operator names added placers, and a heartbeat's reply carries the list only when it has changed. |
