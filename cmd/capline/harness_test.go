@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/base/headway"
 	"capline/internal/base/words"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/long"
@@ -78,11 +79,24 @@ type exit struct {
 	stdout, stderr string
 }
 
+// A commentary is a command's standard error. What it has not said before is headway, unlike a line of progress that repeats.
+type commentary struct {
+	strings.Builder
+	ctx context.Context
+}
+
+func (c *commentary) Write(p []byte) (int, error) {
+	if !strings.Contains(c.String(), string(p)) {
+		headway.Note(c.ctx)
+	}
+	return c.Builder.Write(p)
+}
+
 func (p person) run(args ...string) exit {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
+	ctx, cancel := headway.Within(context.Background(), giveUpAfter)
 	defer cancel()
-	var stdout, stderr strings.Builder
+	stdout, stderr := strings.Builder{}, commentary{ctx: ctx}
 	cmd := p.command(ctx, args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); cmd.ProcessState == nil {

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"capline/client"
+	"capline/internal/proto/layout"
 )
 
 func TestAPlacerThatNobodyCanReachKeepsTheClusterFromBeingWhole(t *testing.T) {
@@ -13,14 +15,29 @@ func TestAPlacerThatNobodyCanReachKeepsTheClusterFromBeingWhole(t *testing.T) {
 	up, servers := p.upServers()
 	token := p.ok("invite", "--role", "customer", "firm")
 	up.interrupt()
-	// The second placer listens where its metrics were, and so not at the address in the tokens.
 	astray := servers[len(servers)-1]
 	for _, s := range servers[:len(servers)-1] {
 		role, _, _ := strings.Cut(s.Name, "-")
 		p.start(role, "--config", s.Config)
 	}
-	p.start("placer", "--config", astray.Config, "--listen", astray.Metrics, "--metrics", "")
 	withConfig := []string{"--config", servers[0].Config}
+	awaitLinks := func(links int) {
+		eventually(t, func() (bool, any) {
+			status := p.run(append([]string{"cluster", "status", "--json"}, withConfig...)...)
+			return status.stdout != "" && slices.ContainsFunc(decode[layout.Health](t, status.stdout).Placers(), func(placer layout.Placer) bool {
+				return placer.Addr.String() == astray.Addr && len(placer.Ledgers) == links
+			}), status
+		})
+	}
+	// The ledgers may not have kept the second placer on their lists from so short a run. After its crash they are sure to expect it.
+	crashing := p.start("placer", "--config", astray.Config)
+	awaitLinks(3)
+	crashing.kill()
+	crashing.wait()
+	awaitLinks(0)
+
+	// It now listens where its metrics were, and so not at the address in the tokens.
+	p.start("placer", "--config", astray.Config, "--listen", astray.Metrics, "--metrics", "")
 	for asker, flags := range map[*person][]string{&p: nil, new(newPerson(t)): withConfig} {
 		eventually(t, func() (bool, any) {
 			status := asker.run(append([]string{"cluster", "status"}, flags...)...)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -62,8 +63,10 @@ func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) 
 	p.exits(1, "--with-reruns", "delete", first, "--yes")
 	p.ok("delete", first, "--yes", "--with-reruns")
 	p.exits(6, "already sent", "submit", input, "--group-size", "1", "--cap", "50%")
+	// Lists outlast their jobs, and archives/owners has the accounts that a busy register was slow to take.
+	lasting := regexp.MustCompile("/archives/(sent|owners)/")
 	must(t, filepath.WalkDir(filepath.Join(p.home, "cluster"), func(path string, entry os.DirEntry, _ error) error {
-		if path = filepath.ToSlash(path); entry != nil && !entry.IsDir() && strings.Contains(path, "/archives/") && !strings.Contains(path, "/archives/sent/") {
+		if path = filepath.ToSlash(path); entry != nil && !entry.IsDir() && strings.Contains(path, "/archives/") && !lasting.MatchString(path) {
 			t.Errorf("%s outlived the documents", path)
 		}
 		return nil
@@ -151,6 +154,8 @@ func TestACancelledJobIsCompletedByARerunAndThenHere(t *testing.T) {
 	p.exits(6, "has not ended", "rerun", first, "--failed")
 	p.ok("cancel", first)
 	idle := p.ok("rerun", first, "--failed")
+	// An audit passes over a run that ended before it took over the charges.
+	p.awaitJob(idle, func(s jobStatus) bool { return s.Stored > 0 })
 	p.ok("cancel", idle)
 	p.addWorkers("owner", 4)
 	whole := p.ok("rerun", idle, "--failed", "--wait")

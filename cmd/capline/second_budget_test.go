@@ -52,10 +52,11 @@ func TestAnInputThatCanBeReadOnlyOnceIsStillKnown(t *testing.T) {
 	}
 }
 
-// loseRegister stops the cluster, and restores it without the register.
+// loseRegister stops the cluster, and restores it without the register, or the annexes in which a slow one has accounts.
 func (e *estate) loseRegister(backup string) {
 	e.up.interrupt()
 	must(e.t, os.RemoveAll(e.register()))
+	must(e.t, os.RemoveAll(filepath.Join(e.founded, "blobs", "archives", "owners")))
 	e.restoreAndWait(backup, "--register-lost")
 }
 

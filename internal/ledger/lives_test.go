@@ -199,6 +199,9 @@ func TestABackupsResultsAreNotDroppedForAnArchiveThatIsNotThere(t *testing.T) {
 	r.holdCombines.Store(false)
 	r.await("an archive", func() bool { return r.status(job).Archived })
 	r.capline("customers", "quota", "default", "--stored", "3GiB", "--token", r.OperatorToken) // so that the register has it
+	for _, p := range r.Ledgers {
+		p.Kill() // or it would write the archive again from its copy
+	}
 	check(t, os.RemoveAll(r.inStore("archives", job.ID().String())))
 	r.restore(backup)
 	r.checkEndedWith(job, seen, client.Cancelled)
