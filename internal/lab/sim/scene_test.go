@@ -38,7 +38,7 @@ func perform(t *testing.T, limit time.Duration, ledgers int, script func(*world)
 	long.Test(t)
 	if os.Getenv(sceneVariable) == "" {
 		t.Parallel()
-		command := childtest.Command(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$", "-test.timeout="+limit.String())
+		command := childtest.Command(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$")
 		command.Dir, command.Env = t.TempDir(), append(os.Environ(), sceneVariable+"=1", "GOMAXPROCS=1")
 		if history, err := command.CombinedOutput(); err != nil {
 			return fmt.Sprintf("%v, after:\n%s", err, history[max(0, len(history)-8000):])

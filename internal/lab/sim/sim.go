@@ -95,6 +95,7 @@ func Run(t *testing.T, seed uint64, dir string, history io.Writer) Outcome {
 
 func inWorld(t *testing.T, p plan, dir string, history io.Writer, run func(*world)) Outcome {
 	ended := make(chan Outcome)
+	var clock pulse
 	go synctest.Test(t, func(t *testing.T) {
 		w := &world{
 			story: &story{began: time.Now(), ended: ended, out: history, counts: map[string]int{}}, ctx: context.Background(), dir: dir, plan: p, cast: p.cast(),
@@ -102,9 +103,9 @@ func inWorld(t *testing.T, p plan, dir string, history io.Writer, run func(*worl
 		}
 		w.firstLife, w.cutOff = context.WithCancel(w.ctx)
 		go run(w)
-		select {}
+		clock.beat()
 	})
-	return <-ended
+	return clock.await(ended, history)
 }
 
 func (w *world) run() {

@@ -31,11 +31,7 @@ var (
 	narrateFlag = flag.Bool("narrate", false, "print the history of every run")
 )
 
-const (
-	seedVariable = "CAPLINE_SIM_SEED"
-	// hangAfter is real time. The fake clock stops if a goroutine waits for a mutex whose holder waits for the clock.
-	hangAfter = 5 * time.Minute
-)
+const seedVariable = "CAPLINE_SIM_SEED"
 
 // TestOneSeed is the process that simulate starts.
 func TestOneSeed(t *testing.T) {
@@ -63,7 +59,7 @@ func simulate(ctx context.Context, binary string, seed uint64, environment ...st
 	dir := must.Get(os.MkdirTemp("", "capline-sim"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	var stderr bytes.Buffer
-	command := childtest.Command(ctx, binary, "-test.run=^TestOneSeed$", "-test.timeout="+hangAfter.String())
+	command := childtest.Command(ctx, binary, "-test.run=^TestOneSeed$")
 	command.Dir, command.Stderr = dir, &stderr
 	command.Env = slices.Concat(os.Environ(), environment, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=400"})
 	stdout, err := command.Output()
