@@ -22,3 +22,13 @@
 **A time-out left servers running,** since it runs no cleanup. Tests now start processes through `lab/childtest`, which has Linux kill them with their parent.
 
 **A known issue's script that crashed passed** as "did not show", and one that Python could not load passed as "shows". A script must now print its verdict, and exit with the matching code.
+
+**A whole run on a very busy host** failed six tests by chance, and one for a real panic in reading a pipe's copy again.
+
+| what failed | cause | now |
+|---|---|---|
+| a scene of the simulator, after five minutes | We suspected a mutex, but all points to slowness. It takes 12 s of CPU, and beside it scenes of 7 s and 8 s took 275 s and 242 s. | A hang is a fake clock that stands still for five minutes. A longer limit in all would only move the edge. The stacks that can stop the clock come last, since the log keeps only the end. |
+| `submit --wait`, after three minutes | It was killed as the groups came in. Twenty workers must each compile the module first. | The three minutes count from the last new thing that a command said. |
+| a blob "outlived the documents", and a customer survived the register's loss | An invitation that waits a second for the register goes to `archives/owners/`. | The first test allows that folder, and the second loses it too. |
+| a job whose archive was removed was finished after a restore | Running ledgers write a lost blob again within seconds. | The test stops them first. |
+| `cluster forget` knew no such placer | A placer that `up` stops may or may not sign off before the ledgers go. | The test has it crash. |
