@@ -1,16 +1,30 @@
 """The task embed."""
 
+import json
+from pathlib import Path
 from typing import Any
 
+import transformers
 from sentence_transformers import SentenceTransformer
+from sentence_transformers.util import load_file_path
 
 from . import Refusal
 from .encoder import KINDS, Encoder
 from .modelfile import Json
-from .source import Expected, check_kind, reading
+from .source import Expected, check_kind, read_weights, reading
 from .weights import Weights
 
 POOLINGS = ("cls", "mean", "max", "mean_sqrt_len_tokens")
+
+
+def check_nothing_is_made_up(source: str) -> None:
+    """Where a model's files are silent, sentence-transformers guesses its pooling and draws its weights."""
+    with reading(source):
+        listing = load_file_path(source, "modules.json")
+        modules = json.loads(Path(listing).read_bytes()) if listing else []
+        if not any(module["type"].endswith("Pooling") for module in modules):
+            raise Refusal("it names no pooling in a modules.json: if it was trained to embed, save it from sentence-transformers with the pooling that it needs")
+        read_weights(source, "embed", transformers.AutoModel, unused=("pooler.",), subfolder=modules[0]["path"])
 
 
 class Embedder:
@@ -25,6 +39,7 @@ class Embedder:
         if names != ["Transformer", "Pooling"] + ["Dense"] * len(self.dense) + ["Normalize"] * self.unit_length:
             raise Refusal(f"its modules are {', '.join(names)}, and Capline has only Transformer, Pooling, any of Dense, and Normalize, in that order")
         check_kind(parts[0].auto_model.config, "embed", KINDS)
+        check_nothing_is_made_up(parts[0].auto_model.name_or_path)  # That is the full name, if the source was a short one.
         if self.model.tokenizer.chat_template:
             raise Refusal("it puts each text in a chat template, which Capline's encoders cannot")
         if prefix is None:

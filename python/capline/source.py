@@ -66,10 +66,15 @@ def read_model(source: str, task: str, kinds: Collection[str], loader: Any, dtyp
     """Returns a model and its tokenizer. It runs no code of the model's own."""
     with reading(source):
         check_kind(transformers.AutoConfig.from_pretrained(source, trust_remote_code=False), task, kinds)
-        model, report = loader.from_pretrained(source, dtype=dtype, output_loading_info=True, trust_remote_code=False)
-        if report["missing_keys"]:  # The library has made them up at random.
-            raise Refusal(f"it was not trained for --task {task}: it lacks {', '.join(sorted(report['missing_keys'])[:4])}")
-        return model, transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+        return read_weights(source, task, loader, dtype=dtype), transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+
+
+def read_weights(source: str, task: str, loader: Any, unused: tuple[str, ...] = (), **options: Any) -> Any:
+    """The library makes up missing weights at random. The comparison would not show that, since both sides have the same."""
+    model, report = loader.from_pretrained(source, output_loading_info=True, trust_remote_code=False, **options)
+    if missing := sorted(name for name in report["missing_keys"] if not name.startswith(unused)):
+        raise Refusal(f"it was not trained for --task {task}: it lacks {', '.join(missing[:4])}")
+    return model
 
 
 def check_tokenizer(tokenizer: Any, model: Any) -> None:

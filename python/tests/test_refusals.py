@@ -1,7 +1,9 @@
 import pytest
 import tiny
+import transformers
 from capline import convert, weights
 from capline.__main__ import main
+from safetensors.torch import load_file, save_file
 from tokenizers import Regex, pre_tokenizers
 
 
@@ -48,6 +50,25 @@ def test_a_model_that_reads_the_end_of_a_text(tmp_path, refused):
 
 def test_an_embedder_with_a_chat_template(tmp_path, refused):
     assert "chat template" in refused(tiny.save(tmp_path, "bert", "embed", tiny.byte_tokenizer(tiny.TEMPLATE)), "embed")
+
+
+def test_a_head_that_labels_words_is_not_taken_for_one_that_labels_texts(tmp_path, refused):
+    source = tiny.save(tmp_path, "bert", "classify")
+    transformers.AutoConfig.from_pretrained(source, architectures=["BertForTokenClassification"]).save_pretrained(source)
+    assert "BertForTokenClassification" in refused(source, "classify")
+
+
+@pytest.mark.parametrize("kind, task", [("bert", "classify"), ("bert", "embed"), ("llama", "prompt")])
+def test_weights_under_other_names_are_not_made_up(kind, task, tmp_path, refused):
+    source, file = tiny.save(tmp_path, kind, task), tmp_path / "model.safetensors"
+    save_file({"student." + name: weight.clone() for name, weight in load_file(file).items()}, file)
+    assert "it lacks" in refused(source, task)
+
+
+def test_an_embedder_that_names_no_pooling(tmp_path, refused):
+    source = tiny.save(tmp_path, "bert", "embed")
+    (tmp_path / "modules.json").unlink()
+    assert "names no pooling" in refused(source, "embed")
 
 
 def test_weights_that_are_cut_short(tmp_path, refused):

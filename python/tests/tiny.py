@@ -11,6 +11,7 @@ import torch
 import transformers
 from capline import convert
 from capline.samples import SAMPLES
+from sentence_transformers import SentenceTransformer
 
 PROGRAM = os.environ.get("CAPLINE", "capline")
 SPECIAL = {"bos_token": "<s>", "pad_token": "<pad>", "eos_token": "</s>", "unk_token": "<unk>"}
@@ -40,6 +41,8 @@ def save(folder, kind, task, tokenizer=None, dtype=torch.float32, **settings):
         weight.data.normal_(is_gain, 0.2 if weight.dim() == 1 else weight.shape[1] ** -0.5)
     model.to(dtype).save_pretrained(folder)
     tokenizer.save_pretrained(folder)
+    if task == "embed":
+        SentenceTransformer(str(folder)).save(str(folder), create_model_card=False)
     return str(folder)
 
 
