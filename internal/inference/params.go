@@ -8,6 +8,10 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/encoding"
+	encodings "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // params are what --params gives.
@@ -29,8 +33,9 @@ const (
 )
 
 func parseParams(raw []byte, task string) (p params, err error) {
-	if raw, err = decodeText(raw); err != nil {
-		return p, err
+	// A document's bad byte costs one letter of it. Here it would change the question, or a label, for them all.
+	if raw, _, err = transform.Bytes(transform.Chain(encodings.BOMOverride(transform.Nop), encoding.UTF8Validator), raw); err != nil {
+		return p, errors.New("the parameters are not valid text: save the file as UTF-8")
 	}
 	if len(raw) > 0 {
 		in := json.NewDecoder(bytes.NewReader(raw))

@@ -3,6 +3,7 @@ package inference
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -19,13 +20,12 @@ type chat struct {
 	BeforeAnswer, AfterAnswer string
 	// Trims drops the white space around a message.
 	Trims bool
-	// Stop is the token that the template puts after an answer, and Ends are those after which nothing follows.
-	Stop uint32
+	// Ends are the tokens after which nothing follows.
 	Ends []uint32
 }
 
 // A prompter asks a language model which label answers a prompt. A label's score is the probability that the answer
-// begins with all of its tokens, as a share of the sum for all labels.
+// begins with all of its tokens and with no longer label's, as a share of the sum for all labels.
 type prompter struct {
 	*contents
 	params params
@@ -106,10 +106,6 @@ func (p *prompter) findAnswers() error {
 		if len(whole) == len(p.closing) || slices.ContainsFunc(wholes[:i], func(other []uint32) bool { return slices.Equal(other, whole) }) {
 			return fmt.Errorf("label %d has no tokens of its own in this model", i+1)
 		}
-		// A label that begins another would always be the likelier, so the answer must end with it.
-		if slices.ContainsFunc(wholes, func(other []uint32) bool { return len(other) > len(whole) && sharedLength(other, whole) == len(whole) }) {
-			whole = append(whole, p.Chat.Stop)
-		}
 		p.answers = append(p.answers, whole[len(p.closing):])
 	}
 	return nil
@@ -133,6 +129,7 @@ func (p *prompter) run(text string) (a answer) {
 		all[i] = i
 	}
 	p.score(a.scores, a.tokens, all, 0)
+	p.leaveOutLonger(a.scores, all)
 	a.label = highest(a.scores)
 	softmax(a.scores)
 	if p.params.Reason {
@@ -175,5 +172,20 @@ func (p *prompter) score(sums []float32, text []uint32, labels []int, depth int)
 	}
 	for _, token := range next {
 		p.score(sums, append(text, token), longer[token], depth+1)
+	}
+}
+
+// leaveOutLonger takes from each label's sum the answers that begin with a longer label, which could otherwise never win.
+func (p *prompter) leaveOutLonger(sums []float32, labels []int) {
+	const leastLeft = 1e-6 // Less is lost in the rounding of the sums.
+	slices.SortFunc(labels, func(a, b int) int { return len(p.answers[b]) - len(p.answers[a]) })
+	for i, label := range labels {
+		left := 1.0
+		for _, longer := range labels[:i] { // No two of these share an answer any more.
+			if sharedLength(p.answers[longer], p.answers[label]) == len(p.answers[label]) {
+				left -= math.Exp(float64(sums[longer] - sums[label]))
+			}
+		}
+		sums[label] += float32(math.Log(max(left, leastLeft)))
 	}
 }

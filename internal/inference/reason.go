@@ -19,9 +19,6 @@ const (
 
 // explain asks the model why it gave an answer, and takes its likeliest token each time, up to the end of a line.
 func (p *prompter) explain(question, answer []uint32) string {
-	if last := len(answer) - 1; answer[last] == p.Chat.Stop { // The next question begins by ending the answer.
-		answer = answer[:last]
-	}
 	tokens, text := slices.Concat(question, answer, p.why), because
 	for range reasonTokens {
 		next := uint32(highest(p.Decoder.predict(tokens)))

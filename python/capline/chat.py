@@ -56,6 +56,5 @@ class Chat:
             "BeforeAnswer": question[1] + space,
             "AfterAnswer": conversation[2],
             "Trims": self.render(("user", f" {MARK} ")) == self.render(("user", MARK)),
-            "Stop": stop,
             "Ends": sorted({*ends, *({stop} & self.tokenizer.added_tokens_decoder.keys())}),
         }
