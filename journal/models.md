@@ -83,3 +83,21 @@ Asked why, SmolLM2-360M repeated its label, on three mails of three. With its re
 ## What was given up
 The example left out a mail's headers. A converted model reads what the original would, so raw mail can spend all its tokens on them, and its row then says `truncated`.
 `scripts/bugs/worker/transformer-ignores-the-body` is that example's script, ported to `--model`.
+
+## Wrong answers that the comparison could not see
+The converter compares Capline with the library, so it passes whatever both get wrong. Each of these gave rows and exit code 0.
+
+| what | how it showed | the rule now |
+|---|---|---|
+| A label that began another had to end the reply, and the others did not | SmolLM2-135M said `Yes` to four texts of four, at 0.53 to 0.75. With a third label, `Yes and no`, it said `No` to all at over 0.999, since it hardly ever stops after "Yes" | A reply counts for the longest label that it begins with. A new label then takes its score only from the one that begins it |
+| `bert-base-NER` as `classify` | Its head for words has the names of a head for texts. It matched within 0.002 | The architecture in `config.json` must be for whole texts |
+| An embedder whose weights have other names | The library drew them at random | Weights are read by one function for all tasks, which refuses missing ones |
+| A cross-encoder as `embed` | The library guessed mean pooling. The cosine was 0.9999 | The model must name its pooling |
+| Parameters saved as Windows-1252 | They were read as documents are, so each accent in the prompt and labels became U+FFFD | Refused |
+| Batches under two embedders, both of 384 numbers | `results` wrote one file | Vectors share a job only if their data is the same, and a file only beside a column that tells them apart |
+| Batches under two prompts | The same | Mending a function is what `--failed` is for, so this is allowed, and the summary says how many made the rows |
+
+Making every label end the reply would also be even, but would score only the few replies that stop at once.
+
+The tokenizers held: 28 odd documents, such as 900,000 dashes, 340,000 of U+FDFA, special tokens and lengths around the limit, gave Hugging Face's tokens
+under WordPiece, Unigram and BPE, but for a byte order mark, which Capline drops on purpose.

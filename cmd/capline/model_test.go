@@ -91,6 +91,46 @@ func TestFinishRunsTheJobsPromptOrAnother(t *testing.T) {
 	}
 }
 
+// finishedHere submits a batch, which is held for want of owners, and labels it on this machine.
+func finishedHere(p person, name string, function ...string) (batch string) {
+	batch = fileOf(p.t, name+".jsonl", fmt.Sprintf(`{"id": %q, "text": "The %[1]s batch."}`, name))
+	p.run(append([]string{"submit", batch, "--name", name, "--cap", "100%"}, function...)...)
+	p.ok("finish", name, batch)
+	return batch
+}
+
+func TestRowsOfTwoPromptsAreSaidToBe(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	for name, question := range map[string]string{"first": "Is it spam?", "second": "Is it spam?", "third": "Is it wanted?"} {
+		prompt, _ := promptFile(t, question)
+		finishedHere(p, name, "--model", tinyModel("prompt"), "--params", prompt)
+	}
+	for other, differs := range map[string]bool{"second": false, "third": true} {
+		if got := p.run("results", "first", other); got.code != 0 || strings.Contains(got.stderr, "2 different functions") != differs {
+			t.Errorf("with the %s batch: %+v", other, got)
+		}
+	}
+}
+
+func TestEmbeddingsOfTwoModelsAreNotMixed(t *testing.T) {
+	t.Parallel()
+	weights, err := os.ReadFile(tinyModel("embed"))
+	must(t, err)
+	const padding = 40
+	weights[padding]++
+	p, other := newCluster(t), fileOf(t, "other.model", string(weights))
+	batch := finishedHere(p, "first", "--model", tinyModel("embed"))
+	finishedHere(p, "second", "--model", tinyModel("embed"))
+	finishedHere(p, "third", "--model", other)
+	p.ok("results", "first", "second")
+	p.ok("results", "first", "third", "--with", "function")
+	p.exits(2, "cannot be compared", "results", "first", "third")
+	p.exits(2, "cannot be compared", "finish", "first", batch, "--model", other)
+	p.ok("cancel", "first")
+	p.exits(2, "cannot be compared", "rerun", "first", "--failed", "--model", other)
+}
+
 func TestParametersThatQuoteADocumentAreRefused(t *testing.T) {
 	t.Parallel()
 	p, texts := newCluster(t), documents(10)

@@ -53,6 +53,9 @@ type Report struct {
 	Lacking        results.Tally
 	// StandIn tells that the built-in classifier made the labels.
 	StandIn bool `json:"stand_in,omitempty"`
+	// Functions counts the different modules, data and parameters that made the labels, if there are several.
+	Functions int `json:"functions,omitempty"`
+	functions [][3]ident.Hash
 	// Unsound is the first job that has a row with a problem.
 	Unsound ident.Job
 	File    string `json:"file,omitempty"`
@@ -161,6 +164,7 @@ func (r *Report) count(label results.Label) {
 	if r.Documents++; label.Label != "" {
 		r.Labelled++
 		r.Summary.Counts[label.Label]++
+		r.countFunction(label)
 	}
 	if r.Lacking.Add(label.State, label.Kept); problemOf(label) != "" {
 		r.Problems++
@@ -186,4 +190,13 @@ type InputReport struct {
 // InputReportOf describes a scanned input.
 func InputReportOf(in *intake.Input) InputReport {
 	return InputReport{in.Documents, in.Empty, in.Skipped, in.Own, in.Columns, in.Format()}
+}
+
+func (r *Report) countFunction(label results.Label) {
+	isUnnoted := label.State == results.Local && label.Module == ident.Hash{} // See FunctionOf.
+	if f := [3]ident.Hash{label.Module, label.Data, label.Params}; !isUnnoted && !slices.Contains(r.functions, f) {
+		if r.functions = append(r.functions, f); len(r.functions) > 1 {
+			r.Functions = len(r.functions)
+		}
+	}
 }

@@ -83,16 +83,20 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 	}
 	origins, idColumns := make([]jobdir.Origin, len(jobs)), []string{}
 	for i, local := range jobs {
-		fields, err := reader.Fields(ctx, local)
+		program, err := local.Program(ctx)
 		if err != nil {
 			return source, err
 		}
+		fields := program.Fields()
 		if origins[i], err = local.LoadOrigin(flags.Wants(WithFamily)); err != nil {
 			return source, err
 		}
 		switch {
 		case i > 0 && !slices.Equal(fields, source.Fields):
 			return source, api.Errorf(api.Invalid, "job %s has the fields %q and job %s has %q, so they cannot share a file", words.ShortID(jobs[0].ID()), source.Fields, words.ShortID(local.ID()), fields)
+		case program.HasVectors() && local.Terms().Function.Data != jobs[0].Terms().Function.Data && !flags.Wants(withFunction) && !flags.Wants(withRun):
+			return source, api.Errorf(api.Invalid, "jobs %s and %s ran different models or data, so their vectors cannot be compared: write each apart, or pass --with function to tell their rows apart",
+				words.ShortID(jobs[0].ID()), words.ShortID(local.ID()))
 		case flags.Wants(WithFamily) && origins[i].Families == nil:
 			return source, api.Errorf(api.Invalid, "job %s kept no names of families, since a Go program or an earlier capline submitted it: leave %s out of --with", words.ShortID(local.ID()), WithFamily)
 		}

@@ -167,5 +167,8 @@ func (j *Job) FittingProgram(ctx context.Context, r Function) (function.Program,
 	if !slices.Equal(other.Fields(), own.Fields()) {
 		return nil, api.Errorf(api.Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q", own.Fields())
 	}
+	if own.HasVectors() && r.Spec.Data != j.record.Terms.Function.Data {
+		return nil, api.Errorf(api.Invalid, "vectors from another model or other data cannot be compared with the job's: keep the job's, or rerun all of it")
+	}
 	return other, nil
 }

@@ -73,6 +73,8 @@ func (builtIn) Records(result []byte) ([]Record, error) {
 
 func (builtIn) Fields() []string { return nil }
 
+func (builtIn) HasVectors() bool { return false }
+
 func (builtIn) Each() bool { return true }
 
 func (builtIn) TakesBytes() bool { return false }

@@ -35,6 +35,8 @@ type Program interface {
 	Records(result []byte) ([]Record, error)
 	// Fields names the values that records have besides their label, in order.
 	Fields() []string
+	// HasVectors reports whether any of those is a vector, which has meaning only beside those of the same data.
+	HasVectors() bool
 	// Each reports whether the function is called on one document at a time, so that no record depends on the grouping.
 	Each() bool
 	// TakesBytes reports whether the function reads any bytes, such as a PDF's. Otherwise it reads text.

@@ -53,6 +53,8 @@ func (p moduleProgram) TakesBytes() bool { return p.description.Bytes }
 
 func (p moduleProgram) Fields() []string { return p.lines().Fields }
 
+func (p moduleProgram) HasVectors() bool { return len(p.lines().Vectors) > 0 }
+
 // lines describes the module's lines, which in format 0 are only labels.
 func (p moduleProgram) lines() description {
 	if p.spec.Format == 0 {
