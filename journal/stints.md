@@ -61,9 +61,11 @@ A crowded one keeps an answer until its input is ready, where a late delivery co
 | `starved-placers`, seconds | 115 | 92 |
 | `overload-recovery`, seconds after the shortage and after the restart | 7 and 15 | 7 and 13 |
 | `overload-enrolling`, the worst 5 s, and seconds until it is back | 67%, 8 | 38%, 1 |
-| `capacity`, µs of the servers a grant | 70 | 68 |
+| `capacity`, µs of the servers a grant | 70, 71 | 68, 76 |
 
-Runs at a host load of 250 to 1,000 are left out. There the drill gave the placers from 57 to 174 ms a second, and load 8 had 1,551 and 1,743 before, and 133 after.
+Two more pairs of `overload-enrolling` accepted as many groups in the 30 s after the crowd came, but the count stood for about 10 s in place of 5. The overdraft's longer queue at starved ledgers is the suspect.
+
+Runs of `overload-steady` at a host load of 250 to 1,000 are left out. There the drill gave the placers from 57 to 174 ms a second, and load 8 had 1,551 and 1,743 before, and 133 after.
 What is left is a slower swing. A drill's fleet enrolls within a minute, so its heartbeats come in a wave, which made deliveries later than the overdraft allows.
 
 ## The price
