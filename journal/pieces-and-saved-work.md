@@ -93,7 +93,11 @@ The first gains too little for a third kind of image, in the code that [once lea
 `scripts/long-tasks` runs real workers at true speed, through a reboot, a sleep and ten minutes with every server down.
 At `bbd3680`, tasks of 638 and 701 s were finished with two draws and no document computed twice, also by a worker that was killed again while its result waited. The job ended 4 s after the servers came back.
 
-The script first had an idle third machine from the start, and failed: that one was dealt a copy a second after the others were killed, under both policies.
-A job of one group is always at its end, where a departure is meant to be copied. The third machine now joins after the reboot. So a reboot costs its owner nothing, but near a job's end it can cost the job a read.
+The script has an idle third machine, which at first was dealt a copy a second after the others were killed. Having it join after the reboot hid that, and was undone: a small job is always at its end, so every reboot cost it a read.
+The policy then waited for a quarter of a copy's time, and the script still failed. A machine that had not yet foreseen its task's end gave only its 44 s of work as the size, so the copy came after 11 s.
+Where nobody can tell the size, a machine now has as long as it has worked. With that the script passes at a third of its times (`--document 57 --away 20 --outage 200`), in one run on a busy host.
+Near a job's end, a reboot that takes longer than that, or than 120 s, still costs a read.
+
+Two real workers that were paused for 168 s in the middle of a task finished it with two reads, and computed no document twice.
 
 In the simulator half of the jobs have `each`, and disks fill, tear entries, and crash their machines after a write. Reboots at random times had taken up one task in 24 seeds. With those crashes it is 220 in 60, and no seed failed.

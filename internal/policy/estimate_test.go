@@ -133,21 +133,32 @@ func TestAPlacerThatIsAlwaysALittleLateExcusesNoMachineThatHasGone(t *testing.T)
 
 func TestAShortRestartCostsASmallJobsLongTaskNoRead(t *testing.T) {
 	t.Parallel()
+	restartMidway(t, 10*time.Minute, true)
+	restartMidway(t, 2*time.Minute, false)
+}
+
+// A machine foresees a task's end only once it has finished a document.
+func restartMidway(t *testing.T, after time.Duration, foresees bool) {
 	f := newFleet(t, 1)
 	f.step = 500 * ms
 	f.takes(20*time.Minute, 20*time.Minute)
 	f.tellTheTruth(f.enroll(40, 1))
+	for _, m := range f.machines {
+		if truth := m.tells; !foresees {
+			m.tells = func(t task) exchange.Progress { return exchange.Progress{WorkedMillis: truth(t).WorkedMillis} }
+		}
+	}
 	asked := withLimit(terms(4, 4), 3600)
 	asked.Combine = false
 	j := f.submit(asked)
-	f.runFor(10 * time.Minute)
+	f.runFor(after)
 	for _, m := range f.machines {
 		if m.dealt > 0 {
 			m.awayUntil = f.now + time.Minute
 			f.p.Gone(m.id)
 		}
 	}
-	if f.finish(j, 12*time.Minute); j.Counts().Reads != 8 {
+	if f.finish(j, 22*time.Minute-after); j.Counts().Reads != 8 {
 		t.Errorf("it took %d reads", j.Counts().Reads)
 	}
 }

@@ -66,10 +66,12 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence) bool 
 		return r.retries.canSpareReader(h.task)
 	}
 	if w.isAway(m, h) {
-		// A machine that restarts keeps its work. So it has as long as it has worked, up to a quarter of a copy's time.
-		worked := min(h.spent, m.heardAt-h.dealtAt)
-		_, size := w.fleet.estimate(r, m, h)
-		return (h.neglected || h.awayFor >= min(worked, scale(size, r.quickPace/4))) && r.retries.canSpareReader(h.task)
+		// A machine that restarts keeps its work. So it has as long as it has worked, up to a quarter of a copy's time, if anyone can tell that.
+		wait := min(h.spent, m.heardAt-h.dealtAt)
+		if _, size := w.fleet.estimate(r, m, h); h.saidDueAt > 0 || r.results.Total > 0 {
+			wait = min(wait, scale(size, r.quickPace/4))
+		}
+		return (h.neglected || h.awayFor >= wait) && r.retries.canSpareReader(h.task)
 	}
 	if _, known := r.knownLongTask(); !known || w.fleet.now < h.dealtAt+h.inputDelay {
 		return false
