@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"capline/internal/proto/layout"
 )
 
 var (
@@ -91,14 +93,14 @@ func cli(args ...string) (stdout, stderr string, code int) {
 
 // A server's slot is its ledger's number, or 15 and up for a placer. Ledgers are reached only through proxies.
 type server struct {
-	slot      int
-	folder    string
-	removed   atomic.Bool
-	moved     atomic.Bool
-	suspended atomic.Bool
-	told      atomic.Bool
-	pid       atomic.Int64
-	done      chan struct{}
+	slot         int
+	folder, zone string
+	removed      atomic.Bool
+	moved        atomic.Bool
+	suspended    atomic.Bool
+	told         atomic.Bool
+	pid          atomic.Int64
+	done         chan struct{}
 }
 
 func (s *server) ledger() bool { return s.slot < 15 }
@@ -127,8 +129,8 @@ func everyServer() []*server {
 	return slices.Clone(servers)
 }
 
-func addServer(slot int, folder string) *server {
-	s := &server{slot: slot, folder: folder}
+func addServer(slot int, folder, zone string) *server {
+	s := &server{slot: slot, folder: folder, zone: zone}
 	serversMu.Lock()
 	servers = append(servers, s)
 	serversMu.Unlock()
@@ -226,19 +228,19 @@ func found(ledgers, placers int) (operatorToken string) {
 	store = newS3(base+80, 20)
 	var l, p []string
 	for n := range ledgers {
-		l = append(l, addr(1+n))
+		l = append(l, layout.Place(zoneOf(n), addr(1+n)))
 	}
 	for n := range placers {
-		p = append(p, addr(61+n))
+		p = append(p, layout.Place(zoneOf(n), addr(61+n)))
 	}
 	if _, e, rc := cli("init", dir+"/c0", "--blobs", storeURL(0), "--ledgers", strings.Join(l, ","), "--placers", strings.Join(p, ",")); rc != 0 {
 		panic(e)
 	}
 	for n := range ledgers {
-		addServer(1+n, fmt.Sprintf("%s/c0/ledger-%d", dir, 1+n)).start()
+		addServer(1+n, fmt.Sprintf("%s/c0/ledger-%d", dir, 1+n), zoneOf(n)).start()
 	}
 	for n := range placers {
-		addServer(15+n, fmt.Sprintf("%s/c0/placer-%d", dir, 1+n)).start()
+		addServer(15+n, fmt.Sprintf("%s/c0/placer-%d", dir, 1+n), zoneOf(n)).start()
 	}
 	b, _ := os.ReadFile(dir + "/c0/operator.token")
 	return strings.TrimSpace(string(b))

@@ -33,10 +33,11 @@ type customer struct {
 }
 
 type run struct {
-	c    *customer
-	job  *client.Job
-	id   string
-	docs documents
+	c         *customer
+	job       *client.Job
+	id        string
+	docs      documents
+	bookmarks bookmarks
 	// closed is set once the customer has done with these documents.
 	opened, live, closed, deleting, deleted atomic.Bool
 }
@@ -46,7 +47,6 @@ var (
 	runsMu    sync.Mutex
 	runs      []*run
 	module    []byte
-	dataFiles [3]client.Data
 	builtIn   = function.BuiltIn(1)
 	words     = strings.Fields("attorney client privileged lunch meeting counsel invoice report draft legal advice quarterly family budget the of and")
 )
@@ -101,11 +101,10 @@ func (x documents) want(g, d int, l client.Label) string {
 		records, _ := builtIn.Records(b)
 		return records[0].Label
 	}
-	sum := 2
-	if l.Data == client.Hash(dataFiles[1].SHA256) {
-		if sum = 1; strings.Contains(string(doc), "BOOM") {
-			return ""
-		}
+	first, _ := firstBytes.Load(l.Data)
+	sum := int(first.(byte))
+	if sum == 1 && strings.Contains(string(doc), "BOOM") {
+		return ""
 	}
 	for _, c := range doc {
 		sum += int(c)
@@ -200,18 +199,28 @@ func (r *run) read() {
 	rec("read", began, M{"j": r.id, "r": got, "under": under, "disputed": disputed})
 }
 
-// labels compares every row with the function's true answer. Doubt lists, by run and the cluster's number, the groups that are not plainly right.
-func (r *run) labels() {
-	began, states, counts, rows, doubt := now(), map[client.LabelState]int{}, map[string]uint64{}, 0, [][]any{}
+// numbers has the cluster's number for each group of the input.
+func (r *run) numbers() map[uint32]uint32 {
 	number := map[uint32]uint32{}
 	for n := range uint32(r.docs.groups) {
 		number[r.job.InputGroup(n)] = n
 	}
+	return number
+}
+
+func placeOf(l client.Label) (group, doc int) {
+	_, _ = fmt.Sscanf(l.ID, "d%d-%d", &group, &doc)
+	return group, doc
+}
+
+// labels compares every row with the function's true answer. Doubt lists, by run and the cluster's number, the groups that are not plainly right.
+func (r *run) labels() {
+	began, states, counts, rows, doubt := now(), map[client.LabelState]int{}, map[string]uint64{}, 0, [][]any{}
+	number := r.numbers()
 	var faults []string
 	labelled, last := 0, -1
 	summary, err := r.c.Read(bg, r.job, func(l client.Label) error {
-		var g, d int
-		_, _ = fmt.Sscanf(l.ID, "d%d-%d", &g, &d)
+		g, d := placeOf(l)
 		if rows++; g*docsPerGroup+d <= last || uint32(g) != l.Group {
 			faults = append(faults, "row out of order: "+l.ID)
 		}
@@ -251,7 +260,7 @@ func (r *run) audit() {
 }
 
 func (r *run) look() {
-	switch x := dice.IntN(20); {
+	switch x := dice.IntN(24); {
 	case x < 4:
 		r.read()
 	case x < 6:
@@ -262,6 +271,8 @@ func (r *run) look() {
 		r.exposures()
 	case x < 15:
 		r.given(anyOwner().name)
+	case x < 19:
+		r.since()
 	default:
 		_, _ = r.status()
 	}
@@ -360,6 +371,7 @@ func (r *run) lookAtAll() {
 	_, _ = r.status()
 	r.read()
 	r.labels()
+	r.since()
 	r.exposures()
 	r.audit()
 }
@@ -393,14 +405,12 @@ func (c *customer) matter() {
 	switch dice.IntN(8) {
 	case 2:
 		options.MergeMargin, options.Cap = 3, client.Percent(min(100, options.Cap.Fraction()*300))
-	case 0:
-		if module != nil {
-			docs.groups, options.Module, options.Data, options.Function = min(docs.groups, 200), module, dataFiles[1], client.Function{}
-		}
 	case 1:
 		docs.groups, docs.size, docs.delay = 3000, 2000, 12*time.Millisecond
 	}
-	if options.Module == nil && dice.Float64() < *largeShare {
+	if module != nil && docs.delay == 0 && dice.Float64() < *moduleShare {
+		docs.groups, options.Module, options.Data, options.Function = min(docs.groups, 200), module, someData(1), client.Function{}
+	} else if dice.Float64() < *largeShare {
 		if options.Function.Large, options.Function.ResultBytes = true, embeddingBytes; docs.groups <= 150 {
 			options.Function.ResultBytes = textBytes
 		}
@@ -456,7 +466,7 @@ func (c *customer) matter() {
 		of := pick(append(chain, chain[len(chain)-1]))
 		rerun := client.RerunOptions{Name: fmt.Sprint("r", now()), Failed: dice.IntN(2) == 0}
 		if options.Module != nil {
-			rerun.Data = dataFiles[1+dice.IntN(2)]
+			rerun.Data = someData(pick([]byte{1, 2}))
 		}
 		if dice.IntN(4) == 0 {
 			strays.Go(chain[0].rerunElsewhere)
@@ -484,7 +494,7 @@ func (c *customer) matter() {
 			r = of
 		}
 	}
-	if dice.IntN(3) == 0 {
+	if dice.IntN(3) == 0 || options.Module != nil && dice.IntN(2) == 0 {
 		if dice.IntN(2) == 0 { // all at once, which saves no charges, against a rerun that needs them
 			var ids []client.JobID
 			for _, r := range slices.Backward(chain) {

@@ -77,6 +77,10 @@ func fault(kind string) {
 		restoreAny()
 	case "salvage":
 		salvage(ledgers[:len(ledgers)-dice.IntN(*ledgerCount)])
+	case "resume":
+		resume()
+	case "zone":
+		loseZone(pick(zones))
 	case "rival":
 		rival()
 	case "add", "remove", "replace":

@@ -14,8 +14,8 @@ import (
 
 // A loss is what the store dropped, and what it brought back, when it went back by a few seconds.
 type loss struct {
-	at              int64
-	lost, undeleted []string
+	at                       int64
+	lost, undeleted, starved []string
 }
 
 var (
@@ -52,7 +52,8 @@ func loseWrites() {
 	each(down, (*server).kill)
 	l := loss{at: now()}
 	l.lost, l.undeleted = store.revert(before)
-	rec("loss", since, M{"lost": l.lost, "undeleted": l.undeleted})
+	l.starved = starvedBy(l.lost)
+	rec("loss", since, M{"lost": l.lost, "undeleted": l.undeleted, "starved": l.starved})
 	say("the store lost %d blobs and %d deletions, and %d servers lost power", len(l.lost), len(l.undeleted), len(down))
 	lossesMu.Lock()
 	losses = append(losses, l)
@@ -83,7 +84,7 @@ func under(key string, folders ...string) bool {
 // lostBlobOf reports whether the store has lost input or a key of a job. Nothing writes those again.
 func lostBlobOf(id client.JobID) bool {
 	return slices.ContainsFunc(everyLoss(), func(l loss) bool {
-		return slices.ContainsFunc(l.lost, func(key string) bool { return under(key, "jobs/", "keys/") && strings.Contains(key, id.String()) })
+		return slices.ContainsFunc(slices.Concat(l.lost, l.starved), func(key string) bool { return under(key, "jobs/", "keys/") && strings.Contains(key, id.String()) })
 	})
 }
 

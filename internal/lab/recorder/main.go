@@ -35,6 +35,8 @@ var (
 	scale       = flag.Float64("scale", 1, "multiplies the size of a job")
 	caps        = flag.Int("caps", 6, "1 to 6: fewer leaves only the tightest caps")
 	largeShare  = flag.Float64("large", 0.4, "the share of jobs with large results")
+	moduleShare = flag.Float64("modules", 0.25, "the share of jobs with a module and data")
+	zoned       = flag.Bool("zones", false, "put the servers in three zones")
 	liars       = flag.Bool("liars", true, "have owners in league lie")
 	linger      = flag.Bool("linger", false, "never cancel a running job that stands still")
 	upset       = flag.Float64("upset", 0, "the chance of a further fault while a restored cluster opens")
@@ -98,12 +100,6 @@ func prepareFolder() {
 	}
 	module, err = os.ReadFile(*wasm)
 	must(err)
-	for i := 1; i <= 2; i++ {
-		path := fmt.Sprint(dir, "/data", i)
-		must(os.WriteFile(path, append([]byte{byte(i)}, make([]byte, 200_000)...), 0o600))
-		dataFiles[i], err = client.OpenData(path)
-		must(err)
-	}
 }
 
 func split(list string) []string {

@@ -62,32 +62,45 @@ func restoreAny() {
 	}
 }
 
-func salvage(disks []*server) {
+// resume salvages every disk of a cluster that is whole, which must end no job.
+func resume() {
+	alone.Lock()
+	defer alone.Unlock()
+	if began := now(); settled() {
+		rec("wholesalvage", began, M{"resumed": salvage(some(true))})
+	}
+}
+
+func salvage(disks []*server) (resumed bool) {
 	awaitMending()
 	rec("restoring", now(), M{})
 	each(some(true), (*server).kill)
 	var from []string
 	each(disks, func(s *server) { from = append(from, s.folder) })
 	if backup := makeBackup("--salvage", strings.Join(from, ",")); backup != "" {
-		restore(backup)
-	} else {
-		each(some(true), (*server).start)
+		return restore(backup)
 	}
+	each(some(true), (*server).start)
+	return false
 }
 
-func restore(backup string, flags ...string) {
+// restore reports whether the command said that nothing is lost.
+func restore(backup string, flags ...string) (resumed bool) {
 	say("restoring %s %v", filepath.Base(backup), flags)
 	rec("restoring", now(), M{"name": backup})
 	ledgers := slices.DeleteFunc(everyServer(), func(s *server) bool { return !s.ledger() })
 	each(ledgers, (*server).kill)
 	restores++
+	setbacks.Add(1)
 	to := fmt.Sprintf("%s/c%d", dir, restores)
-	if _, e, rc := cli(append([]string{"restore", backup, to, "--config", config()}, flags...)...); rc != 0 {
+	o, e, rc := cli(append([]string{"restore", backup, to, "--config", config()}, flags...)...)
+	if rc != 0 {
 		bad("a backup restores", e)
 		each(some(true), (*server).start)
-		return
+		return false
 	}
-	rec("restored", now(), M{"name": backup})
+	resumed = strings.Contains(o, "every job goes on")
+	rec("restored", now(), M{"name": backup, "resumed": resumed, "said": o})
 	each(ledgers, func(s *server) { s.install(to) })
 	if dice.Float64() < *upset {
 		nap(pick([]float64{0, 9.5, 10.5}), 12.5)
@@ -96,6 +109,7 @@ func restore(backup string, flags ...string) {
 	if !whole("90s") {
 		bad("the cluster becomes whole", "after a restore")
 	}
+	return resumed
 }
 
 // install starts a ledger on the restored folder that has its address, since a restore numbers the ledgers afresh.

@@ -48,6 +48,7 @@ func rewind() {
 	sendAway(slices.Concat(cheats, late))
 	nap(3, 3) // Replies that the placers still had arrive.
 	store.revert(before)
+	setbacks.Add(1)
 	each(ledgers, func(s *server) {
 		must(os.RemoveAll(s.folder + "/data"))
 		must(os.Rename(s.folder+"/past", s.folder+"/data"))

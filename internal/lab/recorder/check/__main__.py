@@ -9,6 +9,7 @@ from collections import Counter
 
 import accounts
 import budgets
+import data
 import jobs
 import losses
 import rewinds
@@ -21,7 +22,7 @@ def judge(events: list[Event]) -> Findings:
     findings.check("the run came to its end", any(e["k"] == "end" for e in events), events[-1])
     for branch in rewinds.branches(events):
         history = History(branch, findings)
-        for area in budgets, accounts, jobs, losses:
+        for area in budgets, accounts, jobs, losses, data:
             for check in area.CHECKS:
                 check(history)
     rewinds.check_across(events, findings)

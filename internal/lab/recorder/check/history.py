@@ -72,7 +72,7 @@ class History:
         self.jobs = {e["j"]: e for e in self.of["job"]}
         self.number = {a["name"]: a["id"] for e in self.of["owners"] for a in e["list"]}  # An invitation that failed tells none.
         self.number |= {e["o"]: e["e"] for e in self.of["invited"] if e["e"] or e["o"] not in self.number}
-        self.restores = [e["t"] for e in self.of["restoring"] + self.of["restored"]]  # The old ledgers stop between the two.
+        self.restores = self._lossy_restores()
         self.statuses = self.by("status", "j")
         self.delete_asked, self.deleted = self.first("delete?"), self.first("delete", succeeded)
         self.ended = self.first("status", has_ended)
@@ -82,6 +82,13 @@ class History:
         self.votes: dict[tuple[str, int, str], dict[str, int]] = defaultdict(dict)
         for e in self.of["report"]:
             self.votes[e["j"], e["task"], e["h"]].setdefault(e["o"], e["t"])
+
+    def _lossy_restores(self) -> list[int]:
+        """The old ledgers stop between a restore's two events. One that said that every job goes on excuses nothing."""
+        def resumed(e: Event) -> bool:
+            return next((bool(end.get("resumed")) for end in self.of["restored"] if end["t"] >= e["t"]), False)
+
+        return [e["t"] for e in self.of["restoring"] + self.of["restored"] if not resumed(e)]
 
     def _count_ended_results_as_archived(self) -> None:
         """Results that were read after their job was seen to have ended are as safe as an archive."""

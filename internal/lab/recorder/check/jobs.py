@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from history import NEVER, SECOND, Event, History, goes_with, has_ended, succeeded
 from losses import explains_refusal, explains_standstill, undone
@@ -58,9 +58,10 @@ def check_labels(h: History, shown: Shown) -> None:
         s = h.status_before(e)
         if s and s["state"] == "finished":
             h.check("every row", e["rows"] == 3 * s["terms"]["groups"] and not e["states"].get("pending"), e, e["rows"], e["states"])
+    for e in h.of["labels"] + h.of["since"]:
         for j, group, state, wrong in e["doubt"]:
             if wrong and state == "accepted" and 2 * group in shown[j]:
-                liars = h.independent(j, 2 * group, shown[j][2 * group][0], e["t0"], e["t"])
+                liars = h.independent(j, 2 * group, shown[j][2 * group][0], e.get("asked", e["t0"]), e["t"])
                 h.check("a wrong label needs independent liars", liars >= h.quorum(j), e, j, group)
 
 
@@ -68,6 +69,21 @@ def check_results(h: History) -> None:
     shown = check_reads(h)
     check_doubts(h, shown)
     check_labels(h, shown)
+
+
+def check_cursors(h: History) -> None:
+    """An event has the rows of all the reads that led from the start to its cursor. The last of them began at `asked`."""
+    last: dict[str, Event] = {}
+    for e in h.of["since"]:
+        j, rows, ended = e["j"], e["rows"] or [], e["news"]["ended"]
+        h.check("each row comes once", set(Counter(rows).values()) <= {3}, e)
+        if s := h.status_before(e | {"t0": e["asked"]}):
+            h.check("a cursor misses no row", len(rows) >= 3 * s["accepted"] and (ended or not has_ended({"s": s})), e, len(rows), s["accepted"])
+        if (before := last.get(j)) and not h.may_forget(j, min(before["t0"], e["t0"]), e["t"]):
+            earlier = before["rows"] or []
+            h.check("rows come in one order", all(a == b for a, b in zip(earlier, rows)), e)
+            h.check("no row follows the end", not before["news"]["ended"] or len(rows) <= len(earlier), e, len(earlier), len(rows))
+        last[j] = e
 
 
 def check_step(h: History, before: Event, e: Event) -> None:
@@ -94,7 +110,8 @@ def check_course(h: History) -> None:
             if s["state"] == "finished":
                 h.check("a finished job is whole", s["accepted"] + s.get("failed", 0) + s.get("skipped", 0) == s["terms"]["groups"], e)
             if s["state"] == "cancelled":
-                h.check("no job is cancelled unasked", "restored" in s["reason"] or any(c["t0"] < e["t"] for c in causes), e, s["reason"])
+                by_restore = "restored" in s["reason"] and h.restored(h.jobs[j]["t0"], e["t"])
+                h.check("no job is cancelled unasked", by_restore or any(c["t0"] < e["t"] for c in causes), e, s["reason"])
         for a, b in itertools.pairwise(some):
             if a["s"].get("hold") in ("overrun", "disputed") and a["t"] < b["t0"] and not h.restored(a["t0"], b["t"]):
                 if not any(r["j"] == j and a["t0"] - 25 * SECOND < r["t0"] < b["t"] for r in h.of["resume?"]):
@@ -173,6 +190,10 @@ def check_deletions(h: History) -> None:
 
 
 def check_outages(h: History) -> None:
+    for e in h.of["zonelost"]:
+        h.check("the cluster outlasts a zone", succeeded(e), e, e["how"], e.get("err"))
+    for e in h.of["wholesalvage"]:
+        h.check("a salvage of every disk ends no job", e["resumed"], e)
     for down in h.of["storedown"]:
         if sum(f["what"].startswith("store") and f["t0"] < down["t"] and down["t0"] < f["t"] for f in h.of["fault"]) > 1:
             continue  # Another fault of the store's has changed or ended this one.
@@ -181,4 +202,4 @@ def check_outages(h: History) -> None:
                 h.check("nothing while the store is down", e["t"] > down["t"], e)
 
 
-CHECKS = [check_results, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]
+CHECKS = [check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from data import COPIES, USERS
 from history import SECOND, Event, History, succeeded
 from losses import WRITTEN_AGAIN
 from rewinds import Rewind
@@ -41,6 +42,48 @@ def other_bytes(h: History) -> list[Event]:
 @breaks("reads have what the status showed")
 def lost_result(h: History) -> None:
     [e for e in h.of["read"] if e["r"]][-1]["r"].popitem()
+
+
+@breaks("each row comes once")
+def repeated_row(h: History) -> None:
+    rows = [e["rows"] for e in h.of["since"] if e["rows"]][-1]
+    rows += rows[-3:]
+
+
+@breaks("a cursor misses no row")
+def skipped_rows(h: History) -> None:
+    [e for e in h.of["since"] if e["rows"]][-1]["rows"] = []
+
+
+@breaks("rows come in one order")
+def other_order(h: History) -> list[Event]:
+    e = [e for e in h.of["since"] if len(e["rows"] or ()) > 3][-1]
+    return [just_after(e["t"], e, rows=e["rows"][::-1])]
+
+
+@breaks("no row follows the end")
+def late_row(h: History) -> list[Event]:
+    e = [e for e in h.of["since"] if e["rows"] and e["news"]["ended"]][-1]
+    return [just_after(e["t"], e, rows=e["rows"] + 3 * [-1])]
+
+
+@breaks("shared data stays while a job has it")
+def data_goes_early(h: History) -> None:
+    blobs = h.of["end"][0]["blobs"]
+    blobs.remove([key for key in blobs if key.startswith(COPIES)][0])
+    blobs[:] = [key for key in blobs if not key.startswith(USERS)]
+
+
+@breaks("shared data goes with its last job")
+def data_stays(h: History) -> None:
+    h.of["end"][0]["blobs"].append(COPIES + "index/name/part")
+
+
+@breaks("no job is cancelled unasked")
+def resumed_salvage_ends_jobs(h: History) -> None:
+    ended = [e for e in h.of["status"] if "restored" in e["s"].get("reason", "")][-1]
+    for e in h.of["restored"]:
+        e["resumed"] = e["t"] < ended["t"]
 
 
 @breaks("a quorum")

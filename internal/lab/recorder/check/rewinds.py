@@ -9,7 +9,7 @@ from budgets import check_cap, check_texts
 from history import SECOND, Event, Findings, History, succeeded
 
 DECISIONS = {"merge", "standing", "quota", "cstanding", "reissue", "delete", "invited", "cinvited"}
-ANSWERS = {"status", "read", "given", "exposures", "labels", "owners", "customers", "machines", "jobs"}
+ANSWERS = {"status", "read", "given", "exposures", "labels", "since", "owners", "customers", "machines", "jobs"}
 OBSERVATIONS = ANSWERS | {"audit", "token", "preview", "still"}
 
 
