@@ -288,7 +288,7 @@ func (r *run) delete() {
 		began := now()
 		r.noteDeleting()
 		err := r.c.Delete(bg, r.job.ID())
-		if rec("delete", began, outcome(M{"j": r.id, "left": store.keys(r.job.ID().String())}, err)); client.CodeOf(err) != client.Unavailable {
+		if rec("delete", began, outcome(M{"j": r.id, "left": store.written(r.job.ID().String())}, err)); client.CodeOf(err) != client.Unavailable {
 			r.deleted.Store(err == nil)
 			return
 		}

@@ -159,5 +159,5 @@ func lastLook() {
 		looking.Go(func() { slots <- struct{}{}; r.lookAtAll(); <-slots })
 	}
 	looking.Wait()
-	rec("end", now(), M{"blobs": store.keys("")})
+	rec("end", now(), M{"blobs": store.keys(""), "written": store.written("p/jobs/")})
 }

@@ -77,6 +77,17 @@ func (s *S3) keys(sub string) (out []string) {
 	return
 }
 
+// written has the time of the last write of each key that keys gives.
+func (s *S3) written(sub string) map[string]int64 {
+	keys, times := s.keys(sub), map[string]int64{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, key := range keys {
+		times[key] = s.at[key]
+	}
+	return times
+}
+
 func (s *S3) snapshot() contents {
 	s.mu.Lock()
 	defer s.mu.Unlock()
