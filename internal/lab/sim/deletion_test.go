@@ -10,6 +10,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/proto/layout"
+	"capline/internal/proto/pack"
 )
 
 func TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne(t *testing.T) {
@@ -52,6 +53,29 @@ func deleteDuringOutages(t *testing.T, archived bool) {
 			}
 			time.Sleep(2 * outage)
 			w.demand(w.customer.Delete(w.ctx, id), "deleting again")
+		}
+	})
+}
+
+// A placer may have seen the manifest just before the store lost it.
+func TestADeletionWaitsForPacksThoughTheStoreHasLostTheManifest(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		before := w.storeNow()
+		j, err := w.submit(w.ctx, w.customer)
+		w.demand(err, "submitting")
+		w.takeStoreBack(before)
+		late, landed := pack.Layout{Job: j.ID()}, make(chan struct{})
+		time.AfterFunc(pack.StoreWithin, func() {
+			w.changeStore(func(blobs map[string][]byte) { blobs[late.Key()] = []byte("a pack") })
+			close(landed)
+		})
+		w.demand(w.customer.Delete(w.ctx, j.ID()), "deleting")
+		select {
+		case <-landed:
+			w.expectStoreAsAt(before, pack.Prefix(j.ID()))
+		default:
+			w.failf("the deletion was done while a pack was on its way")
 		}
 	})
 }

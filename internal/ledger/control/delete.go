@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
@@ -100,8 +99,7 @@ func (s *Server) mayBeUploading(ctx context.Context, j *directory.Job) bool {
 	defer cancel()
 	manifest, err := s.loadManifest(ctx, j.Order.ID, j.Order.Manifest)
 	if err != nil {
-		_, err = s.Blobs.Stat(ctx, pack.Manifests.Key(j.Order.ID, j.Order.Manifest))
-		return !errors.Is(err, blob.ErrNotFound)
+		return true // Also if it is missing: a placer may have seen it just before the store lost it.
 	}
 	missing := len(manifest.Packs)
 	for _, err := range s.Blobs.List(ctx, pack.Prefix(j.Order.ID)+"/"+string(pack.Packs)) {
