@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -154,6 +156,35 @@ func TestAnUploadBeginsAgainUnderANewLeaderWithoutBeingComputedAgain(t *testing.
 		j := w.submitLarge(2, 1<<20)
 		if w.awaitFinished(j); crashes.Load() == 0 || attempts.Load() != 4 || len(w.recordsOf(j)) != 2 {
 			w.failf("it took %d attempts, with %d crashes", attempts.Load(), crashes.Load())
+		}
+	})
+}
+
+func TestALostResultIsCalledDamagedOnlyOnceNoLedgerThatIsAwayCanHaveIt(t *testing.T) {
+	play(t, 6, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		j := w.submitLarge(2, 1536)
+		w.awaitFinished(j)
+		var sealed []client.SealedResult
+		for result, err := range w.customer.SealedResults(w.ctx, j.ID(), client.GroupTask(0)) {
+			w.demand(err, "listing results")
+			sealed = append(sealed, result)
+		}
+		restart := inTurn(kill(w.ledgers[4]), kill(w.ledgers[5]))
+		w.changeStore(func(blobs map[string][]byte) {
+			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, jobs.SegmentsFolder) })
+		})
+		for _, p := range w.ledgers {
+			w.demand(os.RemoveAll(filepath.Join(p.volume.dir, "copies")), "removing copies")
+		}
+		if err := w.customer.FetchRecords(w.ctx, j.ID(), sealed); client.CodeOf(err) != client.Unavailable {
+			w.failf("with two ledgers away, the read gives %v", err)
+		}
+		restart()
+		time.Sleep(30 * time.Second)
+		if err := w.customer.FetchRecords(w.ctx, j.ID(), sealed); client.CodeOf(err) != client.Damaged {
+			w.failf("with every ledger back, the read gives %v", err)
 		}
 	})
 }

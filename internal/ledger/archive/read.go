@@ -8,11 +8,11 @@ import (
 	"io"
 	"slices"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/rpc"
 	"capline/internal/migrate"
 	"capline/internal/proto/api"
@@ -100,7 +100,7 @@ func (s *Store) streamFrom(ctx context.Context, get source, archive *directory.A
 	ctx, cancel := headway.Within(ctx, StorePatience)
 	defer cancel()
 	stored, err := get(ctx, archive.Key)
-	if errors.Is(err, blob.ErrNotFound) {
+	if escrow.IsLost(err) {
 		return damagedArchive(archive, err)
 	} else if err != nil {
 		return err

@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
@@ -196,7 +195,7 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	}
 	c.sealed = append(c.sealed, give)
 	manifest, err := c.readManifest(ctx, ref.Job, bound.Order.Manifest)
-	if errors.Is(err, blob.ErrNotFound) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
+	if escrow.IsLost(err) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
 		// A deletion removes it too, but only after the directory has recorded why.
 		if _, _, err = c.ask(ctx, ref.Job, query{}); err == nil {
 			err = api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job)

@@ -13,6 +13,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/escrow"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -199,7 +200,7 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 
 func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error) {
 	stored, err := c.Blobs.Get(ctx, c.shelf().part(part.StoredBy, part.Job, part.Number))
-	if errors.Is(err, blob.ErrNotFound) {
+	if escrow.IsLost(err) {
 		return nil, api.Errorf(api.Damaged, "the blob store has lost part %d of the list of job %s: tell the operator", part.Number, part.Job)
 	} else if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/kernel"
+	"capline/internal/ledger/escrow"
 	"capline/internal/proto/api"
 	"capline/internal/proto/transcript"
 )
@@ -102,7 +103,7 @@ func (c *caller) readExtent(ctx context.Context, key string, into []byte, offset
 		c.Escrow.Doubt(ctx, key)
 	}
 	err := c.Blobs.ReadAt(ctx, key, into, int64(offset))
-	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) {
+	if escrow.IsLost(err) || errors.Is(err, blob.ErrRange) {
 		return api.Errorf(api.Damaged, "some of the job's results are missing or cut short: the operator must put %s back in the blob store from a copy", key)
 	}
 	return err

@@ -174,12 +174,12 @@ func (s *Store) keepElsewhere(ctx context.Context, l label, refusal error) error
 // Get reads from a copy what the store lacks, as do Stat, ReadAt and List.
 func (s *Store) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	body, err := s.Store.Get(ctx, key)
-	if held := s.ifLost(ctx, key, err); len(held) > 0 {
+	if held, err := s.ifLost(ctx, key, err); len(held) > 0 {
 		return s.openAny(ctx, held)
 	} else if err != nil {
 		return nil, err
 	}
-	return doubtingReader{body, func(err error) { s.ifLost(ctx, key, err) }}, nil
+	return doubtingReader{body, func(err error) { _, _ = s.ifLost(ctx, key, err) }}, nil
 }
 
 // A doubtingReader reports a blob that breaks off, so that a later read finds it mended.
@@ -207,7 +207,8 @@ func (s *Store) Nearest(ctx context.Context, key string) (io.ReadCloser, error) 
 // Stat implements blob.Store.
 func (s *Store) Stat(ctx context.Context, key string) (blob.Info, error) {
 	info, err := s.Store.Stat(ctx, key)
-	if held := s.ifLost(ctx, key, err); len(held) > 0 {
+	held, err := s.ifLost(ctx, key, err)
+	if len(held) > 0 {
 		return blob.Info{Key: key, Size: held[0].Size}, nil
 	}
 	return info, err
@@ -216,7 +217,7 @@ func (s *Store) Stat(ctx context.Context, key string) (blob.Info, error) {
 // ReadAt implements blob.Store.
 func (s *Store) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
 	err := s.Store.ReadAt(ctx, key, p, off)
-	held := s.ifLost(ctx, key, err)
+	held, err := s.ifLost(ctx, key, err)
 	if len(held) == 0 {
 		return err
 	} else if off < 0 || off+int64(len(p)) > held[0].Size {
@@ -237,11 +238,24 @@ func (s *Store) ReadAt(ctx context.Context, key string, p []byte, off int64) err
 }
 
 // ifLost returns a blob's copies, if a read of it has failed. A store that has kept a blob's name and lost its bytes may fail in any way.
-func (s *Store) ifLost(ctx context.Context, key string, read error) []holding {
+// The error is the read's.
+func (s *Store) ifLost(ctx context.Context, key string, read error) ([]holding, error) {
 	if read == nil || ctx.Err() != nil {
-		return nil
+		return nil, read
 	}
-	return s.ask(ctx, doubt, scope(key))
+	held, unheard := s.poll(ctx, doubt, scope(key))
+	if errors.Is(read, blob.ErrNotFound) && layout.AnyApart(unheard) {
+		read = fmt.Errorf("%w, and %w", read, errHoldersAway)
+	}
+	return held, read
+}
+
+var errHoldersAway = errors.New("ledgers that may have a copy do not answer: start or replace them")
+
+// IsLost reports whether a read shows that neither the store nor a ledger has a blob. It is for one that was surely
+// written, whose reader should try again while the ledgers that are away may be its two holders.
+func IsLost(read error) bool {
+	return errors.Is(read, blob.ErrNotFound) && !errors.Is(read, errHoldersAway)
 }
 
 // Doubt is for a blob that was read and is damaged. It reports whether a ledger has a copy, which that then writes back.

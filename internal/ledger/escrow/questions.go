@@ -110,9 +110,15 @@ func (s *Store) ledgers() (self layout.Node, others []layout.Node) {
 //
 // Two ledgers that are apart have each copy, so the answers of all but one, or one zone, show every key, and one that is frozen delays little.
 // A ledger that is down has given no answer, however soon that shows. Several that are away are waited for once, and then the store's word stands.
-func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
+func (s *Store) ask(ctx context.Context, v verb, about scope) []holding {
+	held, _ := s.poll(ctx, v, about)
+	return held
+}
+
+// poll is ask, and also returns the ledgers that gave no answer.
+func (s *Store) poll(ctx context.Context, v verb, about scope) (held []holding, unheard []layout.Node) {
 	if !s.covers(about) {
-		return nil
+		return nil, nil
 	}
 	type reply struct {
 		from     layout.Node
@@ -127,7 +133,7 @@ func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 			replies <- reply{node, theirs, answered}
 		}()
 	}
-	unheard := slices.Clone(awaited)
+	unheard = slices.Clone(awaited)
 	hear := func(r reply) {
 		if r.answered {
 			unheard = slices.DeleteFunc(unheard, func(node layout.Node) bool { return node == r.from })
@@ -151,7 +157,7 @@ func (s *Store) ask(ctx context.Context, v verb, about scope) (held []holding) {
 			break
 		}
 	}
-	return held
+	return held, unheard
 }
 
 func (s *Store) answers(node layout.Node) bool {
