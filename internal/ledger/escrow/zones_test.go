@@ -33,6 +33,7 @@ func TestEveryCopyOutlastsItsWritersZone(t *testing.T) {
 			for _, l := range s.ledgers[:4] {
 				l.stop()
 			}
+			synctest.Wait() // A sample that is under way would write blobs back while they are being removed.
 			s.lose()
 			for i := range 20 {
 				_, err := s.ledgers[5].running.Load().Stat(t.Context(), fmt.Sprint(key, i))
