@@ -62,6 +62,27 @@ The slowest small jobs that were looked at had met an election, after which a de
 - **Size.** The aim was a policy no larger than before, and it is missed: 4,289 lines became about 5,100. The rules that went were short. Those for outages, missing keys and few owners,
   which are most of the watch, decide when an attempt is lost and not when it is copied, so the estimate replaces none of them.
 
+## What a review found
+Each row is a test in `liars_test.go` or `copies_test.go`, in simulated time. Tasks took about 25 s, and a *stall* outlasted the test's 10 or 20 minutes.
+
+| fault | with it | now |
+|---|---|---|
+| An attempt's size was its own word where the other reader had no record, as in any small job. Yet that reader's vote kept it from counting as abandoned | a stall | 157 s |
+| The other reader claimed to be instant, so the task seemed too large to copy | a stall | 516 s |
+| A machine hung up after each letter, and had its time for a restart afresh | a stall | 169 s |
+| A job's first pace was unbounded, and all later ones were held against it | a stall | 203 s |
+| The share for slow machines could not cover the stallers, so none was copied | a stall | 257 s |
+| A claimed pace moved the ceiling on keeping a task. The last release had that too | a stall | 590 s |
+| "Half of the spare reads" was half of what was left, again and again | 289 of 320 | 144 |
+| An overload was no excuse for a job's last long tasks, nor between 13 and 25 s of silence | 22 copies, for 200 groups | 3 |
+| Lots named owners who lacked the data, with 100 holders among 3,100. The audit counts each as passed over | 48 s | 17 s |
+
+In one run each, the model's `fast-and-slow` went from 1.46 floors to 1.50, and `short-sessions` from 1.55 to 1.59, which is within what runs differ by.
+`real-work` was not run again. Its small jobs may now wait longer for a closed laptop while placers tell of delay.
+
+**Copies still make a rise of the limit a little likelier.** Sixty jobs had a tenth to a fifth of their reads to spare, on machines that differed 80-fold and left every 12 minutes.
+The limit rose in 37, against 29 with the last release, and 3 were held for a time, against 7. All ended, at 4.83 reads a group against 4.71.
+
 ## What failed
 - **A pace against the job's mean time.** The first results are the fast machines', so the mean grew fourfold during a job, and a machine that was never timed passed for a fast one.
   A job now has a size, its times over its machines' paces, and a stranger has the fleet's median.

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -50,6 +51,7 @@ func grade(left time.Duration) int {
 
 // shareLeft is in reads. The shares for guesses are small, so that when the servers make everyone late they are soon spent.
 // That for abandoned attempts has what one machine may hold on top, or a few copies that were kept too would use up a small job's.
+// That for slow ones ends when it has taken as many as are still spare, so that later losses do not raise the limit.
 func (c *copies) shareLeft(kind evidence) int {
 	groups := int(c.job.terms.Groups)
 	switch kind {
@@ -58,7 +60,7 @@ func (c *copies) shareLeft(kind evidence) int {
 	case abandoned:
 		return 1 + groups/100 + firstHold - c.spent[kind]
 	case slow:
-		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], int(c.budget.spare)/2-c.last.reserved)
+		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], (int(c.budget.spare)-c.spent[kind])/2-c.last.reserved)
 	default:
 		return int(c.budget.spare)
 	}
@@ -79,7 +81,19 @@ func (c *copies) isDue(kind evidence, left time.Duration, quickOwners int) bool 
 	for _, n := range c.last.wanted[at+1:] {
 		worse += n
 	}
-	return c.last.wanted[at] > 0 && worse+c.last.wanted[at] <= (c.shareLeft(kind)+1)/2 && worse+c.last.running < quickOwners
+	return c.last.wanted[at] > 0 && c.covers(kind, worse+c.last.wanted[at]) && worse+c.last.running < quickOwners
+}
+
+func (c *copies) covers(kind evidence, attempts int) bool { return attempts <= (c.shareLeft(kind)+1)/2 }
+
+// coversTheWorst reports whether any attempt's turn can come.
+func (c *copies) coversTheWorst(kind evidence) bool {
+	for _, n := range slices.Backward(c.last.wanted[:]) {
+		if n > 0 {
+			return c.covers(kind, n)
+		}
+	}
+	return c.covers(kind, 1)
 }
 
 // isWorthDoubling reports whether one of a job's last groups should have an attempt to spare. That is so where machines often leave,

@@ -171,9 +171,12 @@ func (n *entrants) relist(id ident.Task, useless bool) {
 		return
 	}
 	n.relisted, n.listedWith = true, map[int]int{}
-	full := func(e ident.Enrollment) bool { return !n.hasRoom(e) }
-	n.listed = slices.DeleteFunc(n.listed, full)
-	owners := slices.DeleteFunc(slices.Clone(f.reachable), full)
+	// Those who may never fetch the job's data would only be named and passed over.
+	unable := func(e ident.Enrollment) bool {
+		return !n.hasRoom(e) || j.holdersSuffice && !n.willFit(e) && !j.HasTicket(e)
+	}
+	n.listed = slices.DeleteFunc(n.listed, unable)
+	owners := slices.DeleteFunc(slices.Clone(f.reachable), unable)
 	lacksHolder := slices.ContainsFunc(owners, func(e ident.Enrollment) bool {
 		_, listed := slices.BinarySearch(n.listed, e)
 		return !listed && j.HasTicket(e)

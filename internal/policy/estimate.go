@@ -22,8 +22,8 @@ func (h *holding) hear(p *exchange.Progress, now Moment) {
 // It goes by the machine's word or, without that, by its pace and the size. What is late will take as long again, or half if the machine says otherwise.
 func (f *fleet) estimate(r *run, m *machine, h *holding) (left, size time.Duration) {
 	size, pace := r.meanSize(h.task), r.paceFor(m, h.task)
-	if v := &r.tasks.state(h.task).firstVote; v.answer != 0 && f.machines[v.machine].confirmed > 0 {
-		size = v.size(f)
+	if v := &r.tasks.state(h.task).firstVote; v.isBelieved(f) {
+		size = min(v.size(f), scale(v.worked(), farOff/r.quickPace)) // or a boast would make any copy seem too long
 	} else {
 		size = max(size, scale(h.spent+max(0, h.saidDueAt-f.now), 1/m.pace))
 		left = scale(h.spent, pace/m.pace/2) // of a task that nobody has sized, half as long again

@@ -72,16 +72,28 @@ func (p *pacing) timeGroup(worked time.Duration, serial, pace float32) {
 	if p.groupTime.Samples >= enoughTasks {
 		worked = min(worked, farOff*scale(p.long, max(1, pace))+slack) // a machine that was paused says little of the job
 	}
-	// Its pace is a claim too, so it counts only as far as its time bears that out.
-	if borneOut := float32(worked.Seconds() / p.size().Seconds()); p.groupTime.Value > 0 && worked > 0 {
-		pace = min(max(pace, borneOut/farOff), borneOut*farOff)
-	}
+	pace = borneOut(pace, worked, p.groupTime, p.pace)
 	p.groupTime.Add(worked.Seconds())
 	p.pace.Add(float64(pace))
 	p.serial.Add(float64(serial))
 	off := worked.Seconds()/float64(pace) - p.size().Seconds()
 	p.variance.Add(off * off)
 	p.long = p.size() + seconds(longDeviations*math.Sqrt(p.variance.Value))
+}
+
+func (p *pacing) timeCombine(worked time.Duration, pace float32) {
+	p.combinePace.Add(float64(borneOut(pace, worked, p.combineTime, p.combinePace)))
+	p.combineTime.Add(worked.Seconds())
+}
+
+// borneOut is a claimed pace, as far as the machine's time bears it out beside the earlier times and paces.
+// Where they tell nothing it is kept near an even one, since all later claims are held against it.
+func borneOut(pace float32, worked time.Duration, times, paces running.Mean) float32 {
+	shown, doubt := float32(1), float32(farOff*farOff)
+	if times.Value > 0 && worked > 0 {
+		shown, doubt = float32(worked.Seconds()*paces.Value/times.Value), farOff
+	}
+	return min(max(pace, shown/doubt), shown*doubt)
 }
 
 // size is a group's mean core time at an even pace. That does not depend on which machines have reported first.

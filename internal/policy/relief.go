@@ -39,20 +39,21 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 
 func (w *watch) evidence(r *run, m *machine, h *holding, late int) evidence {
 	f, task, away := w.fleet, r.tasks.state(h.task), w.isAway(m, h)
-	for i := uint8(0); i < task.copies && task.firstVote.answer == 0; i++ {
+	for i := uint8(0); i < task.copies && !task.firstVote.isBelieved(f); i++ {
 		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
+	missed := !h.mayBeForgotten() && f.now-max(m.heardAt, h.dealtAt) > missedAfter+h.inputDelay
 	switch {
-	// A few long tasks are too little to feed an overload, and a busy cluster nearly always has some word of one.
-	case w.isExcused(m, h) && away && r.longTask(f.stranger.pace) > silentAfter && r.unfinishedGroups() <= int(r.terms.Groups)/4:
-		return slow
-	case w.isExcused(m, h) && (away || h.saidDueAt < f.now+exchange.ResultsWait): // no overload explains a word that the task will take long
+	case w.isExcused(m, h) && (away || missed || h.saidDueAt < f.now+exchange.ResultsWait): // no overload explains a word that the task will take long
 		return delayed
 	case away && (m.gone || h.neglected):
 		return disowned
-	case away, !h.mayBeForgotten() && f.now-max(m.heardAt, h.dealtAt) > missedAfter+h.inputDelay:
+	case away, missed:
 		return abandoned
-	case h.arrived && r.copies.shareLeft(slow) > 0 && (late < farOff || task.firstVote.answer != 0): // or its size is only its own word
+	case h.arrived && r.copies.shareLeft(slow) > 0 && late < farOff:
+		return slow
+	// One that is far later waits for the estimate only if another has sized its task, and its turn can come.
+	case h.arrived && task.firstVote.isBelieved(f) && r.copies.coversTheWorst(slow):
 		return slow
 	case late >= farOff:
 		return abandoned
@@ -70,6 +71,9 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence) bool 
 		wait := min(h.spent, m.heardAt-h.dealtAt)
 		if _, size := w.fleet.estimate(r, m, h); h.saidDueAt > 0 || r.results.Total > 0 {
 			wait = min(wait, scale(size, r.quickPace/4))
+		}
+		if long, known := r.knownLongTask(); known { // Both are its own word, which it could give again and again.
+			wait = min(wait, scale(long, farOff*w.fleet.stranger.pace))
 		}
 		return (h.neglected || h.awayFor >= wait) && r.retries.canSpareReader(h.task)
 	}

@@ -51,6 +51,9 @@ func (v *vote) worked() time.Duration { return seconds(float64(v.seconds)) }
 // size is that of its task, by its machine's word.
 func (v *vote) size(f *fleet) time.Duration { return scale(v.worked(), 1/f.machines[v.machine].pace) }
 
+// isBelieved reports whether the vote was given, and by a machine that has been right before.
+func (v *vote) isBelieved(f *fleet) bool { return v.answer != 0 && f.machines[v.machine].confirmed > 0 }
+
 func (t *tasks) state(id ident.Task) *taskState {
 	states := &t.groups
 	if id.IsCombine() {
@@ -106,8 +109,7 @@ func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
 			m.confirmed++
 			m.score.credit()
 			if worked := m.timeFor(t.job, v.worked(), least); id.IsCombine() {
-				t.job.combineTime.Add(worked.Seconds())
-				t.job.combinePace.Add(float64(m.pace))
+				t.job.timeCombine(worked, m.pace)
 			} else {
 				t.job.timeGroup(worked, v.serial, m.pace)
 			}
