@@ -78,24 +78,39 @@ func (c *Cache) Hold(ctx context.Context, d spec.Data, get Get) (path string, er
 		return "", err
 	}
 	path = filepath.Join(c.Dir, nameOf(d))
-	if err := c.fetch(ctx, path, d, get); errors.Is(err, ErrDiskFull) {
+	if c.renew(d, nil) {
+		return path, nil
+	}
+	checked, err := c.fetch(ctx, path, d, get)
+	if errors.Is(err, ErrDiskFull) {
 		// A quota does not show in the free space. A part of a file is of no use, and the next try needs the others' room.
 		release()
 		return "", errors.Join(err, c.evictAll())
 	} else if err != nil {
 		return "", err
+	} else if !c.renew(d, checked) {
+		return "", errChanged
 	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return "", err
-	}
+	return path, nil
+}
+
+var errChanged = errors.New("something else changed its file on the worker's disk")
+
+// renew marks a file as used now, if it is intact or still as it was just checked. Intact never sees that as a change.
+func (c *Cache) renew(d spec.Data, checked fs.FileInfo) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.isStill(d, c.checked[nameOf(d)]) && !c.isStill(d, checked) {
+		return false
+	}
+	path := filepath.Join(c.Dir, nameOf(d))
+	_ = os.Chtimes(path, time.Time{}, time.Now()) // Otherwise it only makes room sooner.
+	info, err := os.Stat(path)
 	if c.checked == nil {
 		c.checked = map[string]fs.FileInfo{}
 	}
 	c.checked[nameOf(d)] = info
-	return path, nil
+	return err == nil
 }
 
 // Lacks is about how many bytes Hold would get. It goes by the file's size alone.
@@ -109,10 +124,13 @@ func (c *Cache) Lacks(d spec.Data) int64 {
 
 // Intact reports that nothing has written, replaced or deleted the file since Hold returned it.
 func (c *Cache) Intact(d spec.Data) bool {
-	now, err := os.Stat(filepath.Join(c.Dir, nameOf(d)))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	then := c.checked[nameOf(d)]
+	return c.isStill(d, c.checked[nameOf(d)])
+}
+
+func (c *Cache) isStill(d spec.Data, then fs.FileInfo) bool {
+	now, err := os.Stat(filepath.Join(c.Dir, nameOf(d)))
 	return err == nil && then != nil && os.SameFile(now, then) && now.Size() == then.Size() && now.Size() == int64(d.Bytes) && now.ModTime().Equal(then.ModTime())
 }
 
@@ -129,36 +147,42 @@ func (c *Cache) Trim() error { return c.makeRoom() }
 // Clear deletes the folder.
 func (c *Cache) Clear() error { return os.RemoveAll(c.Dir) }
 
-func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (err error) {
+// fetch returns the file as it was before it was read and found right. It asks for nothing if the file is whole.
+// The index covers every byte, so the hash of the whole is not checked too. A download may take hours, so its result is read again.
+func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (_ fs.FileInfo, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := c.complete(ctx, file, d, get); err != nil {
-		return err
+	for completed := false; ; completed = true {
+		info, err := file.Stat()
+		if err != nil {
+			return nil, err
+		}
+		held, err := pack.HashParts(ctx, file, d)
+		if err != nil || held.IsOf(d) && info.Size() == int64(d.Bytes) {
+			return info, err
+		} else if completed {
+			return nil, errChanged
+		}
+		if err := c.complete(ctx, file, d, held, get); err != nil {
+			return nil, err
+		}
 	}
-	return os.Chtimes(file.Name(), time.Time{}, time.Now())
 }
 
-// complete asks for nothing if the file is whole. The index covers every byte, so the hash of the whole is not checked too.
-func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, get Get) error {
-	if c.Intact(d) {
-		return nil
-	}
+func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, held pack.Index, get Get) error {
 	writeAt := c.writeAt
 	if writeAt == nil {
 		writeAt = (*os.File).WriteAt
 	}
-	held, err := pack.HashParts(ctx, file, d)
-	if err == nil && !held.IsOf(d) {
-		err = Download(ctx, d, held, get, func(part []byte, offset int64) error {
-			if _, err := writeAt(file, part, offset); err != nil {
-				return fmt.Errorf("%w: %w", ErrDiskFull, err)
-			}
-			return nil
-		})
-	}
+	err := Download(ctx, d, held, get, func(part []byte, offset int64) error {
+		if _, err := writeAt(file, part, offset); err != nil {
+			return fmt.Errorf("%w: %w", ErrDiskFull, err)
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}

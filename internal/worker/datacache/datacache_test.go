@@ -147,3 +147,49 @@ func TestAnIntactFileIsReadAgainOnlyOnceItIsDoubted(t *testing.T) {
 		t.Error("it was not mended")
 	}
 }
+
+func TestAFileThatChangesDuringItsDownloadIsNotTakenForRight(t *testing.T) {
+	for name, change := range map[string]func(path string) error{
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"replaced": func(path string) error {
+			return errors.Join(os.WriteFile(path+"~", make([]byte, spec.DataPartBytes+5), 0o600), os.Rename(path+"~", path))
+		},
+	} {
+		cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, spec.DataPartBytes+5)
+		path := filepath.Join(cache.Dir, nameOf(s.Data))
+		must(0, os.WriteFile(path, s.content[:spec.DataPartBytes], 0o600))
+		err := use(cache, s.Data, func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+			if err := change(path); err != nil { // Windows replaces no file that is open.
+				return nil, err
+			}
+			return s.get(ctx, kind, hash)
+		})
+		if err == nil || cache.Intact(s.Data) {
+			t.Errorf("a file that was %s is taken for right", name)
+		}
+		if must(0, use(cache, s.Data, s.get)); !bytes.Equal(must(os.ReadFile(path)), s.content) {
+			t.Errorf("a file that was %s is not mended", name)
+		}
+	}
+}
+
+func TestAJobThatGivesDataAnotherNameLeavesItsFileUntouched(t *testing.T) {
+	cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, 1000)
+	must(cache.Hold(t.Context(), s.Data, s.get))
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 2000 {
+			must(0, use(cache, spec.Data{Bytes: s.Bytes, Index: s.Index}, s.get))
+		}
+	}()
+	defer func() { <-done }()
+	for cache.Intact(s.Data) {
+		select {
+		case <-done:
+			return
+		default:
+		}
+	}
+	t.Error("the first job's tasks would be given up")
+}
