@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -266,5 +267,21 @@ func TestAModuleCountsInItsCustomersQuota(t *testing.T) {
 	check(t, err)
 	if _, err := r.customer.Submit(t.Context(), job, documents(10), nil); api.CodeOf(err) != api.Refused || !strings.Contains(err.Error(), "quota of 4.0 MiB") {
 		t.Errorf("a module larger than the quota gave %v", err)
+	}
+}
+
+// Another job could fill the copy and be deleted, and no quota would count it then.
+func TestAJobWithoutDataCannotKeepASharedCopy(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	job, err := client.NewJob(t.TempDir(), documents(10), client.JobOptions{FreshBudget: true, Cap: client.Percent(100), NoCombine: true})
+	check(t, err)
+	prepared, err := api.Prepare.Call(t.Context(), r.customer.Caller(), api.PrepareRequest{Secret: r.secretOf(job)})
+	check(t, err)
+	index := pack.Index{{1}, {2}}.Encode()
+	if status := r.putBlob(0, prepared.Ticket, pack.DataIndexes.Key(job.ID(), sha256.Sum256(index)), index); status != http.StatusOK {
+		t.Fatalf("the index got %d", status)
+	}
+	if _, err := r.customer.Submit(t.Context(), job, documents(10), nil); api.CodeOf(err) != api.Invalid || !strings.Contains(err.Error(), "data") {
+		t.Errorf("the submit gave %v", err)
 	}
 }

@@ -77,7 +77,8 @@ func (h *headers) allow(id ident.Job, upload ticket.Upload) error {
 
 // headerBytes sums all that is stored of a job that is not bound, and so has no pack, and all that is on its way.
 // Shared data counts in full for each job, since any of them may be the last to keep it.
-func (c *caller) headerBytes(ctx context.Context, id ident.Job, coming map[string]int64) (sum uint64, _ error) {
+// So a job that reads no data may not have offered an index, with which it would keep a copy that others fill later.
+func (c *caller) headerBytes(ctx context.Context, id ident.Job, data spec.Data, coming map[string]int64) (sum uint64, _ error) {
 	joined := false
 	for info, err := range c.Blobs.List(ctx, pack.Prefix(id)) {
 		if err != nil {
@@ -90,11 +91,16 @@ func (c *caller) headerBytes(ctx context.Context, id ident.Job, coming map[strin
 			return 0, err
 		}
 	}
-	for _, size := range coming {
+	for key, size := range coming {
+		if data.IsZero() && (key == pack.DataIndexes.SlotKey(id, 0) || isIndex(key)) {
+			return 0, api.Errorf(api.Invalid, "the job has uploaded data, and its function reads none: submit the documents as a new job")
+		}
 		sum += uint64(size)
 	}
 	return sum, nil
 }
+
+func isIndex(key string) bool { return path.Base(path.Dir(key)) == string(pack.DataIndexes) }
 
 // addSharedData adds the blobs of the copy that a job has joined, under the names by which the job would upload them.
 func (c *caller) addSharedData(ctx context.Context, id ident.Job, sizes map[string]int64) error {
@@ -133,7 +139,7 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	if invalid != nil {
 		return false, api.Errorf(api.Unauthorized, "%v", invalid)
 	}
-	if path.Base(path.Dir(upload.Key)) == string(pack.DataIndexes) {
+	if isIndex(upload.Key) {
 		data := capacity.Data{Name: path.Base(upload.Key), Bytes: upload.Bytes / sha256.Size * spec.DataPartBytes}
 		if err := s.Room.AllowData(d, claim.Job, data); err != nil {
 			return false, err

@@ -129,7 +129,7 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 		func() error { return c.Archives.SaveSpareManifest(ctx, id, request.Manifest, manifest.stored) },
 		func() error { return c.checkListed(ctx, manifest.Manifest) },
 		func() (err error) {
-			order.HeaderBytes, err = c.headerBytes(ctx, id, coming)
+			order.HeaderBytes, err = c.headerBytes(ctx, id, order.Terms.Function.Data, coming)
 			return err
 		},
 	)

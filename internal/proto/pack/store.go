@@ -55,6 +55,11 @@ func (k Kind) Key(job ident.Job, hash ident.Hash) string {
 	return Prefix(job) + "/" + string(k) + "/" + hash.String()
 }
 
+// SlotKey holds the hash of one of the few blobs of this kind that a job may upload. It is written before anything else of that blob.
+func (k Kind) SlotKey(job ident.Job, slot int) string {
+	return fmt.Sprintf("%s/slots/%s-%d", Prefix(job), k, slot)
+}
+
 // UploadRoot starts the path of every upload to a placer. The blob's key follows it.
 const UploadRoot = "/v1/blobs/"
 
