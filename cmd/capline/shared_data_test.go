@@ -105,3 +105,31 @@ func TestPlanSaysHowLongAModuleWouldTakeOnTheCoresThatAreOnline(t *testing.T) {
 		return strings.Contains(text, "s on 3 cores, if they are free"), text
 	})
 }
+
+func TestASubmitMendsDamagedDataForEveryJobThatSharesIt(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	ann, bob := p.newCustomer("ann"), p.newCustomer("bob")
+	weights, _ := weightsFile(t, 1, 2*spec.DataPartBytes+1)
+	rot := func() {
+		for _, path := range p.sharedBlobs() {
+			content, err := os.ReadFile(path)
+			must(t, err)
+			content[0]++
+			must(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	first := ann.submitArgs(1, weights)
+	anns := ann.ok(first...)
+	rot()
+	bobs := bob.ok(bob.submitArgs(2, weights)...)
+	rot()
+	p.addWorkers("owner", 2)
+	ann.awaitJob(anns, func(s jobStatus) bool { return strings.Contains(s.Reason, "data from the blob store") })
+	ann.ok(slices.DeleteFunc(first, func(arg string) bool { return arg == "--fresh-budget" })...)
+	ann.ok("results", anns, "--wait")
+	bob.ok("results", bobs, "--wait")
+	if filled := ask[mirror.Filled](p, "cluster", "fill-mirror", t.TempDir()); filled.CopiedBytes != 2*spec.DataPartBytes+1+3*32 {
+		t.Errorf("a mirror gets %+v", filled)
+	}
+}

@@ -107,11 +107,11 @@ func (s *submission) prepare(ctx context.Context) error {
 		s.emit(CarryingOn{s.outcome.Job})
 		return s.adopt(ctx)
 	}
-	return s.sendNothing(d)
+	return s.sendNothing(ctx, d)
 }
 
 // sendNothing names the job that has all of the documents, if the cluster has one.
-func (s *submission) sendNothing(d Decided) error {
+func (s *submission) sendNothing(ctx context.Context, d Decided) error {
 	if d.IsRepeat {
 		if err := d.Job.Folder.job.Claim(); err != nil {
 			return err
@@ -126,8 +126,10 @@ func (s *submission) sendNothing(d Decided) error {
 	if d.Verdict != Exists {
 		return &Refusal{d}
 	}
-	s.emit(d)
-	return nil
+	if s.emit(d); s.outcome.Job == nil {
+		return nil
+	}
+	return s.engine.mendData(ctx, s.outcome.Job, s.outcome.Status)
 }
 
 // begin arranges a new job, and fixes what the record will say of it.

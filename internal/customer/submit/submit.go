@@ -59,6 +59,8 @@ func (e *Engine) Submit(ctx context.Context, j *jobdir.Job, in jobdir.Input, pro
 	if isOpen {
 		if status, err = e.open(ctx, j, prepared.Submitted, nil); err != nil {
 			return api.JobStatus{}, err
+		} else if err := e.mendData(ctx, j, status); err != nil {
+			return status, err
 		}
 	} else if err := j.CheckOfferable(prepared.Incarnation); err != nil {
 		return api.JobStatus{}, e.turnedAway(ctx, j, err)
@@ -97,6 +99,18 @@ func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, c
 		request.Input = j.Input().Record().Secret
 	}
 	return api.Submit.Call(ctx, e.caller, request)
+}
+
+// mendData sends again what the store has lost or damaged of an open job's data.
+func (e *Engine) mendData(ctx context.Context, j *jobdir.Job, status api.JobStatus) error {
+	if status.State.Ended() || j.Record().Terms.Function.Data.IsZero() {
+		return nil
+	}
+	prepared, err := e.prepare(ctx, j)
+	if err != nil || prepared.Ticket == "" {
+		return err
+	}
+	return upload.New(e.caller, j, prepared.Ticket).MendData(ctx)
 }
 
 func (e *Engine) prepare(ctx context.Context, j *jobdir.Job) (api.Prepared, error) {

@@ -242,6 +242,19 @@ func (u *Uploader) try(ctx context.Context, placer int, key, ticket string, data
 // partsAtOnce keeps a distant link busy, in little memory.
 const partsAtOnce = 8
 
+// MendData is Data for a job that is open. It reads the job's file only if the store lacks some of it.
+func (u *Uploader) MendData(ctx context.Context) error {
+	if whole, err := u.hasData(ctx, ident.Hash(u.job.Record().Terms.Function.Data.Index)); whole || err != nil {
+		return err
+	}
+	return u.Data(ctx)
+}
+
+func (u *Uploader) hasData(ctx context.Context, index ident.Hash) (bool, error) {
+	whole, err := u.send(ctx, pack.DataIndexes.Key(u.job.ID(), index), nil)
+	return whole == index, err
+}
+
 // Data sends the parts that the store lacks, so an upload that broke off carries on, and data that any job has stored is not sent again.
 func (u *Uploader) Data(ctx context.Context) error {
 	data, err := u.job.Data()
@@ -256,7 +269,7 @@ func (u *Uploader) Data(ctx context.Context) error {
 	if err := u.Put(ctx, pack.DataIndexes, ident.Hash(data.Index), data.PartHashes.Encode()); err != nil {
 		return err
 	}
-	if whole, err := u.send(ctx, pack.DataIndexes.Key(u.job.ID(), ident.Hash(data.Index)), nil); err != nil || whole == ident.Hash(data.Index) {
+	if whole, err := u.hasData(ctx, ident.Hash(data.Index)); whole || err != nil {
 		return err
 	}
 	parts, ctx := errgroup.WithContext(ctx)

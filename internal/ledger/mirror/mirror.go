@@ -3,7 +3,6 @@ package mirror
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -72,9 +71,6 @@ func fillOne(ctx context.Context, store blob.Store, shared pack.Copy, dir string
 		}
 		copying.Go(func() error {
 			content, err := pack.DataHome{Copy: shared}.Read(ctx, store, pack.DataParts, hash)
-			if err == nil && sha256.Sum256(content) != hash {
-				err = pack.ErrWrongData
-			}
 			if err == nil {
 				err = safefile.Write(file, content)
 			}

@@ -2,8 +2,8 @@ package supply
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -60,9 +60,7 @@ func (s *Supply) readData(kind pack.Kind, job ident.Job, hash ident.Hash) (part 
 		if home, err = pack.FindData(ctx, s.store, job); err != nil {
 			return err
 		}
-		if part, err = home.Read(ctx, s.store, kind, hash); err == nil && sha256.Sum256(part) != hash {
-			err = errors.New("it is damaged: restore it from a backup, or remove it and have a job with this data submitted again")
-		}
+		part, err = home.ReadAndNote(ctx, s.store, kind, hash)
 		return err
 	})
 	if err != nil {
@@ -118,47 +116,95 @@ func (c *dataCache) dropUnused() {
 
 var errNotInIndex = fmt.Errorf("%w: its index of data does not list this part, or the blob store has lost that index", errNoSlot)
 
-// storedIndex returns the job's one index, and the home of its data.
-func (u *uploads) storedIndex(ctx context.Context, job ident.Job) (pack.DataHome, pack.Index, error) {
+// storedIndex returns the job's one index, its hash, and the home of its data.
+func (u *uploads) storedIndex(ctx context.Context, job ident.Job) (pack.DataHome, ident.Hash, pack.Index, error) {
 	home, err := pack.FindData(ctx, u.store, job)
 	hash := home.Copy.Index
 	if err == nil && !home.IsShared() {
-		err = u.store.ReadAt(ctx, slotKey(job, pack.DataIndexes, 0), hash[:], 0)
+		err = u.store.ReadAt(ctx, pack.DataIndexes.SlotKey(job, 0), hash[:], 0)
 	}
 	if err != nil {
-		return home, nil, err
+		return home, hash, nil, err
 	}
 	index, err := home.Read(ctx, u.store, pack.DataIndexes, hash)
-	return home, pack.DecodeIndex(index), err
+	if errors.Is(err, pack.ErrDamagedData) {
+		err = blob.ErrNotFound
+	}
+	return home, hash, pack.DecodeIndex(index), err
 }
 
-// placePart admits only the parts that the job's one index lists, which bounds them, and keeps all else out of a shared copy.
-func (u *uploads) placePart(ctx context.Context, t target) (key string, _ error) {
-	home, index, err := u.storedIndex(ctx, t.job)
-	if errors.Is(err, blob.ErrNotFound) || err == nil && !slices.Contains(index, t.hash) {
-		return "", errNotInIndex
+// putData stores an index or a part.
+func (u *uploads) putData(ctx context.Context, t target, content []byte) error {
+	home, err := u.admitData(ctx, t, content)
+	if err != nil {
+		return err
 	}
-	return home.Key(t.kind, t.hash), err
+	err = home.Store(ctx, u.store, t.kind, t.hash, func(key string) (ident.Hash, error) { return u.create(ctx, key, t.hash, content) })
+	if errors.Is(err, pack.ErrDamagedData) {
+		return fmt.Errorf("blobs %s*: %w", home.Key(t.kind, t.hash), errDamagedCopy)
+	}
+	return err
+}
+
+// admitData admits only the parts that the job's one index lists, which bounds them, and keeps all else out of a shared copy.
+// Data of one part stays with its job, since sharing it would take more requests than it saves. An open job's data stays where it is.
+func (u *uploads) admitData(ctx context.Context, t target, content []byte) (pack.DataHome, error) {
+	if t.kind == pack.DataParts {
+		home, _, index, err := u.storedIndex(ctx, t.job)
+		if errors.Is(err, blob.ErrNotFound) || err == nil && !slices.Contains(index, t.hash) {
+			err = errNotInIndex
+		}
+		return home, err
+	}
+	if err := u.takeSlot(ctx, t); err != nil || len(pack.DecodeIndex(content)) <= 1 {
+		return pack.DataHome{Job: t.job}, err
+	} else if t.isOpen() {
+		return pack.FindData(ctx, u.store, t.job)
+	}
+	return pack.JoinCopy(ctx, u.store, t.job, t.hash)
+}
+
+// checkOwnIndex returns blob.ErrNotFound unless the target is the index that its job has uploaded before.
+func (u *uploads) checkOwnIndex(ctx context.Context, t target) error {
+	var holder ident.Hash
+	if err := u.store.ReadAt(ctx, pack.DataIndexes.SlotKey(t.job, 0), holder[:], 0); err != nil || holder == t.hash {
+		return err
+	}
+	return blob.ErrNotFound
+}
+
+// checkPart returns blob.ErrNotFound unless the store has a part, and it is sound.
+func (u *uploads) checkPart(ctx context.Context, home pack.DataHome, hash ident.Hash) error {
+	key, err := home.CurrentKey(ctx, u.store, hash)
+	if err != nil {
+		return err
+	}
+	if stored, err := u.hashOf(ctx, key); err != nil || stored == hash {
+		return err
+	}
+	return blob.ErrNotFound
 }
 
 // checkStored returns blob.ErrNotFound unless the store has a part or, if the target is the index, every part.
+// Of those it reads only the last, whose size the index does not tell.
 func (u *uploads) checkStored(ctx context.Context, t target) error {
 	if t.kind == pack.DataParts {
 		home, err := pack.FindData(ctx, u.store, t.job)
-		if err == nil {
-			_, err = u.store.Stat(ctx, home.Key(t.kind, t.hash))
+		if err != nil {
+			return err
 		}
-		return err
+		return u.checkPart(ctx, home, t.hash)
 	}
-	home, index, err := u.storedIndex(ctx, t.job)
-	if err != nil {
-		return err
+	home, hash, index, err := u.storedIndex(ctx, t.job)
+	if err != nil || hash != t.hash || len(index) == 0 {
+		return cmp.Or(err, blob.ErrNotFound)
 	}
-	sizes, err := home.Sizes(ctx, u.store, index)
-	if sha256.Sum256(index.Encode()) != t.hash || slices.Contains(sizes, 0) {
-		return blob.ErrNotFound
+	last := len(index) - 1
+	sizes, err := home.Sizes(ctx, u.store, index[:last])
+	if err != nil || slices.ContainsFunc(sizes, func(size int64) bool { return size != spec.DataPartBytes }) {
+		return cmp.Or(err, blob.ErrNotFound)
 	}
-	return err
+	return u.checkPart(ctx, home, index[last])
 }
 
 // findData answers with the hash if checkStored passes, so that an upload can skip what the store has.

@@ -3,7 +3,6 @@ package supply
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
@@ -16,27 +15,10 @@ var slotsFor = map[pack.Kind]int{pack.Modules: 1, pack.DataIndexes: 1, pack.Mani
 
 var errNoSlot = errors.New("the job has uploaded as many different modules, manifests or data as it may")
 
-func slotKey(job ident.Job, kind pack.Kind, slot int) string {
-	return fmt.Sprintf("%s/slots/%s-%d", pack.Prefix(job), kind, slot)
-}
-
-// place admits a blob that is no pack, and returns the key to store it under.
-// Data of one part stays with its job, since sharing it would take more requests than it saves.
-func (u *uploads) place(ctx context.Context, t target, content []byte) (key string, _ error) {
-	if t.kind == pack.DataParts {
-		return u.placePart(ctx, t)
-	}
-	if err := u.takeSlot(ctx, t); err != nil || t.kind != pack.DataIndexes || len(pack.DecodeIndex(content)) <= 1 {
-		return t.key(), err
-	}
-	home, err := pack.JoinCopy(ctx, u.store, t.job, t.hash)
-	return home.Key(t.kind, t.hash), err
-}
-
 // takeSlot writes a blob's hash in the first of its job's slots that no other blob has, through any placer.
 func (u *uploads) takeSlot(ctx context.Context, t target) error {
 	for slot := range slotsFor[t.kind] {
-		key := slotKey(t.job, t.kind, slot)
+		key := t.kind.SlotKey(t.job, slot)
 		err := u.store.Create(ctx, key, t.hash[:])
 		if !errors.Is(err, blob.ErrExists) {
 			return err

@@ -59,6 +59,10 @@ type target struct {
 
 func (t target) key() string { return t.kind.Key(t.job, t.hash) }
 
+func (t target) isOpen() bool { return t.manifest != ident.Hash{} }
+
+func (t target) isData() bool { return t.kind == pack.DataParts || t.kind == pack.DataIndexes }
+
 func (u *uploads) handle(serve func(http.ResponseWriter, *http.Request, target) (int, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		t, status, err := u.admit(r)
@@ -87,7 +91,7 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 		return t, http.StatusUnauthorized, err
 	case claim.Job != t.job:
 		return t, http.StatusUnauthorized, errors.New("the upload ticket is for another job")
-	case t.kind == pack.Packs && t.manifest == ident.Hash{}:
+	case t.kind == pack.Packs && !t.isOpen():
 		return t, http.StatusUnauthorized, errors.New("the upload ticket is from before the job was opened: prepare the job again, or upgrade capline")
 	case !u.present.take(1):
 		return t, http.StatusServiceUnavailable, errUploadsBusy
@@ -96,7 +100,7 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 }
 
 func (u *uploads) find(w http.ResponseWriter, r *http.Request, t target) (int, error) {
-	if t.kind == pack.DataParts || t.kind == pack.DataIndexes {
+	if t.isData() {
 		return u.findData(w, r, t)
 	}
 	l := pack.Layout{Job: t.job}
@@ -160,10 +164,12 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 
 // putHeader stores a blob that is named by its hash.
 func (u *uploads) putHeader(ctx context.Context, t target, data []byte) (stored ident.Hash, err error) {
-	key, err := u.place(ctx, t, data)
-	if err != nil {
+	if t.isData() {
+		return t.hash, u.putData(ctx, t, data)
+	} else if err := u.takeSlot(ctx, t); err != nil {
 		return stored, err
 	}
+	key := t.key()
 	if stored, err = u.create(ctx, key, t.hash, data); err == nil && stored != t.hash {
 		err = fmt.Errorf("blob %s: %w", key, errDamagedCopy)
 	}
@@ -171,20 +177,38 @@ func (u *uploads) putHeader(ctx context.Context, t target, data []byte) (stored 
 }
 
 // seekLeave lets an upload be repeated after its job has closed, since that adds nothing.
+// Nor does the mending of an open job's data, all of which its submit has counted.
 func (u *uploads) seekLeave(ctx context.Context, t target, size int64) (status int, err error) {
-	if t.kind == pack.Packs || u.askLeave == nil {
+	if t.kind == pack.Packs || t.kind == pack.DataParts && t.isOpen() || u.askLeave == nil {
 		return http.StatusOK, nil
 	}
 	err = u.askLeave(ctx, ticket.Upload{Ticket: t.ticket, Key: t.key(), Bytes: size})
 	if !errors.Is(err, ticket.ErrClosed) {
 		return http.StatusServiceUnavailable, err
 	}
-	if _, err = u.store.Stat(ctx, t.key()); errors.Is(err, blob.ErrNotFound) {
+	if t.kind == pack.DataIndexes && t.isOpen() {
+		err = u.checkOwnIndex(ctx, t)
+	} else {
+		err = u.checkRepeat(ctx, t)
+	}
+	if errors.Is(err, blob.ErrNotFound) {
 		return http.StatusUnprocessableEntity, ticket.ErrClosed
 	} else if err != nil {
 		return u.storeFailed(t, err)
 	}
 	return http.StatusOK, nil
+}
+
+// checkRepeat returns blob.ErrNotFound unless the job has the target already.
+func (u *uploads) checkRepeat(ctx context.Context, t target) (err error) {
+	home := pack.DataHome{Job: t.job}
+	if t.isData() {
+		if home, err = pack.FindData(ctx, u.store, t.job); err != nil {
+			return err
+		}
+	}
+	_, err = u.store.Stat(ctx, home.Key(t.kind, t.hash))
+	return err
 }
 
 var errDeleted = errors.New("the job has been deleted, or the blob store has lost its manifest")

@@ -127,7 +127,7 @@ func (m *Manifest) CheckData(ctx context.Context, store blob.Store) error {
 		return err
 	}
 	encoded, err := home.Read(ctx, store, DataIndexes, ident.Hash(d.Index))
-	if errors.Is(err, blob.ErrNotFound) || home.IsShared() && home.Copy.Index != ident.Hash(d.Index) {
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, ErrDamagedData) || home.IsShared() && home.Copy.Index != ident.Hash(d.Index) {
 		return lacking
 	} else if err != nil {
 		return err
@@ -145,20 +145,4 @@ func (m *Manifest) CheckData(ctx context.Context, store blob.Store) error {
 		}
 	}
 	return err
-}
-
-// Sizes returns the size of each of the index's parts in the store, or zero for one that is not there.
-func (h DataHome) Sizes(ctx context.Context, store blob.Store, index Index) ([]int64, error) {
-	byKey := map[string]int64{}
-	for info, err := range store.List(ctx, h.folder(DataParts)) {
-		if err != nil {
-			return nil, err
-		}
-		byKey[info.Key] = info.Size
-	}
-	sizes := make([]int64, len(index))
-	for number, hash := range index {
-		sizes[number] = byKey[h.Key(DataParts, hash)]
-	}
-	return sizes, nil
 }

@@ -77,11 +77,6 @@ func (h DataHome) folder(kind Kind) string {
 // Key names the index, or a part.
 func (h DataHome) Key(kind Kind, hash ident.Hash) string { return h.folder(kind) + hash.String() }
 
-// Read returns the index or a part, unchecked.
-func (h DataHome) Read(ctx context.Context, store blob.Store, kind Kind, hash ident.Hash) ([]byte, error) {
-	return kind.readKey(ctx, store, h.Key(kind, hash))
-}
-
 // FindData returns the home of a job's data.
 func FindData(ctx context.Context, store blob.Store, job ident.Job) (DataHome, error) {
 	var joined [2 * len(ident.Hash{})]byte
