@@ -73,6 +73,9 @@ func (b bucket) sendParts(ctx context.Context, key, id string, source io.Reader)
 		}
 		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: sent.ETag})
 	}
+	if len(parts) == 1 {
+		ctx = context.WithValue(ctx, onePart{}, true)
+	}
 	_, err := b.core.CompleteMultipartUpload(ctx, b.name, b.root+key, id, parts, minio.PutObjectOptions{})
 	return err
 }

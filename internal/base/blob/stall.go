@@ -25,6 +25,9 @@ const (
 
 var errStalled = errors.New("the blob store has stopped answering")
 
+// onePart marks the context of an upload that has nothing to join. Its wait never grows, and says nothing of a large one's.
+type onePart struct{}
+
 // A stallWatch ends the requests that make no progress, however long their callers would wait, and tells package headway of the others.
 //
 // Some progress cannot be seen, and is presumed for a time. That time doubles when a request outlasts it and fails,
@@ -39,6 +42,9 @@ type stallWatch struct {
 func (w *stallWatch) unseen(r *http.Request) (time.Duration, func(silence time.Duration, failed bool)) {
 	guess, doublings := time.Duration(min(max(r.ContentLength, 0), socketBytes))*time.Second/usualRate, &w.sending
 	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+		if r.Context().Value(onePart{}) != nil {
+			return usualAssembly, func(time.Duration, bool) {}
+		}
 		guess, doublings = usualAssembly, &w.assembling
 	}
 	if guess < time.Second {

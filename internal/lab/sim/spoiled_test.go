@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	_ "embed"
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -15,6 +18,10 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
 )
 
@@ -53,6 +60,7 @@ func (w *world) spoilEachRequest(way string, seed int) {
 		if life > mostLives {
 			w.failf("%q never met %s", unmet, way)
 		}
+		w.shareData(store, life)
 		w.liveAndRestore(store, fleet)
 		store.begin("")
 		spoilt := store.kindsSpoilt()
@@ -60,10 +68,15 @@ func (w *world) spoilEachRequest(way string, seed int) {
 		w.say("after life %d, %q are unmet", life, unmet)
 		store.spare(spoilt)
 	}
-	unlisted := slices.DeleteFunc(slices.Sorted(maps.Keys(store.kindsSpoilt())), func(kind string) bool { return slices.Contains(listed, kind) })
+	unlisted := slices.DeleteFunc(slices.Sorted(maps.Keys(store.kindsSpoilt())), func(kind string) bool { return slices.Contains(listed, kind) || isByLot(kind) })
 	if way == noFault && len(unlisted) > 0 {
 		w.failf("testdata/requests.txt lacks %q", unlisted)
 	}
+}
+
+// isByLot is true of the ledgers' samples of the blobs that they keep copies of. Those are spoilt when they come, and need not be listed.
+func isByLot(kind string) bool {
+	return strings.HasPrefix(kind, "HEAD archives/") || strings.HasPrefix(kind, "HEAD register/") || kind == "HEAD clusters/claims/*"
 }
 
 // insist repeats a call for as long as it says that it is safe to try again.
@@ -89,6 +102,68 @@ func (w *world) resultsOf(j *client.Job) (all []string) {
 		return nil
 	})
 	return all
+}
+
+// persist repeats a call until it succeeds, which it must once each of its requests has been spoilt.
+func (w *world) persist(doing string, call func() error) {
+	err := call()
+	for tries := 0; err != nil && tries < 40; tries++ {
+		time.Sleep(time.Second)
+		err = call()
+	}
+	w.demand(err, doing)
+}
+
+func (w *world) upload(job api.Prepared, kind pack.Kind, content []byte) {
+	caller := w.customer.Caller()
+	w.persist("uploading", func() error {
+		url := "https://" + caller.Placers()[0] + pack.UploadRoot + kind.Key(job.Job, sha256.Sum256(content))
+		request := must.Get(http.NewRequestWithContext(w.ctx, http.MethodPut, url, bytes.NewReader(content)))
+		request.Header.Set("Authorization", "Bearer "+job.Ticket)
+		answer, err := caller.HTTP().Do(request)
+		if err != nil {
+			return err
+		} else if answer.StatusCode != http.StatusOK {
+			err = errors.New(answer.Status)
+		}
+		return errors.Join(err, answer.Body.Close())
+	})
+}
+
+// shareData has two jobs share new data, which must outlast the first and go with the second.
+// A module's sandbox would stop this clock, so they are not submitted, and the ledger's calls are made here.
+func (w *world) shareData(store *spoilingStore, life int) {
+	content := make([]byte, spec.DataPartBytes+life)
+	data, index, err := pack.IndexData(bytes.NewReader(content))
+	w.demand(err, "naming data")
+	var jobs []ident.Job
+	for _, step := range []string{"store data", "join data"} {
+		store.begin("")
+		job := must.Get(api.Prepare.Call(w.ctx, w.customer.Caller(), api.PrepareRequest{Secret: api.NewSecret()}))
+		store.begin(step)
+		if w.upload(job, pack.DataIndexes, index.Encode()); jobs == nil {
+			w.upload(job, pack.DataParts, content[:spec.DataPartBytes])
+			w.upload(job, pack.DataParts, content[spec.DataPartBytes:])
+		}
+		jobs = append(jobs, job.Job)
+	}
+	blobs := w.storeOf(w.visitor("sweeper"))
+	for i, step := range []string{"leave data", "remove data"} {
+		store.begin(step)
+		manifest := pack.Manifest{Job: jobs[i]}
+		manifest.Terms.Function.Data = data
+		w.persist("checking data", func() error { return manifest.CheckData(w.ctx, blobs) })
+		w.persist(step, func() error {
+			home, err := pack.FindData(w.ctx, blobs, jobs[i])
+			if err != nil {
+				return err
+			}
+			return home.Copy.Leave(w.ctx, blobs, jobs[i])
+		})
+	}
+	if left := store.stored(data.Index.String()); len(left) > 0 && store.way != lateRequest {
+		w.failf("the data's last job left %q", left)
+	}
 }
 
 // liveAndRestore runs a job, restores a backup in which it is running, and deletes it. Each success is held to its word.
@@ -122,6 +197,7 @@ func (w *world) liveAndRestore(store *spoilingStore, fleet []*agent.Agent) {
 	store.begin("invite")
 	someone := freshName()
 	w.account(client.Owner, someone)
+	w.account(client.Customer, freshName())
 	store.begin("revoke")
 	w.endToken(client.Owner, someone, client.Revoked)
 
