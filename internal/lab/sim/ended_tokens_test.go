@@ -209,7 +209,7 @@ func TestNoCallTakesEffectAfterItsTokenHasEndedWhereverItWasStopped(t *testing.T
 }
 
 func TestALaterPartOfAnOpenJobsListIsNotStoredAfterItsTokenHasEnded(t *testing.T) {
-	failure := perform(t, hangAfter, 3, stopAtEachStep(callKind{"put-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
+	failure := perform(t, 3, stopAtEachStep(callKind{"put-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
 		id := w.cancelled(s).ID()
 		return func() error {
 				return errorOf(api.PutList.Call(w.ctx, s.Caller(), api.ListPart{Job: id, Number: 1, Sealed: []byte{1}}))

@@ -24,17 +24,14 @@ const sceneVariable = "CAPLINE_SIM_SCENE"
 
 // play runs a scripted story in place of a storm, with so many ledgers, and in a process of its own as a seed is.
 // The clock is the simulation's, so a busy machine changes nothing in it.
-func play(t *testing.T, ledgers int, script func(*world)) { playWithin(t, hangAfter, ledgers, script) }
-
-// playWithin is play for a story that takes much real time.
-func playWithin(t *testing.T, limit time.Duration, ledgers int, script func(*world)) {
-	if failure := perform(t, limit, ledgers, script); failure != "" {
+func play(t *testing.T, ledgers int, script func(*world)) {
+	if failure := perform(t, ledgers, script); failure != "" {
 		t.Error(failure)
 	}
 }
 
 // perform returns how a story failed, if it did. In the story's own process it does not return.
-func perform(t *testing.T, limit time.Duration, ledgers int, script func(*world)) (failure string) {
+func perform(t *testing.T, ledgers int, script func(*world)) (failure string) {
 	long.Test(t)
 	if os.Getenv(sceneVariable) == "" {
 		t.Parallel()

@@ -44,7 +44,7 @@ func TestEachRequestOfAJobsLifeAndOfARestoreMeetsEachFaultAndNoSuccessIsFalse(t 
 	for seed := range must.Get(strconv.Atoi(cmp.Or(os.Getenv(spoilSeedsVariable), "1"))) {
 		for _, way := range ways {
 			t.Run(fmt.Sprint(way, ", seed ", seed), func(t *testing.T) {
-				playWithin(t, 6*hangAfter, 3, func(w *world) { w.spoilEachRequest(way, seed) })
+				play(t, 3, func(w *world) { w.spoilEachRequest(way, seed) })
 			})
 		}
 		ways = slices.Sorted(maps.Keys(new(spoilingStore).ways()))
