@@ -19,9 +19,28 @@ A test runs 120 seeded orders of their requests. A race can leave two copies unt
 
 Data of one part stays with its job, since to share it takes seven more requests than to send it. That is also how earlier releases' jobs are read, so nothing is migrated.
 
-**Costs.** A lost or damaged part now stops every job with that model, where each had its own. A submit puts back a missing part, but only the operator can remove a damaged one: to hash the copy at each submit would read 5 GB.
+**Costs.** A lost or damaged part now stops every job with that model, where each had its own.
 Each job counts the whole toward its quota, which allows 870 undeleted jobs of 5 GB by default. An upload that a restore left behind keeps its copy, as it kept its own before. A store in a folder keeps a few empty folders.
 Jobs that are never submitted could have stored 32 times as much as before, so their different data is bounded at the former 1,000 GiB a customer, in the leader's memory.
+
+## Mending
+At first only the operator could remove a damaged part, and a submit believed any part that was listed.
+
+| option | why, or why not |
+|---|---|
+| hash the copy at each submit | It reads 5 GB for a job of seconds, and a placer still may not replace the part. |
+| a ledger deletes the part | A deletion that lands late would hit the part that was sent in its place, and one false read would destroy a sound one. |
+| move jobs to a new copy | Each job's pointer is written once, and 5 GB would be sent for 4 MiB. |
+| **a note on the damaged blob, and a further version beside it** | Placers only create, and the listing that a submit already makes shows the notes. Readers go by content, so a false note costs an upload. |
+
+It costs one more request for each part that is stored, and a read of the last part at each submit. Once any part is lacking, placers read all the others, so one submit mends them all. So does an upload that carries on.
+Rot that keeps a part's size is noted only when a machine asks a placer for it. A part has four versions at most. Repeating a `rerun` mends nothing, though a new one does.
+
+## What a second reader found
+- A worker took a file for right although it was emptied or replaced during its download, and kept that belief until it restarted. It now reads the file after a download too, which is one more check of the kind timed below.
+- A job that gave the same data a false hash of the whole changed the file's date, which other jobs' tasks could take for damage.
+- A job with no data could join an empty copy, which another job then filled and left. No quota counted that. Such a submit is refused.
+- On SeaweedFS, eight deletions that raced a submit and a restore lost nothing and left nothing. A running job of `73d01d6` was mended in place and finished, with workers whose folders that release had filled.
 
 ## Hashing
 One core's SHA-256 runs at 1.6 GB/s. These are from `BenchmarkData` with four threads, on a host with a load of 450.

@@ -9,3 +9,5 @@ It fails unless each kind in `internal/lab/sim/testdata/requests.txt` met the fa
 - **The commands' effects alone were too weak a check.** With listings believed blindly, or a deletion's error dropped, the story still ended well, since a later look made up for it. So each write, listing and deletion that succeeds is now held to what the bucket did.
   Both of those planted bugs are caught, as are a write that is believed blindly, and a request or a body with no deadline.
 - **One failure can keep a later request from being made,** as when a swap puts off its search for old versions. The scene then lives another life, and spoils only what is still unmet.
+- **Later it found one.** The time to join an upload's parts doubled with each stall, up to two hours, also for a small archive. An upload of one part now gets two minutes each time. Only the second seed stalls a request's repeats, or checks that the list is whole.
+- **Shared data is uploaded, checked and left without a submit.** With a real module the scene hung, presumably since the sandbox's process stops the simulated clock. Ledgers sample their copies by lot, so those requests are not demanded.

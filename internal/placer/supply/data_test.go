@@ -57,3 +57,38 @@ func TestDamagedDataIsNotServed(t *testing.T) {
 		t.Errorf("got %q", part)
 	}
 }
+
+// An open job that has joined no copy has its data among its own blobs, as those of 73d01d6 do.
+func TestAPartThatWasCutShortIsMendedWhereItIsAFewTimes(t *testing.T) {
+	content := bytes.Repeat([]byte("weights"), spec.DataPartBytes/4)
+	_, index, _ := pack.IndexData(bytes.NewReader(content))
+	for ticket, shared := range map[string]bool{" not open": true, "": false} {
+		desk := newDesk(t)
+		send := func(method string, kind pack.Kind, body []byte, want int) {
+			t.Helper()
+			r := uploadRequest(method, kind, body)
+			r.Header.Set("Authorization", r.Header.Get("Authorization")+ticket)
+			if got := desk.send(r); got.Code != want {
+				t.Fatalf("shared is %t: got %d %s", shared, got.Code, got.Body)
+			}
+		}
+		first := content[:spec.DataPartBytes]
+		send("PUT", pack.DataIndexes, index.Encode(), http.StatusOK)
+		send("PUT", pack.DataParts, first[1:], http.StatusUnprocessableEntity)
+		send("PUT", pack.DataParts, content[spec.DataPartBytes:], http.StatusOK)
+		home, err := pack.FindData(t.Context(), desk.store, uploadJob)
+		if err != nil || home.IsShared() != shared {
+			t.Fatalf("the data is at %+v: %v", home, err)
+		}
+		for _, version := range []string{"", "-1", "-2", "-3"} {
+			send("PUT", pack.DataParts, first, http.StatusOK)
+			send("GET", pack.DataIndexes, index.Encode(), http.StatusOK)
+			if err := desk.store.Put(t.Context(), home.Key(pack.DataParts, index[0])+version, bytes.NewReader(first[:9]), 9); err != nil {
+				t.Fatal(err)
+			}
+			send("GET", pack.DataIndexes, index.Encode(), http.StatusNotFound)
+			send("GET", pack.DataParts, first, http.StatusNotFound)
+		}
+		send("PUT", pack.DataParts, first, http.StatusUnprocessableEntity)
+	}
+}
