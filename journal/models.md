@@ -101,3 +101,6 @@ Making every label end the reply would also be even, but would score only the fe
 
 The tokenizers held: 28 odd documents, such as 900,000 dashes, 340,000 of U+FDFA, special tokens and lengths around the limit, gave Hugging Face's tokens
 under WordPiece, Unigram and BPE, but for a byte order mark, which Capline drops on purpose.
+
+A key's blob that is cut after the key stops its job, which never runs without its parameters. The status then says to repeat the command, but `submit` did nothing for a job whose upload was whole:
+only the Go client's repeat had been tested. Every repeat now goes through one function, which gives the secret and the data again.

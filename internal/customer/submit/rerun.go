@@ -128,12 +128,8 @@ func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Re
 			continue
 		}
 		switch status, err := e.caller.Status(ctx, j.ID()); {
-		case err == nil && !status.State.Ended(): // The repeat mends a key that the blob store has lost.
-			prepared, err := e.prepare(ctx, j)
-			if err == nil {
-				status, err = e.open(ctx, j, prepared.Submitted, nil)
-			}
-			return Rerun{j, status, true}, err
+		case err == nil && !status.State.Ended():
+			return Rerun{j, status, true}, e.mend(ctx, j)
 		case err == nil && status.State != job.Cancelled:
 			return Rerun{j, status, true}, nil
 		case err != nil && api.CodeOf(err) != api.NotFound:

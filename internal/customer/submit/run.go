@@ -126,10 +126,10 @@ func (s *submission) sendNothing(ctx context.Context, d Decided) error {
 	if d.Verdict != Exists {
 		return &Refusal{d}
 	}
-	if s.emit(d); s.outcome.Job == nil {
+	if s.emit(d); s.outcome.Job == nil || s.outcome.Status.State.Ended() {
 		return nil
 	}
-	return s.engine.mendData(ctx, s.outcome.Job, s.outcome.Status)
+	return s.engine.mend(ctx, s.outcome.Job)
 }
 
 // begin arranges a new job, and fixes what the record will say of it.

@@ -57,9 +57,7 @@ func (e *Engine) Submit(ctx context.Context, j *jobdir.Job, in jobdir.Input, pro
 	var status api.JobStatus
 	isOpen := prepared.Submitted != ident.Hash{}
 	if isOpen {
-		if status, err = e.open(ctx, j, prepared.Submitted, nil); err != nil {
-			return api.JobStatus{}, err
-		} else if err := e.mendData(ctx, j, status); err != nil {
+		if status, err = e.reopen(ctx, j, prepared); err != nil {
 			return status, err
 		}
 	} else if err := j.CheckOfferable(prepared.Incarnation); err != nil {
@@ -101,16 +99,22 @@ func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, c
 	return api.Submit.Call(ctx, e.caller, request)
 }
 
-// mendData sends again what the store has lost or damaged of an open job's data.
-func (e *Engine) mendData(ctx context.Context, j *jobdir.Job, status api.JobStatus) error {
-	if status.State.Ended() || j.Record().Terms.Function.Data.IsZero() {
-		return nil
-	}
+// mend is what a repeated command does for a job that is running, with its upload whole.
+func (e *Engine) mend(ctx context.Context, j *jobdir.Job) error {
 	prepared, err := e.prepare(ctx, j)
-	if err != nil || prepared.Ticket == "" {
-		return err
+	if err == nil {
+		_, err = e.reopen(ctx, j, prepared)
 	}
-	return upload.New(e.caller, j, prepared.Ticket).MendData(ctx)
+	return err
+}
+
+// reopen sends again what the store has lost or damaged of an open job's key, parameters and data.
+func (e *Engine) reopen(ctx context.Context, j *jobdir.Job, prepared api.Prepared) (api.JobStatus, error) {
+	status, err := e.open(ctx, j, prepared.Submitted, nil)
+	if err != nil || status.State.Ended() || j.Record().Terms.Function.Data.IsZero() || prepared.Ticket == "" {
+		return status, err
+	}
+	return status, upload.New(e.caller, j, prepared.Ticket).MendData(ctx)
 }
 
 func (e *Engine) prepare(ctx context.Context, j *jobdir.Job) (api.Prepared, error) {
