@@ -50,8 +50,9 @@ The shards divide the fleet by customer, so a burst takes turns on one share. A 
 Nobody is refused while other submits settle, so at first a steady stream kept a large job of another customer waiting, with no share kept: in a test, 50 later jobs passed it. The share is now kept during that wait too.
 
 ## Not done
-- **The drill's limits, 40 s and 60 ms, are not shown.** With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.
+- **The drill's limits, 40 s and 60 ms, are missed.** With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.
   With jobs of ten groups, which leaves little but opening and archiving, they took 64 to 82 ms.
-  At `eb73eb6` the whole drill had every job open by 18 s, in place of 50. It then missed its deadline of 300 s while dealing, as the host's load rose to 646. Whether the load was the cause is not known.
+  At `eb73eb6` the whole drill had every job open by 18 s, in place of 50. It then missed its deadline of 300 s while dealing, as the host's load rose to 646. On a quiet host, one run at `968968b` had its last results ready at 48.9 s, for 242 ms a job.
+  Five more runs were cut off by a limit of 170 s that we had set, since sealing and checking take two minutes.
 - **A small archive still goes up in parts,** which is five round trips more than one write. Its size is known once it is spooled, so the change is one line in `escrow.Put`. The scripts that test uploads in parts all use small archives, and would lose their subject.
 - **60 round trips remain.** Each of six calls reads a mark first, the register takes five, and the feed six. Fewer would take fewer calls: the list and the second ticket could ride with the submit.

@@ -139,7 +139,8 @@ func (c claims) read(ctx context.Context, key string, into any) (found bool, _ e
 	defer func() { _ = body.Close() }()
 	text, err := io.ReadAll(io.LimitReader(body, maxSignpost))
 	if err = cmp.Or(err, decode(text, claimFormat, into)); err != nil {
-		return false, fmt.Errorf("cannot read %s (%w): if it is damaged, remove it", key, err)
+		return false, fmt.Errorf("cannot read %s (%w): if it is damaged, put back a sound copy. "+
+			"Remove it only once the hosts that it shut out are destroyed, since they could then start", key, err)
 	}
 	return true, nil
 }
