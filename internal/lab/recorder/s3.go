@@ -27,8 +27,10 @@ type S3 struct {
 	contents
 	// removed has the time of the last request to delete each key.
 	removed map[string]int64
-	parts   map[string]map[int][]byte
-	fault   [20]atomic.Pointer[Fault]
+	// late has the keys whose last write was carried out after its sender had had an error, or had gone.
+	late  map[string]bool
+	parts map[string]map[int][]byte
+	fault [20]atomic.Pointer[Fault]
 }
 
 // contents are a bucket's blobs, with their tags and the times of their writes.
@@ -46,7 +48,7 @@ type Fault struct {
 }
 
 func newS3(base, n int) *S3 {
-	s := &S3{contents: contents{map[string][]byte{}, map[string]string{}, map[string]int64{}}, removed: map[string]int64{}, parts: map[string]map[int][]byte{}}
+	s := &S3{contents: contents{map[string][]byte{}, map[string]string{}, map[string]int64{}}, removed: map[string]int64{}, late: map[string]bool{}, parts: map[string]map[int][]byte{}}
 	for i := range n {
 		l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", base+i))
 		must(err)
@@ -77,15 +79,15 @@ func (s *S3) keys(sub string) (out []string) {
 	return
 }
 
-// written has the time of the last write of each key that keys gives.
-func (s *S3) written(sub string) map[string]int64 {
-	keys, times := s.keys(sub), map[string]int64{}
+// written describes the last write of each key that keys gives.
+func (s *S3) written(sub string) M {
+	keys, writes := s.keys(sub), M{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range keys {
-		times[key] = s.at[key]
+		writes[key] = M{"at": s.at[key], "late": s.late[key]}
 	}
-	return times
+	return writes
 }
 
 func (s *S3) snapshot() contents {
@@ -303,6 +305,7 @@ func (s *S3) do(h http.Header, r *http.Request, key string, body []byte) (int, [
 			}
 		}
 		s.objs[key], s.tags[key], s.at[key] = body, tag, now()
+		s.late[key] = r.Context().Err() != nil
 		h.Set("ETag", tag)
 		return 200, nil, ""
 	case r.Method == "DELETE":

@@ -86,7 +86,7 @@ class History:
     def _lossy_restores(self) -> list[int]:
         """The old ledgers stop between a restore's two events. One that said that every job goes on excuses nothing."""
         def resumed(e: Event) -> bool:
-            return next((bool(end.get("resumed")) for end in self.of["restored"] if end["t"] >= e["t"]), False)
+            return next((bool(end["resumed"]) for end in self.of["restored"] if end["t"] >= e["t"]), False)
 
         return [e["t"] for e in self.of["restoring"] + self.of["restored"] if not resumed(e)]
 

@@ -174,7 +174,8 @@ def check_deletions(h: History) -> None:
     for e in h.of["status"] + h.of["read"]:
         h.check("a deleted job is gone", e["t0"] < h.deleted.get(e["j"], NEVER), e)
     for e in filter(succeeded, h.of["delete"]):
-        left = [key for key in e["left"] or () if goes_with(key, e["j"]) and not undone(h, key, e["t"])]
+        # No wait rules out a write that the store carries out late. It must have gone by the end.
+        left = [(key, write["at"]) for key, write in e["left"].items() if goes_with(key, e["j"]) and not write["late"] and not undone(h, key, e["t"])]
         h.check("nothing is left of a deleted job", not left, e, left)
     for e in h.of["end"]:
         for key in e["blobs"]:

@@ -10,7 +10,7 @@ WRITTEN_AGAIN = ("p/archives/", "p/register/", "p/clusters/claims/")
 
 def lost_input(h: History, job: str, by: float) -> bool:
     own = job, h.jobs[job]["in"]
-    lost = (key for loss in h.of["loss"] if loss["t"] < by for key in loss["lost"] + loss.get("starved", []))
+    lost = (key for loss in h.of["loss"] if loss["t"] < by for key in loss["lost"] + loss["starved"])
     return any(key.startswith(("p/jobs/", "p/keys/")) and any(j in key for j in own) for key in lost)
 
 

@@ -134,6 +134,17 @@ def deleted_job_returns(h: History) -> list[Event]:
     return [just_after(gone["t"], h.statuses[gone["j"]][-1])]
 
 
+@breaks("nothing is left of a deleted job")
+def pack_stays(h: History) -> None:
+    gone = [e for e in h.of["delete"] if succeeded(e)][0]
+    gone["left"][f"p/jobs/{gone['j']}/packs/planted"] = {"at": gone["t0"], "late": False}
+
+
+@breaks("owners' numbers")
+def number_given_twice(h: History) -> list[Event]:
+    return [h.of["invited"][0] | {"o": "planted", "acked": False}]
+
+
 @breaks("an invitation lasts")
 def lost_invitation(h: History) -> None:
     h.of["owners"][-1]["list"].pop(0)

@@ -30,7 +30,9 @@ def forks(events: list[Event]) -> list[tuple[Event, Event]]:
 
 def branches(events: list[Event]) -> Iterator[list[Event]]:
     for snapshot, rewound in forks(events):
-        yield [e for e in events if e["k"] == "job" or e["t0" if e["k"] == "invited" else "t"] < rewound["t"]]  # Those explain names.
+        # Later jobs and invitations explain names. An invitation that was answered after the rewind has its number from the other branch.
+        crossing = [e | {"lost": True, "e": 0} for e in events if e["k"] == "invited" and e["t0"] < rewound["t"] <= e["t"]]
+        yield [e for e in events if e["k"] == "job" or e["t"] < rewound["t"]] + crossing
         events = list(forget(events, snapshot["t0"], rewound["t"]))
     yield events
 
