@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -172,12 +170,7 @@ func TestALostResultIsCalledDamagedOnlyOnceNoLedgerThatIsAwayCanHaveIt(t *testin
 			sealed = append(sealed, result)
 		}
 		restart := inTurn(kill(w.ledgers[4]), kill(w.ledgers[5]))
-		w.changeStore(func(blobs map[string][]byte) {
-			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, jobs.SegmentsFolder) })
-		})
-		for _, p := range w.ledgers {
-			w.demand(os.RemoveAll(filepath.Join(p.volume.dir, "copies")), "removing copies")
-		}
+		w.loseWithAllCopies(jobs.SegmentsFolder)
 		if err := w.customer.FetchRecords(w.ctx, j.ID(), sealed); client.CodeOf(err) != client.Unavailable {
 			w.failf("with two ledgers away, the read gives %v", err)
 		}

@@ -44,6 +44,16 @@ func (w *world) expectStoreAsAt(then map[string][]byte, words ...string) {
 	}
 }
 
+// loseWithAllCopies takes the blobs under a prefix from the store, and every copy from the ledgers.
+func (w *world) loseWithAllCopies(prefix string) {
+	w.changeStore(func(blobs map[string][]byte) {
+		maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
+	})
+	for _, p := range w.ledgers {
+		w.demand(os.RemoveAll(filepath.Join(p.volume.dir, "copies")), "removing copies")
+	}
+}
+
 // copiesOf counts the ledgers' copies of the blobs under a prefix.
 func (w *world) copiesOf(prefix string) (count int) {
 	for _, p := range w.ledgers {
@@ -252,5 +262,23 @@ func TestARerunWhoseManifestTheStoreLosesFinishesOrNamesTheStore(t *testing.T) {
 		if status := must.Get(w.customer.Status(w.ctx, rerun.Job.ID())); status.State != client.Finished && !strings.Contains(status.Reason, "blob store") {
 			w.failf("the rerun is %s: %s", status.State, status.Reason)
 		}
+	})
+}
+
+func TestASubmitWhoseListIsLostWithItsCopiesSaysSoAndCanBeRepeated(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		mend := w.refuse(refusal{prefix: "clusters/claims/"})
+		time.AfterFunc(5*time.Second, func() {
+			w.loseWithAllCopies("archives/sent/")
+			mend()
+		})
+		input := client.InputOf([][]client.Document{{{ID: "a", Bytes: []byte("a text")}}})
+		j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100)}))
+		if _, err := w.customer.Submit(w.ctx, j, input, nil); err == nil || !strings.Contains(err.Error(), "the cluster has lost it") {
+			w.failf("the submit gives %v", err)
+		}
+		_, err := w.customer.Submit(w.ctx, j, input, nil)
+		w.demand(err, "submitting again")
 	})
 }

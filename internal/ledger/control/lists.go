@@ -215,8 +215,8 @@ func (c *caller) checkListed(ctx context.Context, manifest *pack.Manifest) error
 		return nil
 	}
 	_, err := c.Blobs.Stat(ctx, c.shelf().part(c.Vault.Incarnation(), manifest.Job, 0))
-	if errors.Is(err, blob.ErrNotFound) {
-		return api.Errorf(api.Invalid, "the job has no list of its documents, so it comes from an earlier version of capline: upgrade it, and submit again")
+	if escrow.IsLost(err) {
+		return api.Errorf(api.Invalid, "the job has no list of its documents: the cluster has lost it, as in a rollback, or never got it. Submit again")
 	}
 	return err
 }

@@ -23,6 +23,8 @@ def explains_refusal(h: History, e: Event) -> bool:
     """A job cannot open, or take the rest of its upload, if the store has lost a blob of it. The error must say so."""
     if e.get("via") == "submit" and "the blob store has lost its manifest" in e["err"]:
         return lost_input(h, e["j"], e["t"]) or any(h.jobs[e["j"]]["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
+    if "the job has no list of its documents: the cluster has lost it" in e["err"]:  # Ledgers keep copies, so only a rewind takes one.
+        return any(e["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
     if "the blob store has lost that index" in e["err"]:
         causes = h.of["rewound"] + [loss for loss in h.of["loss"] if any("/data-indexes/" in key for key in loss["lost"])]
         return any(e["t0"] < cause["t"] < e["t"] for cause in causes)
