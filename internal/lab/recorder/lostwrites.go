@@ -108,7 +108,9 @@ func (l loss) superseded(lost string) bool {
 func (l loss) seemsMended() bool {
 	ofDeleted := func(key string, sure bool) bool {
 		return slices.ContainsFunc(everyRun(), func(r *run) bool {
-			return (r.deleted.Load() || !sure && r.deleting.Load()) && under(key, "jobs/"+r.id, "archives/"+r.id, "archives/charges/"+r.id, "archives/manifests/"+r.id, "archives/results/"+r.id)
+			own := under(key, "jobs/"+r.id, "archives/"+r.id, "archives/charges/"+r.id, "archives/manifests/"+r.id, "archives/results/"+r.id) ||
+				under(key, "jobs/data/users/") && path.Base(key) == r.job.ID().String()
+			return own && (r.deleted.Load() || !sure && r.deleting.Load())
 		})
 	}
 	lacking := func(key string) bool {
