@@ -55,6 +55,7 @@ Each has a test that failed first: in `escrow/sick_ledger_test.go`, `escrow/escr
 | A leader whose disk took no copy failed every list, claim, piece and archive, and kept the lead. | It streams the blob to the store, and from there to two others. Giving up the lead was weighed and not built: nothing tells it when an archive of unknown size would fit, and each return of the lead would cut off its heir's archive. |
 | A copy could take the last of the room that the log needs. | It leaves as much as it takes, up to 1 GiB. A fixed reserve would refuse a claim of 32 bytes. |
 | A refused connection counted among "all answers but one". With one holder down, the other had 100 ms, after which a lost blob was missing, and could be created anew. | Only answers count. |
+| [The recorder](recorder.md#cursors-shared-data-zones-and-salvages) read results as damaged while both their holders were cut off. | A blob that was surely written is called lost only if no two ledgers that are apart are unheard. The test is in `sim/large_results_test.go`. |
 | A holder that could not reach the store took each failed read for a loss, and renewed both copies every 5 s for ever. | A failed read is a loss only if the store answers for another name. |
 | A ledger that took a copy drop by drop held up the write, beside a sound one. | One more is offered it after 30 s. |
 | A removed ledger kept its copies where no deletion reached. | It removes those that it has handed over. |
