@@ -10,4 +10,4 @@ It fails unless each kind in `internal/lab/sim/testdata/requests.txt` met the fa
   Both of those planted bugs are caught, as are a write that is believed blindly, and a request or a body with no deadline.
 - **One failure can keep a later request from being made,** as when a swap puts off its search for old versions. The scene then lives another life, and spoils only what is still unmet.
 - **Later it found one.** The time to join an upload's parts doubled with each stall, up to two hours, also for a small archive. An upload of one part now gets two minutes each time. Only the second seed stalls a request's repeats, or checks that the list is whole.
-- **Shared data is uploaded, checked and left without a submit.** With a real module the scene hung, presumably since the sandbox's process stops the simulated clock. Ledgers sample their copies by lot, so those requests are not demanded.
+- **Shared data is uploaded, checked and left without a submit.** With a real module the scene hung, presumably since the sandbox's process stops the simulated clock. Ledgers sample their copies by lot, so a `HEAD` of a blob that the story writes and they copy need not be listed. A wider exemption had hidden the look at `archives/ended/`, which is no sample.

@@ -28,7 +28,11 @@
 | what failed | cause | now |
 |---|---|---|
 | a scene of the simulator, after five minutes | We suspected a mutex, but all points to slowness. It takes 12 s of CPU, and beside it scenes of 7 s and 8 s took 275 s and 242 s. | A hang is a fake clock that stands still for five minutes. A longer limit in all would only move the edge. The stacks that can stop the clock come last, since the log keeps only the end. |
-| `submit --wait`, after three minutes | It was killed as the groups came in. Twenty workers must each compile the module first. | The three minutes count from the last new thing that a command said. |
+| `submit --wait`, after three minutes | It was killed as the groups came in. Twenty workers must each compile the module first. | The three minutes count from the last new thing that a command said, within nine in all. |
 | a blob "outlived the documents", and a customer survived the register's loss | An invitation that waits a second for the register goes to `archives/owners/`. | The first test allows that folder, and the second loses it too. |
 | a job whose archive was removed was finished after a restore | Running ledgers write a lost blob again within seconds. | The test stops them first. |
 | `cluster forget` knew no such placer | A placer that `up` stops may or may not sign off before the ledgers go. | The test has it crash. |
+
+**The model of a crowd was seeded, but a map ordered its lines.** Sixty runs of one seed gave 79.6 to 91% of capacity, so one failed even a limit that had been lowered from 85% to 80%.
+The seed now sets where each shard's line starts. Six seeds must each give 80%, and 85% on average: they give 81 to 90%, and 85.1%.
+Shuffling each line by itself is another workload. It gave 91%, but 5 to 10% of the machines had no work in 16 minutes, where with one order all have some in 8. The suspect is the places that a machine keeps in other lines after its stint.

@@ -94,7 +94,10 @@ func (c *commentary) Write(p []byte) (int, error) {
 
 func (p person) run(args ...string) exit {
 	p.t.Helper()
-	ctx, cancel := headway.Within(context.Background(), giveUpAfter)
+	// A command that is stuck can say new things for ever, as with a port or a duration in its line.
+	whole, end := context.WithTimeout(context.Background(), 3*giveUpAfter)
+	defer end()
+	ctx, cancel := headway.Within(whole, giveUpAfter)
 	defer cancel()
 	stdout, stderr := strings.Builder{}, commentary{ctx: ctx}
 	cmd := p.command(ctx, args...)

@@ -18,6 +18,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/ledger/archive"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
@@ -68,15 +69,17 @@ func (w *world) spoilEachRequest(way string, seed int) {
 		w.say("after life %d, %q are unmet", life, unmet)
 		store.spare(spoilt)
 	}
-	unlisted := slices.DeleteFunc(slices.Sorted(maps.Keys(store.kindsSpoilt())), func(kind string) bool { return slices.Contains(listed, kind) || isByLot(kind) })
+	unlisted := slices.DeleteFunc(slices.Sorted(maps.Keys(store.kindsSpoilt())), func(kind string) bool { return slices.Contains(listed, kind) || isByLot(kind, listed) })
 	if way == noFault && len(unlisted) > 0 {
 		w.failf("testdata/requests.txt lacks %q", unlisted)
 	}
 }
 
 // isByLot is true of the ledgers' samples of the blobs that they keep copies of. Those are spoilt when they come, and need not be listed.
-func isByLot(kind string) bool {
-	return strings.HasPrefix(kind, "HEAD archives/") || strings.HasPrefix(kind, "HEAD register/") || kind == "HEAD clusters/claims/*"
+func isByLot(kind string, listed []string) bool {
+	key, isHead := strings.CutPrefix(kind, "HEAD ")
+	written := slices.Contains(listed, "PUT "+key)
+	return isHead && written && slices.ContainsFunc(archive.Irreplaceable, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // insist repeats a call for as long as it says that it is safe to try again.

@@ -1,7 +1,9 @@
 package bids
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +51,12 @@ func newCrowd(machines int, seed uint64) *crowd {
 		v.Place(&wire.Bid{Want: 2, Idle: 2, Sealed: []byte("bid")})
 	}
 	for shard := range ident.Shard(crowdShards) {
+		// A new shard lines machines up as a map yields them: in one order, from a random start. Here the seed decides that.
+		c.Post(shard+1, wire.Offer{}, c.now)
+		line := c.table(shard + 1).line
+		slices.SortFunc(line, func(a, b *Bidder) int { return cmp.Compare(a.home.enrollment, b.home.enrollment) })
+		start := c.dice.IntN(len(line))
+		copy(line, slices.Concat(line[start:], line[:start]))
 		c.Post(shard+1, plenty, c.now)
 	}
 	return c
@@ -150,15 +158,23 @@ func (v *volunteer) request() {
 const carried = 3000
 
 func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
-	rate := func(machines int) (results int, perRequest float64) {
-		c := newCrowd(machines, 1)
+	rate := func(machines int, seed uint64) (results int, perRequest float64) {
+		c := newCrowd(machines, seed)
 		c.run(25 * time.Second)
 		return c.run(3 * time.Minute), float64(c.results) / float64(c.requests)
 	}
-	best, full := rate(carried)
-	got, perRequest := rate(4 * carried)
-	if t.Logf("%d results a second of %d, and %.2f a request of %.2f", got, best, perRequest, full); got < best*80/100 {
-		t.Error("the crowd costs more than a fifth")
+	const seeds = 6
+	best, full := rate(carried, 1)
+	sum := 0
+	for seed := range uint64(seeds) {
+		got, perRequest := rate(4*carried, seed+1)
+		if t.Logf("%d results a second of %d, and %.2f a request of %.2f", got, best, perRequest, full); got < best*80/100 {
+			t.Error("the crowd costs more than a fifth")
+		}
+		sum += got
+	}
+	if sum < seeds*best*85/100 {
+		t.Error("the crowd costs more than 15% on average")
 	}
 }
 

@@ -12,6 +12,11 @@ import (
 )
 
 func TestAJobStoresOneIndexAndOnlyThePartsInIt(t *testing.T) {
+	t.Run("among its own blobs", func(t *testing.T) { storeOneIndex(t, "") })
+	t.Run("in a shared copy", func(t *testing.T) { storeOneIndex(t, " not open") })
+}
+
+func storeOneIndex(t *testing.T, ticket string) {
 	desk, content := newDesk(t), bytes.Repeat([]byte("weights"), spec.DataPartBytes/4)
 	data, index, err := pack.IndexData(bytes.NewReader(content))
 	if err != nil {
@@ -39,7 +44,9 @@ func TestAJobStoresOneIndexAndOnlyThePartsInIt(t *testing.T) {
 		if err := manifest.CheckData(t.Context(), desk.store); !errors.Is(err, pack.ErrInvalid) {
 			t.Errorf("before step %d the ledger would find %v", i, err)
 		}
-		if got := desk.send(uploadRequest(step.method, step.kind, step.body)); got.Code != step.want {
+		r := uploadRequest(step.method, step.kind, step.body)
+		r.Header.Set("Authorization", r.Header.Get("Authorization")+ticket)
+		if got := desk.send(r); got.Code != step.want {
 			t.Errorf("step %d: got %d %s", i, got.Code, got.Body)
 		}
 	}
