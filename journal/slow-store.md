@@ -17,7 +17,8 @@ A try that is given up may land at any later time. So the rule is by request, an
 So a submit, an upload and an archive still meet the slow tail. None of those is between a machine and its next key.
 
 A repeat may be refused because the first try succeeded and its answer is slow. The prototype took that for a lost race, which the trial of a store would have called a false refusal.
-Now the first answer gets one more wait, and after that the caller is told that the write is in doubt.
+A mark's first answer gets one more wait, and after that the leader is told that the write is in doubt, and reads the mark.
+We first did that for every swap, and on a busy host a race of three had no winner. Other swaps now wait 30 s. Reading the cell back would not do, since racers for an owner's number write equal values.
 
 The wait is four times the running median, and at least 0.1 s. A fixed 150 ms would repeat every request to a store that is far away.
 Answers earn the repeats, so 1,000 requests to a store that is down, or slow throughout, get at most 64.

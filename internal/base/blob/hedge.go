@@ -16,6 +16,8 @@ const (
 	mostTries             = 6
 	// Each answer earns a part of a repeat, and only so many are saved. So a store that fails gets no more load, and one that is slow half as much again.
 	earnedByAnswer, mostSaved = 0.5, 64
+	// doubtAfter is how long a refused write waits for the answers to its other tries, one of which may have succeeded.
+	doubtAfter = 30 * time.Second
 )
 
 // A hedge sends a request again while the first try is slow, or after it has failed, and takes the first answer.
@@ -40,6 +42,13 @@ type unhedgedKey struct{}
 // unhedged is for a trial, which must know each request that is made, and for work that is not worth a repeat.
 func unhedged(ctx context.Context) context.Context {
 	return context.WithValue(ctx, unhedgedKey{}, true)
+}
+
+type impatientKey struct{}
+
+// Impatient is for a caller of Swap that would rather read the cell again than wait long to hear whether it has won.
+func Impatient(ctx context.Context) context.Context {
+	return context.WithValue(ctx, impatientKey{}, true)
 }
 
 // harmlessIfLate is true of a read, and of a change that names a value, a version or an upload, none of which recurs.
@@ -122,13 +131,15 @@ func (c *contest) run() try {
 	defer due.Stop()
 	c.start(false)
 	var refused *try
+	began, impatient := time.Now(), c.request.Context().Value(impatientKey{}) != nil
 	for {
 		select {
 		case <-due.C:
-			if refused != nil {
+			if refused == nil {
+				c.repeat(false)
+			} else if impatient || time.Since(began) >= doubtAfter {
 				return refused.inDoubt()
 			}
-			c.repeat(false)
 		case t := <-c.ended:
 			c.open--
 			switch {

@@ -73,6 +73,7 @@ func TestASwapIsNeverToldThatItsOwnTryBrokeItsCondition(t *testing.T) {
 		"refused at once":             {[]fate{{soon, 412, ""}}, 412, 1},
 		"refused twice":               {[]fate{{leastWait + 2*soon, 412, ""}, {soon, 412, ""}}, 412, 2},
 		"the first answer comes late": {[]fate{{leastWait + 2*soon, 200, ""}, {soon, 412, ""}}, 200, 2},
+		"it comes seconds late":       {[]fate{{5 * time.Second, 200, ""}, {soon, 412, ""}}, 200, 2},
 		"the first answer is lost":    {[]fate{{never, 200, ""}, {soon, 412, ""}}, 409, 2},
 		"the first try fails":         {[]fate{{soon, 500, ""}, {soon, 412, ""}}, 409, 2},
 		"two gateways fail":           {[]fate{{soon, 503, ""}, {soon, 502, ""}, {soon, 200, ""}}, 200, 3},
@@ -86,6 +87,18 @@ func TestASwapIsNeverToldThatItsOwnTryBrokeItsCondition(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnImpatientSwapIsSoonToldOfItsDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := must.Get(http.NewRequestWithContext(Impatient(t.Context()), http.MethodPut, "http://store/bucket/key", strings.NewReader("value")))
+		r.Header.Set("If-Match", "tag")
+		began, store := time.Now(), &fated{fates: []fate{{5 * time.Second, 200, ""}, {time.Millisecond, 412, ""}}}
+		answer := must.Get(newHedge(store).RoundTrip(r)) //nolint:bodyclose // It is a string.
+		if answer.StatusCode != http.StatusConflict || time.Since(began) != 2*leastWait {
+			t.Errorf("%d after %v", answer.StatusCode, time.Since(began))
+		}
+	})
 }
 
 func TestAStoreThatIsDownOrSlowThroughoutGetsFewRepeats(t *testing.T) {

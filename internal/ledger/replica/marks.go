@@ -175,7 +175,7 @@ func (c *markCell) decode(value []byte) (mark wire.Mark, err error) {
 
 func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
 	stored := c.call(func(ctx context.Context) (s storedMark) {
-		if s.version, s.err = c.Store.Swap(ctx, c.key, blob.Version(version), c.encode(next)); s.err == nil {
+		if s.version, s.err = c.Store.Swap(blob.Impatient(ctx), c.key, blob.Version(version), c.encode(next)); s.err == nil {
 			s.err = c.writeReceipt(ctx)
 		} else if errors.Is(s.err, blob.ErrChanged) {
 			s.err = core.ErrMarkMoved
