@@ -55,7 +55,7 @@ A crowded one keeps an answer until its input is ready, where a late delivery co
 That is 2,746, 3,500 and 4,203 groups a second, against 372, 773 and 1,366. At twice capacity no gain is shown. The first run of the old commit waited long for its host's processors.
 `73d01d6` had 55% on another host, with one load at a time. So either that method is kinder, or overload had grown worse since, which was not tested.
 
-The model gets 87% at four times capacity, where it got 74%. These ran scaled down to two placers, on a host with a load of over 100.
+The model gets 85% at four times capacity, where it got 74%. These ran scaled down to two placers, on a host with a load of over 100.
 
 | | before | after |
 |---|---|---|

@@ -2,11 +2,13 @@ package bids
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
@@ -186,6 +188,22 @@ func TestEveryMachineOfACrowdHasItsStint(t *testing.T) {
 			t.Fatalf("machine %d has had no work", i)
 		}
 	}
+}
+
+func TestEveryMachineHasItsStintThoughTheLinesDifferInOrder(t *testing.T) {
+	c := newCrowd(4*carried, 2)
+	for shard := range ident.Shard(crowdShards) {
+		line := c.table(shard + 1).line
+		c.dice.Shuffle(len(line), func(i, j int) { line[i], line[j] = line[j], line[i] })
+	}
+	c.run(10 * time.Minute)
+	unserved := 0
+	for _, v := range c.volunteers {
+		if v.seen == 0 {
+			unserved++
+		}
+	}
+	knownbugs.Expect(t, "overload-passes-some-machines-over", unserved > 0, fmt.Sprint(unserved, " machines have had no work"))
 }
 
 func TestShardsShareACrowdByWeight(t *testing.T) {
