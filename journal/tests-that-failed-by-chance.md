@@ -35,4 +35,5 @@
 
 **The model of a crowd was seeded, but a map ordered its lines.** Sixty runs of one seed gave 79.6 to 91% of capacity, so one failed even a limit that had been lowered from 85% to 80%.
 The seed now sets where each shard's line starts. Six seeds must each give 80%, and 85% on average: they give 81 to 90%, and 85.1%.
-Shuffling each line by itself is another workload. It gave 91%, but 5 to 10% of the machines had no work in 16 minutes, where with one order all have some in 8. The suspect is the places that a machine keeps in other lines after its stint.
+Shuffling each line by itself is another workload. It gave 91%, but 5 to 10% of the machines had no work in 16 minutes, where with one order all have some in 8. A machine kept its places in the other lines through its stint, and so had the next one too.
+It now forfeits them. Of 12,000 machines, those with no work in ten minutes fell from 1,781 to none, and the six seeds average 85.8%.

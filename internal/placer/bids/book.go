@@ -66,6 +66,8 @@ type Bidder struct {
 
 // A place is a bidder's standing at one shard.
 type place struct {
+	// forfeited tells that the bidder has had a stint since it joined the line.
+	forfeited bool
 	// occupied is set while the shard has something of the machine's to answer.
 	occupied, inLine, resting bool
 	// refused is set while its last offer there got nothing.
@@ -283,6 +285,16 @@ func (k *Book) enter(b *Bidder) {
 	}
 }
 
+// forfeit ends a stint. The places that the machine has kept in other lines would give it the next one too.
+func (k *Book) forfeit(b *Bidder) {
+	for _, at := range k.tables {
+		if at != nil {
+			p := b.place(at.id)
+			p.forfeited = p.inLine
+		}
+	}
+}
+
 func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 	o := Offer{Shard: at.id, Taken: uint8(b.taken), NoFresh: noFresh, at: at, serial: b.serial, tasks: 1, since: now, epoch: at.offer.Epoch}
 	if !noFresh {
@@ -295,6 +307,9 @@ func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 	b.out, b.outSince, b.place(at.id).occupied = at, now, true
 	if !noFresh {
 		b.atWork = at.credit.left() || at.first() == nil || k.stints.goesOn(now)
+		if !b.atWork {
+			k.forfeit(b)
+		}
 	}
 	at.credit.spent, at.asked, k.offers = at.credit.spent+o.tasks, at.asked+o.cards, k.offers+1
 	k.out = append(k.out, sent{b, now})

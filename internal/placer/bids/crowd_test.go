@@ -2,13 +2,11 @@ package bids
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
@@ -203,7 +201,9 @@ func TestEveryMachineHasItsStintThoughTheLinesDifferInOrder(t *testing.T) {
 			unserved++
 		}
 	}
-	knownbugs.Expect(t, "overload-passes-some-machines-over", unserved > 0, fmt.Sprint(unserved, " machines have had no work"))
+	if unserved > 0 {
+		t.Errorf("%d machines have had no work", unserved)
+	}
 }
 
 func TestShardsShareACrowdByWeight(t *testing.T) {

@@ -143,6 +143,10 @@ func (at *table) enter(b *Bidder) {
 func (at *table) first() *Bidder {
 	for ; len(at.line) > 0; at.line[0], at.line = nil, at.line[1:] {
 		b := at.line[0]
+		if p := b.place(at.id); p.forfeited {
+			p.forfeited, at.line = false, append(at.line, b)
+			continue
+		}
 		if b.fresh() > 0 && b.freeFor(at) && !b.place(at.id).resting {
 			return b
 		}
