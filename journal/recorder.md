@@ -38,8 +38,49 @@ a ledger that is wrongly called slow for good passes, any other archive of a job
 Ten more runs at `b4d631b`, side by side on one host, flagged three. A seed does not fix timing. In one, a job opened again on another shard after a rewind, and four owners passed the merge margin, at most to 88 groups of a cap of 156.
 [No muster now ends until all have](rollback-stamps.md#no-muster-ends-until-all-have). In two, the store lost a pack before a ledger had looked for it, and `submit` failed where it could have sent the pack again.
 
+## Cursors, shared data, zones and salvages
+
+Four new promises had no check. The worst gap was a salvage that says that every job goes on: the checker excused after it all that it does after any restore.
+
+| promise | check |
+|---|---|
+| A salvage that reaches its marks loses nothing. | It excuses nothing, and one of every disk of a whole cluster must be such. |
+| `Since` gives each row once. | Reads go on from any of the last three cursors. Rows come once, in one order, with true labels, and none is missed or follows the end. |
+| Shared data stays until its last job is deleted. | At the end every job has a whole copy, and every copy a job. Files change each minute, so that copies lose their last users. |
+| The cluster outlasts a zone. | With a zone's ledgers and placer killed, frozen or cut off, the rest answer for every job within 90 s. |
+
+All runs were side by side, on a busy host.
+
+| seeds | product | recorder | flagged |
+|---|---|---|---|
+| 1 to 10 | `6f0a1dd` | as it was | 2, 3, 10 |
+| 19, 20 | `6f0a1dd` | new checks, no rewind | none |
+| 31, 32 | `4f4bf30` | half the jobs have data | none |
+| 41 | `4f4bf30` | altered to delete most jobs during their uploads, with five restores | none |
+| 11 to 16 | `752053d` | new checks | 14, 16 |
+| 43 | after `e0d8543` | altered so that the store writes late, and most jobs are deleted at once | none |
+| 1 to 5, again | `e0d8543` | with the first two corrections below | R7 |
+| 6 to 9, again | `da766df` | with all three | R8 |
+
+| in the product | cause | fix |
+|---|---|---|
+| Seed 2: a finished job's large results were called damaged, and came back a second later. | The store had lost them, and both holders of copies were cut off. The store's word then stood. | Results, archives, lists and spare manifests are called lost only if no two ledgers that could hold them are unheard. Until then the caller tries again. So with two such ledgers dead, what needs an archive that is truly lost, such as a merge's preview, waits until one is replaced. |
+| Seeds 14 and 16: `submit` told the customer to upgrade. | A rewind took the job's list between two calls. The client now sends a lost manifest again, so it gets as far as the look for the list. | The error names the loss, and a repeat works. The checker allows it only across a rewind. |
+| `delete` did not wait for packs on their way if the store had lost the manifest. | It took a missing manifest to mean that no placer could write, but one may for 40 s after it last saw it. | It waits. |
+
+The last was found by reading, in search of the cause of a pack that an earlier run had found after a deletion. That record was not kept, so the cause is not known: it may be this, a late write as below, or the restore under "What is left". Seed 41 did not repeat it. A record now says when each such blob was written, and whether late.
+
+| in the recorder | correction |
+|---|---|
+| Seed 10: a manifest and a key appeared after a deletion, within 3 s of a fault of the store's, and were swept 13 s later. The docs allow that of late writes. | A deletion is excused only a blob that the mock wrote after its sender had gone. That must still go by the end. In seed 43, 109 deletions showed 15 blobs, and all were such. |
+| Seed 3: an owner's number seemed to be given twice. The second invitation began before a rewind and was answered after it. | Its number counts only in the later branch. |
+| Seed 5, again: a note of use seemed to outlast a lost deletion. The recorder looked 0.6 s into the sweep of that job. | It waits for notes as for a job's other blobs. |
+
 ## What is left
 
+- The register does not keep that a deleted job was being uploaded. So a restore within those 45 s may end the wait early, and leave a pack to the sweep. That is from reading, and no run has shown it.
+- Saved work, parameters, mirrors and the timing of a job's end are not recorded, nor is the replacement of a whole zone. A lost zone need not be survived by dealing, only by answers.
+- The plant for "doubt is shown" was not caught on seed 43's record, and we have not looked why.
 - A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
 - A loss of only the writes between two samples, with later writes after it, may go unseen for ten minutes. Reads fall back on the copies, but a restore from an ordinary backup would not.
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.

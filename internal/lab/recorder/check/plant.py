@@ -2,9 +2,9 @@
 
 from collections.abc import Callable
 
-from data import COPIES, USERS
-from history import SECOND, Event, History, succeeded
-from losses import WRITTEN_AGAIN
+from data import COPIES, USERS, in_copies
+from history import NEVER, SECOND, Event, History, succeeded
+from losses import WRITTEN_AGAIN, lost_input
 from rewinds import Rewind
 
 # A plant changes events in place, and returns any that it adds.
@@ -70,8 +70,9 @@ def late_row(h: History) -> list[Event]:
 @breaks("shared data stays while a job has it")
 def data_goes_early(h: History) -> None:
     blobs = h.of["end"][0]["blobs"]
-    blobs.remove([key for key in blobs if key.startswith(COPIES)][0])
-    blobs[:] = [key for key in blobs if not key.startswith(USERS)]
+    kept = tuple(j for j, _ in h.followed() if j not in h.delete_asked and not lost_input(h, j, NEVER))
+    copy = [copy for copy, user in in_copies(blobs, USERS) if user.startswith(kept)][0]
+    blobs.remove([key for key in blobs if key.startswith(COPIES + copy)][0])
 
 
 @breaks("shared data goes with its last job")
