@@ -53,14 +53,14 @@ All runs were side by side, on a busy host.
 
 | seeds | product | recorder | flagged |
 |---|---|---|---|
-| 1 to 10 | `6f0a1dd` | as it was | 2, 3, 10 |
+| 1 to 10 | `6f0a1dd` | as it was | 2, 3, 9, 10 |
 | 19, 20 | `6f0a1dd` | new checks, no rewind | none |
 | 31, 32 | `4f4bf30` | half the jobs have data | none |
 | 41 | `4f4bf30` | altered to delete most jobs during their uploads, with five restores | none |
 | 11 to 16 | `752053d` | new checks | 14, 16 |
 | 43 | after `e0d8543` | altered so that the store writes late, and most jobs are deleted at once | none |
-| 1 to 5, again | `e0d8543` | with the first two corrections below | R7 |
-| 6 to 9, again | `da766df` | with all three | R8 |
+| 1 to 5, again | `e0d8543` | with the first two corrections below | 5. Seeds 2 and 3 were stopped unjudged after 16 minutes, long in the wait for a loss to be mended |
+| 6 to 9, again | `da766df` | with all three | none. Seed 9 was stopped unjudged after 8 minutes |
 
 | in the product | cause | fix |
 |---|---|---|
@@ -72,7 +72,7 @@ The last was found by reading, in search of the cause of a pack that an earlier 
 
 | in the recorder | correction |
 |---|---|
-| Seed 10: a manifest and a key appeared after a deletion, within 3 s of a fault of the store's, and were swept 13 s later. The docs allow that of late writes. | A deletion is excused only a blob that the mock wrote after its sender had gone. That must still go by the end. In seed 43, 109 deletions showed 15 blobs, and all were such. |
+| Seed 10: a manifest and a key appeared after a deletion, within 3 s of a fault of the store's, and were swept 13 s later. Seed 9 had the same of a large result, during such a fault. The docs allow that of late writes, which those records could not tell from others. | A deletion is excused only a blob that the mock wrote after its sender had gone. That must still go by the end. In seed 43, 109 deletions showed 15 blobs, and all were such. |
 | Seed 3: an owner's number seemed to be given twice. The second invitation began before a rewind and was answered after it. | Its number counts only in the later branch. |
 | Seed 5, again: a note of use seemed to outlast a lost deletion. The recorder looked 0.6 s into the sweep of that job. | It waits for notes as for a job's other blobs. |
 
