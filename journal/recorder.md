@@ -46,7 +46,7 @@ Four new promises had no check. The worst gap was a salvage that says that every
 |---|---|
 | A salvage that reaches its marks loses nothing. | It excuses nothing, and one of every disk of a whole cluster must be such. |
 | `Since` gives each row once. | Reads go on from any of the last three cursors. Rows come once, in one order, with true labels, and none is missed or follows the end. |
-| Shared data stays until its last job is deleted. | At the end every job has a whole copy, and every copy a job. Files change each minute, so that copies lose their last users. |
+| Shared data stays until its last job is deleted. | At the end every job has a whole copy, and every copy a note of use. Files change each minute, so that copies lose their last users. |
 | The cluster outlasts a zone. | With a zone's ledgers and placer killed, frozen or cut off, the rest answer for every job within 90 s. |
 
 All runs were side by side, on a busy host.
@@ -72,12 +72,13 @@ The last was found by reading, in search of the cause of a pack that an earlier 
 
 | in the recorder | correction |
 |---|---|
-| Seed 10: a manifest and a key appeared after a deletion, within 3 s of a fault of the store's, and were swept 13 s later. Seed 9 had the same of a large result, during such a fault. The docs allow that of late writes, which those records could not tell from others. | A deletion is excused only a blob that the mock wrote after its sender had gone. That must still go by the end. In seed 43, 109 deletions showed 15 blobs, and all were such. |
+| Seed 10: a manifest and a key appeared after a deletion, within 3 s of a fault of the store's, and were swept 13 s later. Seed 9 had the same of a large result, during such a fault. No wait can rule out a late write, which those records could not tell from others. | A deletion is excused only a blob that the mock wrote after its sender had gone. That must still go by the end. In seed 43, 109 deletions showed 15 blobs, and all were such. |
 | Seed 3: an owner's number seemed to be given twice. The second invitation began before a rewind and was answered after it. | Its number counts only in the later branch. |
 | Seed 5, again: a note of use seemed to outlast a lost deletion. The recorder looked 0.6 s into the sweep of that job. | It waits for notes as for a job's other blobs. |
 
 ## What is left
 
+- The checker excuses any exit of a moved ledger's old host, and does not check that an invitation which was answered across a rewind lasts.
 - The register does not keep that a deleted job was being uploaded. So a restore within those 45 s may end the wait early, and leave a pack to the sweep. That is from reading, and no run has shown it.
 - Saved work, parameters, mirrors and the timing of a job's end are not recorded, nor is the replacement of a whole zone. A lost zone need not be survived by dealing, only by answers.
 - The plant for "doubt is shown" was not caught on seed 43's record, and we have not looked why.

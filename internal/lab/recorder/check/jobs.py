@@ -61,7 +61,7 @@ def check_labels(h: History, shown: Shown) -> None:
     for e in h.of["labels"] + h.of["since"]:
         for j, group, state, wrong in e["doubt"]:
             if wrong and state == "accepted" and 2 * group in shown[j]:
-                liars = h.independent(j, 2 * group, shown[j][2 * group][0], e.get("asked", e["t0"]), e["t"])
+                liars = h.independent(j, 2 * group, shown[j][2 * group][0], e["asked" if "asked" in e else "t0"], e["t"])
                 h.check("a wrong label needs independent liars", liars >= h.quorum(j), e, j, group)
 
 
@@ -175,7 +175,8 @@ def check_deletions(h: History) -> None:
         h.check("a deleted job is gone", e["t0"] < h.deleted.get(e["j"], NEVER), e)
     for e in filter(succeeded, h.of["delete"]):
         # No wait rules out a write that the store carries out late. It must have gone by the end.
-        left = [(key, write["at"]) for key, write in e["left"].items() if goes_with(key, e["j"]) and not write["late"] and not undone(h, key, e["t"])]
+        late = {key for key, write in e["left"].items() if write["late"] and write["at"] >= h.delete_asked.get(e["j"], NEVER)}
+        left = [(key, write["at"]) for key, write in e["left"].items() if goes_with(key, e["j"]) and key not in late and not undone(h, key, e["t"])]
         h.check("nothing is left of a deleted job", not left, e, left)
     for e in h.of["end"]:
         for key in e["blobs"]:
