@@ -31,7 +31,7 @@ type Depot struct {
 	store  blob.Store
 	log    *slog.Logger
 	memory *semaphore.Weighted
-	spool  spool
+	spool  *spool
 	// lingering counts the segments that are taking records.
 	lingering atomic.Int64
 }
@@ -40,7 +40,7 @@ type Depot struct {
 func Open(store blob.Store, dir string, log *slog.Logger) (*Depot, error) {
 	return &Depot{
 		store: store, log: log, memory: semaphore.NewWeighted(segmentMemory),
-		spool: spool{dir: dir, byOwner: map[ident.Enrollment]int64{}},
+		spool: newSpool(dir),
 	}, os.RemoveAll(dir)
 }
 

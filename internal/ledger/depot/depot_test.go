@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -72,7 +72,7 @@ func (r *rig) spooled() int {
 	r.spool.mu.Lock()
 	defer r.spool.mu.Unlock()
 	files, _ := os.ReadDir(r.spool.dir)
-	return len(files) + int(r.spool.reserved)
+	return len(files) + int(r.spool.reserved+r.spool.borrowed) + len(r.spool.borrowers)
 }
 
 func (r *rig) send(owner int, stub []byte, chunk exchange.Chunk) (heard []exchange.Report, again []exchange.Unfinished) {
@@ -216,13 +216,81 @@ func TestARefusedChunkTakesNoMemoryWhileItsLetterWaits(t *testing.T) {
 	})
 }
 
+// trickle has each of some owners send the first bytes of some records, and then keep its upload alive for a quarter of an hour.
+func (r *rig) trickle(owners int, records []byte, first int) {
+	stub := exchange.NewStub(nil, records)
+	for end := first; end < first+15; end++ {
+		for owner := range owners {
+			r.send(owner+1, stub, exchange.Chunk{Bytes: records[:end]})
+		}
+		time.Sleep(time.Minute)
+	}
+}
+
+// sendSteadily has each of some owners send a hundred bytes a second, and returns how long it was until all were heard.
+func (r *rig) sendSteadily(owners []int, records []byte) time.Duration {
+	began, stub, next := time.Now(), exchange.NewStub(nil, records), map[int]uint32{}
+	for ; len(owners) > 0 && time.Since(began) < time.Hour; time.Sleep(time.Second) {
+		owners = slices.DeleteFunc(owners, func(owner int) bool {
+			heard, again := r.send(owner, stub, exchange.Chunk{Offset: next[owner], Bytes: records[next[owner]:][:100]})
+			if len(again) > 0 {
+				next[owner] = again[0].Offset
+			}
+			return len(heard) > 0
+		})
+	}
+	return time.Since(began)
+}
+
 func TestManyOwnersWhoTrickleKeepNoOtherFromUploading(t *testing.T) {
-	s := spool{dir: t.TempDir(), byOwner: map[ident.Enrollment]int64{}}
-	const league = 64
-	for e := range ident.Enrollment(league) {
-		for length := ownerSpoolBytes; length >= 1<<20; length /= 2 {
-			s.reserve(e, length)
+	const league = 7
+	for _, first := range []int{1, 500, 980} {
+		withRig(t, league+1, func(t *testing.T, r *rig) {
+			records := make([]byte, 1000)
+			r.spool.most = league*int64(len(records)) + 900
+			r.trickle(league, records, first)
+			if took := r.sendSteadily([]int{league + 1}, records); took > 10*time.Second {
+				t.Errorf("beside uploads that stand at %d bytes, one of ten seconds took %v", first, took)
+			}
+			if r.end(); r.spooled() > 0 {
+				t.Errorf("the spool keeps %d", r.spooled())
+			}
+		})
+	}
+}
+
+func TestUploadsThatDoNotFitTogetherAllEnd(t *testing.T) {
+	withRig(t, 8, func(t *testing.T, r *rig) {
+		records := make([]byte, 1000)
+		r.spool.most = 2 * int64(len(records))
+		if took := r.sendSteadily([]int{1, 2, 3, 4, 5, 6, 7, 8}, records); took >= time.Hour || len(r.blobs()) != 1 || r.spooled() > 0 {
+			t.Errorf("after %v there are %d blobs, and the spool has %d", took, len(r.blobs()), r.spooled())
+		}
+	})
+}
+
+func TestTheSpoolNeverHoldsMoreThanItsBound(t *testing.T) {
+	dice, s := rand.New(rand.NewPCG(3, 4)), newSpool(t.TempDir())
+	s.most = 10_000
+	var rooms [50]*room
+	var written [len(rooms)]int64
+	for range 20_000 {
+		i := dice.IntN(len(rooms))
+		drop := func() { rooms[i].release(); rooms[i], written[i] = nil, 0 }
+		if rooms[i] == nil {
+			rooms[i] = s.open(ident.Enrollment(i), 1+dice.Int64N(3000), drop)
+		}
+		if size := written[i] + dice.Int64N(400); size > rooms[i].length {
+			drop()
+		} else if rooms[i].grow(size) {
+			written[i] = size
+		}
+		var total int64
+		for _, size := range written {
+			total += size
+		}
+		if total > s.most {
+			t.Fatalf("it holds %d", total)
 		}
 	}
-	knownbugs.Expect(t, "tricklers-take-the-spool", !s.reserve(league, 2<<20), "uploads of which no byte has come take all the room")
 }

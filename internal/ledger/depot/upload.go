@@ -12,62 +12,20 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/base/safefile"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
 
-const (
-	// spoolBytes bounds the uploads on a ledger's disk, and ownerSpoolBytes one enrollment's.
-	spoolBytes, ownerSpoolBytes int64 = 16 << 30, 256 << 20
-	// abandonedAfter is how long an upload may go without growing.
-	abandonedAfter = 2 * time.Minute
-)
-
-// A spool is the folder of a ledger's uploads. Nothing in it is synced, or needed after a restart.
-type spool struct {
-	dir string
-
-	mu       sync.Mutex
-	reserved int64
-	byOwner  map[ident.Enrollment]int64
-}
-
-// reserve sets room aside for a whole upload, so that those which have begun can end. It leaves as much of the disk free
-// as uploads take, since a ledger whose log finds no room stops.
-func (s *spool) reserve(e ident.Enrollment, length int64) bool {
-	if safefile.MkdirAll(s.dir) != nil {
-		return false
-	}
-	most := spoolBytes
-	if free, err := safefile.FreeBytes(s.dir); err == nil {
-		most = min(most, free/2)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.reserved+length > most || s.byOwner[e]+length > ownerSpoolBytes {
-		return false
-	}
-	s.reserved, s.byOwner[e] = s.reserved+length, s.byOwner[e]+length
-	return true
-}
-
-func (s *spool) release(e ident.Enrollment, length int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.reserved, s.byOwner[e] = s.reserved-length, s.byOwner[e]-length; s.byOwner[e] == 0 {
-		delete(s.byOwner, e)
-	}
-}
+// abandonedAfter is how long an upload may go without growing.
+const abandonedAfter = 2 * time.Minute
 
 // An upload is the records of one result that come in several chunks. Whoever takes it out of Intake.uploads must discard it.
 type upload struct {
-	task       ident.Task
-	stub       []byte
-	length     int
-	spool      *spool
-	enrollment ident.Enrollment
-	path       string
+	task   ident.Task
+	stub   []byte
+	length int
+	room   *room
+	path   string
 	// Both of these drop it. They are set before the intake's lock is released.
 	abandon *time.Timer
 	unwatch func() bool
@@ -89,14 +47,29 @@ func (u *upload) discard() {
 	u.abandon.Stop()
 	u.unwatch()
 	_ = os.Remove(u.path) // One that stays goes at the next start.
-	u.spool.release(u.enrollment, int64(u.length))
+	u.room.release()
 }
 
-// append takes what is new of a chunk, unless that would leave a gap. So chunks may be repeated, and come in any order.
+// takes reports whether a chunk has something new, and leaves no gap. So chunks may be repeated, and come in any order.
+// The caller holds the lock.
+func (u *upload) takes(chunk *exchange.Chunk) bool {
+	return !u.discarded && int(chunk.Offset) <= u.written && u.written < chunk.End() && chunk.End() <= u.length
+}
+
+// lengthWith is how many bytes the upload will have once it has been given a chunk.
+func (u *upload) lengthWith(chunk *exchange.Chunk) int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.takes(chunk) {
+		return int64(chunk.End())
+	}
+	return int64(u.written)
+}
+
 func (u *upload) append(chunk *exchange.Chunk) (written int, sum ident.Hash, _ error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if !u.discarded && int(chunk.Offset) <= u.written && u.written < chunk.End() && chunk.End() <= u.length {
+	if u.takes(chunk) {
 		fresh := chunk.Bytes[u.written-int(chunk.Offset):]
 		file, err := os.OpenFile(u.path, os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
@@ -117,7 +90,7 @@ func (u *upload) append(chunk *exchange.Chunk) (written int, sum ident.Hash, _ e
 func (in *Intake) extend(machine ident.Machine, e ident.Enrollment, a *arrival) {
 	a.state = refused
 	u := in.uploadOf(machine, e, a)
-	if u == nil {
+	if u == nil || !u.room.grow(u.lengthWith(a.Chunk)) {
 		return
 	}
 	switch written, sum, err := u.append(a.Chunk); {
@@ -139,7 +112,7 @@ func (in *Intake) current(machine ident.Machine) *upload {
 	return in.uploads[machine]
 }
 
-// uploadOf returns the machine's upload of a report, which replaces any other of its, or nil if there is no room.
+// uploadOf returns the machine's upload of a report, which replaces any other of its, or nil if its enrollment has too many.
 func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival) *upload {
 	u := in.current(machine)
 	if u != nil && u.isOf(a.Report) {
@@ -147,20 +120,17 @@ func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival
 	} else if u != nil {
 		in.drop(machine, u)
 	}
-	if !in.spool.reserve(e, int64(a.length())) {
+	u = &upload{task: a.Task, stub: bytes.Clone(a.Sealed), length: a.length(), path: filepath.Join(in.spool.dir, rand.Text()), sum: sha256.New()}
+	drop := func() { in.drop(machine, u) }
+	if u.room = in.spool.open(e, int64(u.length), drop); u.room == nil {
 		return nil
-	}
-	u = &upload{
-		task: a.Task, stub: bytes.Clone(a.Sealed), length: a.length(),
-		spool: &in.spool, enrollment: e, path: filepath.Join(in.spool.dir, rand.Text()), sum: sha256.New(),
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.uploads[machine] != nil { // Another of its letters has come meanwhile.
-		in.spool.release(e, int64(u.length))
+		u.room.release()
 		return nil
 	}
-	drop := func() { in.drop(machine, u) }
 	in.uploads[machine], u.abandon, u.unwatch = u, time.AfterFunc(abandonedAfter, drop), context.AfterFunc(in.ctx, drop)
 	return u
 }

@@ -1,0 +1,140 @@
+package depot
+
+import (
+	"sync"
+	"time"
+
+	"capline/internal/base/safefile"
+	"capline/internal/proto/ident"
+)
+
+// spoolBytes bounds the uploads on a ledger's disk, and ownerSpoolBytes one enrollment's.
+const spoolBytes, ownerSpoolBytes int64 = 16 << 30, 256 << 20
+
+// A spool is the folder of a ledger's uploads. Nothing in it is synced, or needed after a restart.
+//
+// Half of it is reserved, for whole uploads, which can then end however slow they are and however many others come.
+// Uploads that find no reservation borrow the other half, for the bytes that they have sent, and when that is full the
+// slowest is dropped. So owners who trickle can take the first half, but can keep the second only by outsending all others.
+type spool struct {
+	dir  string
+	most int64
+
+	mu                 sync.Mutex
+	half               int64
+	reserved, borrowed int64
+	borrowers          map[*room]struct{}
+	byOwner            map[ident.Enrollment]int64
+}
+
+func newSpool(dir string) *spool {
+	return &spool{dir: dir, most: spoolBytes, borrowers: map[*room]struct{}{}, byOwner: map[ident.Enrollment]int64{}}
+}
+
+// A room is one upload's part of a spool.
+type room struct {
+	spool      *spool
+	enrollment ident.Enrollment
+	length     int64
+	opened     time.Time
+	// drop ends the upload, and so releases the room. It is called with no lock.
+	drop func()
+
+	// The spool's lock guards these.
+	isReserved, isClosed bool
+	borrowed             int64
+}
+
+// open returns nil if the enrollment's uploads would be too long. It leaves as much of the disk free as uploads may take,
+// since a ledger whose log finds no room stops.
+func (s *spool) open(e ident.Enrollment, length int64, drop func()) *room {
+	if safefile.MkdirAll(s.dir) != nil {
+		return nil
+	}
+	most := s.most
+	if free, err := safefile.FreeBytes(s.dir); err == nil {
+		most = min(most, free/2)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.half = most / 2; length > s.half || s.byOwner[e]+length > ownerSpoolBytes {
+		return nil
+	}
+	s.byOwner[e] += length
+	return &room{spool: s, enrollment: e, length: length, opened: time.Now(), drop: drop}
+}
+
+// grow reports whether the upload may have so many bytes. If not, it has been dropped.
+func (r *room) grow(size int64) bool {
+	evicted, fits := r.take(size)
+	for _, other := range evicted {
+		other.drop()
+	}
+	return fits
+}
+
+func (r *room) take(size int64) (evicted []*room, fits bool) {
+	s := r.spool
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case r.isClosed, r.isReserved, r.borrowed == r.length:
+	case s.reserved+r.length <= s.half:
+		r.borrow(0)
+		s.reserved, r.isReserved = s.reserved+r.length, true
+	default:
+		r.borrow(max(r.borrowed, size))
+		for s.borrowed > s.half && len(s.borrowers) > 0 {
+			slowest := s.slowestBorrower()
+			slowest.close()
+			evicted = append(evicted, slowest)
+		}
+		if r.borrowed == r.length { // It may now wait for the store, and nothing drops it.
+			delete(s.borrowers, r)
+		}
+	}
+	return evicted, !r.isClosed
+}
+
+func (s *spool) slowestBorrower() (slowest *room) {
+	now := time.Now()
+	for r := range s.borrowers {
+		if slowest == nil || r.pace(now) < slowest.pace(now) {
+			slowest = r
+		}
+	}
+	return slowest
+}
+
+// pace is in bytes a second. It allows a second for the first chunk, which had come before the room was opened.
+func (r *room) pace(now time.Time) float64 {
+	return float64(r.borrowed) / (1 + now.Sub(r.opened).Seconds())
+}
+
+func (r *room) borrow(size int64) {
+	s := r.spool
+	s.borrowed, r.borrowed = s.borrowed-r.borrowed+size, size
+	if size > 0 {
+		s.borrowers[r] = struct{}{}
+	} else {
+		delete(s.borrowers, r)
+	}
+}
+
+func (r *room) close() {
+	r.borrow(0)
+	r.isClosed = true
+}
+
+func (r *room) release() {
+	s := r.spool
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.close()
+	if r.isReserved {
+		s.reserved -= r.length
+	}
+	if s.byOwner[r.enrollment] -= r.length; s.byOwner[r.enrollment] == 0 {
+		delete(s.byOwner, r.enrollment)
+	}
+}
