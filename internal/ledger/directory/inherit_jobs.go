@@ -52,6 +52,7 @@ func (s *State) inheritJob(fact *JobFact) {
 	switch {
 	case j.Place.Gone():
 	case fact.Place.Gone():
+		j.Uploading = fact.Uploading
 		s.move(j, Deleting, nil)
 	case fact.Archive == nil, !s.supersedes(fact.Archive, j):
 	case !s.Begun && fact.Archive.Merges > len(s.MergeLog): // as earlier releases' logs ran

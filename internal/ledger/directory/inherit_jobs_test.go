@@ -139,3 +139,18 @@ func BenchmarkUpdate(b *testing.B) {
 		})
 	}
 }
+
+func TestARestoreDoesNotEndADeletionsWaitForPacks(t *testing.T) {
+	for _, uploading := range []bool{false, true} {
+		s := founded(t, 0)
+		beforeJob := snapshotOf(t, s)
+		do(t, s, binding(1, 100))
+		beforeDeletion := snapshotOf(t, s)
+		do(t, s, Command{Delete: &Delete{Job: ident.Job{1}, Registered: true, Uploading: uploading}})
+		for i, backup := range [][]byte{beforeJob, beforeDeletion, snapshotOf(t, s)} {
+			if j, _ := restored(t, backup, s.Facts(0)).Job(ident.Job{1}); j.Place != Deleting || j.Uploading != uploading {
+				t.Errorf("backup %d makes a job with Uploading %t into %+v", i, uploading, j)
+			}
+		}
+	}
+}

@@ -35,6 +35,8 @@ type JobFact struct {
 	Name     string     `json:"name,omitempty"`
 	Place    Place      `json:"place"`
 	Archive  *Archive   `json:"archive,omitempty"`
+	// Uploading is the job's while it is Deleting, so that a restored cluster waits for its last packs too.
+	Uploading bool `json:"uploading,omitempty"`
 	Provenance
 }
 
@@ -107,7 +109,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	}
 	for j := range s.JobsAfter(since) {
 		if since == 0 || j.Noted > since {
-			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive, s.provenance(j)}
+			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive, j.Uploading && j.Place == Deleting, s.provenance(j)}
 			fact.Order.WrappedSecret = nil
 			facts = append(facts, Fact{Job: fact})
 		}
