@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/api"
@@ -60,15 +61,16 @@ func (s *Sweeper) ClaimToOpen(ctx context.Context, id ident.Job) error {
 }
 
 // claimToAbandon returns errClaimed unless no other cluster, or incarnation, has a job or can get it.
-func (s *Sweeper) claimToAbandon(ctx context.Context, id ident.Job) error {
-	if err := s.checkManifestsAreOwn(ctx, id); err != nil {
+// Those that have ended count as this one.
+func (s *Sweeper) claimToAbandon(ctx context.Context, id ident.Job, ended ...ident.Hash) error {
+	if err := s.checkManifestsAreOwn(ctx, id, ended...); err != nil {
 		return err
 	}
 	return s.claim(ctx, id, s.Vault.Incarnation())
 }
 
 // checkManifestsAreOwn finds a job that is on its way to another incarnation, or was opened by a release that made no claims.
-func (s *Sweeper) checkManifestsAreOwn(ctx context.Context, id ident.Job) error {
+func (s *Sweeper) checkManifestsAreOwn(ctx context.Context, id ident.Job, ended ...ident.Hash) error {
 	for info, err := range s.Blobs.List(ctx, pack.Prefix(id)+"/"+string(pack.Manifests)) {
 		if err != nil {
 			return err
@@ -78,7 +80,7 @@ func (s *Sweeper) checkManifestsAreOwn(ctx context.Context, id ident.Job) error 
 			continue
 		}
 		manifest, err := s.LoadManifest(ctx, id, hash)
-		if errors.Is(err, pack.ErrInvalid) || err == nil && manifest.Incarnation != s.Vault.Incarnation() {
+		if errors.Is(err, pack.ErrInvalid) || err == nil && manifest.Incarnation != s.Vault.Incarnation() && !slices.Contains(ended, manifest.Incarnation) {
 			return errClaimed
 		} else if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/kernel"
+	"capline/internal/ledger/clock"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/rpc"
@@ -25,7 +26,7 @@ const (
 
 // uploadNotes is where each ticket leaves an empty blob, named JOB/CUSTOMER/HOUR. The sweep goes by these notes
 // and not by the jobs that it finds in the store, which may be those of another cluster, or of this one before a restore.
-func (s *Sweeper) uploadNotes() string { return "uploads/" + s.Vault.Incarnation().String() + "/" }
+func uploadNotes(incarnation ident.Hash) string { return "uploads/" + incarnation.String() + "/" }
 
 func hourOf(now time.Time) int64 { return now.Truncate(time.Hour).Unix() }
 
@@ -47,7 +48,7 @@ func (s *Sweeper) NoteUpload(ctx context.Context, d *dirlog.Log, customer uint32
 	if _, err := seeHour(ctx, d, now); err != nil {
 		return err
 	}
-	key := fmt.Sprintf("%s%s/%d/%d", s.uploadNotes(), id, customer, hourOf(now))
+	key := fmt.Sprintf("%s%s/%d/%d", uploadNotes(s.Vault.Incarnation()), id, customer, hourOf(now))
 	if err := s.Blobs.Put(ctx, key, strings.NewReader(""), 0); err != nil {
 		return fmt.Errorf("the blob store takes no uploads: %w", err)
 	}
@@ -62,15 +63,25 @@ type uploadNote struct {
 	all []int64
 }
 
-func (s *Sweeper) latestUploadNotes(ctx context.Context) (map[ident.Job]uploadNote, error) {
+func (n uploadNote) age(now clock.Span) time.Duration {
+	return now.Earliest.Sub(time.Unix(n.hour, 0)) - time.Hour
+}
+
+// isGivenUp also has the directory see the present hour.
+func (n uploadNote) isGivenUp(ctx context.Context, d *dirlog.Log, now clock.Span) (bool, error) {
+	calendar, err := seeHour(ctx, d, now.Latest)
+	return err == nil && min(n.age(now), calendar.Since(n.all...)) > abandonAfter, err
+}
+
+func (s *Sweeper) latestUploadNotes(ctx context.Context, incarnation ident.Hash) (map[ident.Job]uploadNote, error) {
 	latest := map[ident.Job]uploadNote{}
-	for info, err := range s.Blobs.List(ctx, s.uploadNotes()) {
+	for info, err := range s.Blobs.List(ctx, uploadNotes(incarnation)) {
 		if err != nil {
 			return nil, err
 		}
 		var id ident.Job
 		var note uploadNote
-		name, rest, _ := strings.Cut(strings.TrimPrefix(info.Key, s.uploadNotes()), "/")
+		name, rest, _ := strings.Cut(strings.TrimPrefix(info.Key, uploadNotes(incarnation)), "/")
 		_, err := fmt.Sscanf(rest, "%d/%d", &note.customer, &note.hour)
 		if err != nil || id.UnmarshalText([]byte(name)) != nil {
 			continue
@@ -101,19 +112,20 @@ func (s *Sweeper) sweepUploadsOnce(ctx context.Context, d *dirlog.Log) error {
 	if err != nil {
 		return err
 	}
-	notes, failures := s.latestUploadNotes(ctx)
+	notes, failures := s.latestUploadNotes(ctx, s.Vault.Incarnation())
+	if failures == nil {
+		failures = s.sweepStranded(ctx, d, now, notes)
+	}
 	for id, note := range notes {
 		var j directory.Job
 		var bound bool
 		d.Inspect(func(state *directory.State) { j, bound = state.Job(id) })
 		_ = s.Room.AllowTicket(d, note.customer, id) // A new leader learns here of the tickets that others gave.
-		age, givenUp := now.Earliest.Sub(time.Unix(note.hour, 0))-time.Hour, false
+		age, givenUp := note.age(now), false
 		if !bound || j.Place == directory.Live { // Otherwise nothing waits, and an idle cluster writes nothing.
-			calendar, err := seeHour(ctx, d, now.Latest)
-			if err != nil {
+			if givenUp, err = note.isGivenUp(ctx, d, now); err != nil {
 				return errors.Join(failures, err)
 			}
-			givenUp = min(age, calendar.Since(note.all...)) > abandonAfter
 		}
 		switch {
 		case bound && age > ticket.Lifetime && j.Place == directory.Live:
@@ -149,7 +161,7 @@ func (s *Sweeper) closeUpload(ctx context.Context, id ident.Job, deleted bool) e
 			return err
 		}
 	}
-	return s.Blobs.DeletePrefix(ctx, s.uploadNotes()+id.String())
+	return s.Blobs.DeletePrefix(ctx, uploadNotes(s.Vault.Incarnation())+id.String())
 }
 
 // abandon touches no blob until the directory has ruled out a submit here, and its claim one anywhere else.

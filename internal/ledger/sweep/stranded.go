@@ -1,0 +1,56 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+
+	"capline/internal/ledger/archive"
+	"capline/internal/ledger/clock"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/ident"
+)
+
+// An upload that a restore interrupted has its notes under an incarnation that sweeps no more. This one cannot tell it
+// from a job that was read and then forgotten, so it removes the documents and the use of data, and never the list.
+
+// sweepStranded leaves alone the jobs with notes of this incarnation's own, which are swept by those.
+func (s *Sweeper) sweepStranded(ctx context.Context, d *dirlog.Log, now clock.Span, own map[ident.Job]uploadNote) (failures error) {
+	var ended []ident.Hash
+	d.Inspect(func(state *directory.State) {
+		if !state.AwaitsRegister() {
+			ended = state.SupersededIncarnations()
+		}
+	})
+	for _, incarnation := range ended {
+		notes, err := s.latestUploadNotes(ctx, incarnation)
+		failures = errors.Join(failures, err)
+		for id, note := range notes {
+			_, isOwn := own[id]
+			d.Inspect(func(state *directory.State) { isOwn = isOwn || state.Knows(id) })
+			givenUp, err := note.isGivenUp(ctx, d, now)
+			if givenUp && !isOwn {
+				err = s.removeStranded(ctx, id, ended)
+			}
+			if err == nil && (givenUp || isOwn) {
+				err = s.Blobs.DeletePrefix(ctx, uploadNotes(incarnation)+id.String())
+			}
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
+}
+
+// removeStranded spares a job that has gone to another cluster, or has an archive, which a better backup would bring back.
+func (s *Sweeper) removeStranded(ctx context.Context, id ident.Job, ended []ident.Hash) error {
+	for _, err := range s.Blobs.List(ctx, archive.Prefix(id)) {
+		return err
+	}
+	if err := s.claimToAbandon(ctx, id, ended...); errors.Is(err, errClaimed) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.Logger.Info("removing an upload that a restore interrupted", "job", id)
+	return s.removeUpload(ctx, id)
+}
