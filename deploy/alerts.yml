@@ -126,7 +126,7 @@ groups:
           <= max by (id) (max_over_time(capline_ledger_job_groups_over_cap[1h] offset 4h)))) > 0
         labels: {severity: critical}
         annotations:
-          summary: A merge has shown that an owner read more of a job than its cap
+          summary: A merge has shown that an owner read more of a job than its cap, or a job that shuts it out
           action: Find the job in `capline jobs --operator`, and tell its customer to run `capline status JOB --exposed`.
       - alert: CaplineJobUnreadable
         expr: max(capline_ledger_jobs{condition="unread"}) > 0

@@ -18,8 +18,9 @@ import (
 )
 
 func (a *app) ownersCommand() *cobra.Command {
-	cmd := a.accountsCommand(api.Owner, "alice", "List, suspend, revoke and merge the owners of volunteer machines")
+	cmd := a.accountsCommand(api.Owner, "alice", "List, suspend, revoke, tag and merge the owners of volunteer machines")
 	cmd.AddCommand(a.mergeCommand(), a.mergesCommand(), a.hintsCommand(), a.reissueOwnersCommand())
+	cmd.AddCommand(a.tagCommands()...)
 	return cmd
 }
 
@@ -73,9 +74,9 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 		case len(accounts) == 0:
 			p.linef("There are no %ss yet. Add one with `capline invite --role %[1]s NAME`.", role)
 		case role == api.Owner:
-			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "RESULTS", "PRESENCE", "MERGED INTO")
+			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "RESULTS", "PRESENCE", "MERGED INTO", "TAGS")
 			for _, o := range accounts {
-				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), o.Presence, o.MergedInto)
+				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), o.Presence, o.MergedInto, o.Tags)
 			}
 		case role == api.Customer:
 			p.row("NAME", "STANDING", "LEDGER MEMORY", "STORED")

@@ -13,7 +13,7 @@ func (a *app) sections() []section {
 	return []section{
 		{"Try it", []*cobra.Command{a.demoCommand(), a.drillCommand(), a.upCommand()}},
 		{"Customers", []*cobra.Command{
-			a.loginCommand(), a.tryCommand(), a.planCommand(), a.submitCommand(), a.rerunCommand(), a.jobsCommand(), a.statusCommand(),
+			a.loginCommand(), a.tryCommand(), a.readersCommand(), a.planCommand(), a.submitCommand(), a.rerunCommand(), a.jobsCommand(), a.statusCommand(),
 			a.resultsCommand(), a.finishCommand(), a.auditCommand(), a.givenCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
 		}},
 		{"Volunteers", []*cobra.Command{a.workerCommand()}},

@@ -69,6 +69,9 @@ func (r statusReport) print(p *page) {
 		p.row("Pace", pace)
 	}
 	p.row("Cap", capText(t))
+	if !t.Readers.IsZero() {
+		p.row("Readers", jobtext.Readers(r.JobStatus))
+	}
 	p.row("Limit", r.limitText())
 	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all%s",
 		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read"), jobtext.OverRuns(r.JobStatus)))
@@ -138,9 +141,13 @@ func (r statusReport) printOverrun(p *page, overrun job.Overrun) {
 		names[i] = cmp.Or(r.Names[e], fmt.Sprint("enrollment ", e))
 	}
 	p.linef("")
-	p.linef("OVER THE CAP: %s are one owner, who has read %s where the cap is %s.",
-		strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.CapInForce()))
-	if r.CapInForce() < r.Terms.Cap {
+	if overrun.Forbidden {
+		p.linef("FORBIDDEN READER: %s are one owner, who is excluded or lacks a required tag, and has read %s.", strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"))
+	} else {
+		p.linef("OVER THE CAP: %s are one owner, who has read %s where the cap is %s.",
+			strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.CapInForce()))
+	}
+	if r.CapInForce() < r.Terms.Cap && !overrun.Forbidden {
 		p.linef("That is its share of the %s that had arrived when the job ended.", words.Count(r.Stored, "group"))
 	}
 	if overrun.Acknowledged {

@@ -13,6 +13,7 @@ import (
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // An invitation is a new account, as invite prints it.
@@ -25,9 +26,9 @@ type invitation struct {
 
 func (a *app) inviteCommand() *cobra.Command {
 	var (
-		role  string
-		names nameFlags
-		addrs []string
+		role        string
+		names       nameFlags
+		addrs, tags []string
 	)
 	cmd := &cobra.Command{
 		Use:   "invite NAME...",
@@ -44,21 +45,27 @@ they have. If two invitations turn out to be one owner, use "capline owners merg
 			if !api.Role(role).Valid() {
 				return usageErrorf("--role must be owner, customer, operator or placer, not %q", role)
 			}
+			if _, err := job.TagsOf(tags...); err != nil {
+				return usageErrorf("%w", err)
+			} else if len(tags) > 0 && api.Role(role) != api.Owner {
+				return usageErrorf("--tag is only for owners")
+			}
 			all, err := names.read(args)
 			if err != nil {
 				return err
 			}
-			return a.invite(cmd.Context(), api.Role(role), all, addrs)
+			return a.invite(cmd.Context(), api.Role(role), all, addrs, tags)
 		},
 	}
 	cmd.Flags().StringVar(&role, "role", string(api.Owner), "owner, customer, operator or placer")
 	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the token, if not those in your own (repeatable)")
+	cmd.Flags().StringArrayVar(&tags, "tag", nil, "give the owners this `tag`, which jobs can require (repeatable)")
 	names.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) error {
+func (a *app) invite(ctx context.Context, role api.Role, names, addrs, tags []string) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
@@ -80,7 +87,13 @@ func (a *app) invite(ctx context.Context, role api.Role, names, addrs []string) 
 	if code := api.CodeOf(err); err != nil && len(made) > 0 && (code == "" || code == api.Unavailable) {
 		a.notef("These accounts may have been made. Keep the tokens, and see with `capline %ss list` which were.", role)
 	}
-	return errors.Join(err, a.showInvitations(role, made, len(names), addrs))
+	if err = errors.Join(err, a.showInvitations(role, made, len(names), addrs)); err != nil || len(tags) == 0 {
+		return err
+	}
+	if _, err := c.SetTags(ctx, api.TagsRequest{Names: names, Give: tags}); err != nil {
+		return fmt.Errorf("the owners are invited, and may lack their tags, which `capline owners tag` gives: %w", err)
+	}
+	return nil
 }
 
 func (a *app) showInvitations(role api.Role, made []api.Invitation, asked int, addrs []string) error {

@@ -140,6 +140,8 @@ func (m *matterAudit) conclude(overCap bool) {
 		return
 	}
 	switch m.Conclusion = "VERIFIED. The cluster followed every rule."; {
+	case overCap && !slices.ContainsFunc(m.Audits, auditResult.passesCap):
+		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that AN OWNER WHO MAY NOT READ A JOB WAS GIVEN PART OF IT."
 	case overCap:
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that A CAP WAS EXCEEDED."
 	case m.Verdict == audit.Qualified:

@@ -23,6 +23,7 @@ func (a *app) mergeCommand() *cobra.Command {
 
 In every job, their exposure becomes the union of what they have read. A job in which that is over the cap is held,
 and its customer is told. Work on which they checked each other is checked again.
+The owner is excluded from a job if any of them is, and has a tag only if all do. What it has read of such a job is reported too.
 The merge is pending until every shard has applied it and the blob store has it, and is then acknowledged.`,
 		Example: `  capline owners merge alice alice-lab --dry-run
   capline owners merge alice alice-lab`,
@@ -99,6 +100,9 @@ func printMergePreview(p *page, reply api.MergeReply) {
 			outcome = "OVER THE CAP: the job would be held"
 		case e.CapSoFar != nil && e.Exposure > *e.CapSoFar:
 			outcome = "OVER THE CAP if the upload goes no further: its share of what has arrived is " + words.Number(*e.CapSoFar)
+		}
+		if e.Forbidden && e.Problem == "" {
+			outcome = "FORBIDDEN READER: excluded or without a tag, which is reported to the customer; " + outcome
 		}
 		p.row(words.ShortID(e.Job), e.Customer, e.State, words.Number(e.Exposure), words.Number(e.Cap), words.Number(e.Dependent), outcome)
 	}

@@ -9,12 +9,13 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/customer/results"
+	"capline/internal/proto/job"
 )
 
 // judge turns a job's findings and the tally of its rows into every command's exit code. partial excuses missing rows, and no others.
 func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 	if len(status.Overruns) > 0 {
-		return overCap(status.ID)
+		return overCap(status)
 	}
 	problems := lacking.Missing + lacking.Failed + lacking.Doubted
 	if problems == 0 || partial && problems == lacking.Missing {
@@ -64,7 +65,7 @@ func outcome(status client.JobStatus) error {
 	case status.State == client.Held:
 		return exitErrorf(exitHeld, "the job is held: %s", status.Reason)
 	case len(status.Overruns) > 0:
-		return overCap(status.ID)
+		return overCap(status)
 	case status.State == client.Cancelled:
 		return cancelled(status)
 	case status.Failed > 0:
@@ -80,11 +81,18 @@ func outcome(status client.JobStatus) error {
 func cancelled(status client.JobStatus) error {
 	text := fmt.Sprintf("the job was cancelled; `capline results %s --partial` gives what it had", words.ShortID(status.ID))
 	if len(status.Overruns) > 0 {
-		text += ". Also, " + overCap(status.ID).Error()
+		text += ". Also, " + overCap(status).Error()
 	}
 	return exitErrorf(exitIncomplete, "%s", text)
 }
 
-func overCap(id client.JobID) error {
-	return exitErrorf(exitOverCap, "a merge has shown that an owner read more than the cap: `capline status %s --exposed` lists the documents", words.ShortID(id))
+func overCap(status client.JobStatus) error {
+	return exitErrorf(exitOverCap, "a merge has shown that %s: `capline status %s --exposed` lists the documents", breachOf(status.Overruns), words.ShortID(status.ID))
+}
+
+func breachOf(overruns []job.Overrun) string {
+	if len(job.OverCap(overruns)) > 0 {
+		return "an owner read more than the cap"
+	}
+	return "an owner has read who is excluded or lacks a required tag"
 }

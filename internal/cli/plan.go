@@ -53,8 +53,14 @@ func (a *app) planCommand() *cobra.Command {
 			if (len(args) == 1) == cmd.Flags().Changed("groups") {
 				return usageErrorf("give either a PATH or --groups")
 			}
+			if cmd.Flags().Changed("owners") && flags.readers.given() {
+				return usageErrorf("--owners counts those who may read, and asks no cluster: leave it out, or else --require and --exclude")
+			}
 			shape, err := flags.shape(cmd.Context())
 			if err != nil {
+				return err
+			}
+			if shape.Options.Readers, err = a.readers(cmd.Context(), flags.readers); err != nil {
 				return err
 			}
 			var arranged *submit.Arrangement
@@ -197,6 +203,9 @@ func (r planReport) printVerdict(p *page) {
 }
 
 func printLending(p *page, l job.Lending) {
+	if l.OwnersShutOut > 0 {
+		p.linef("That leaves out %s whom the job excludes, or who lack a tag that it requires. The operator gives tags.", words.Count(l.OwnersShutOut, "owner"))
+	}
 	if l.OwnersTooSmall > 0 {
 		p.linef("That leaves out %s whose machines lend too little memory for the function and a group.", words.Count(l.OwnersTooSmall, "owner"))
 	}

@@ -19,6 +19,7 @@ type rerunFlags struct {
 	options                    submit.RerunOptions
 	run                        functionFlags
 	builtIn, noCombine, dryRun bool
+	readers                    readersFlags
 	wait                       waitFlag
 	given                      func(flag string) bool
 }
@@ -33,6 +34,7 @@ It prints the rerun's ID. Documents have one run at a time. The same command aga
 
 The function and the terms are JOB's, but for those that you give. With --failed, only the groups that lack a sound
 label are run, and the rerun's results include JOB's for the rest.
+It keeps every --require and --exclude of the runs before it, and takes further ones.
 ` + jobHelp,
 		Example: `  capline rerun mail --function second.wasm --name mail-2 --wait
   capline rerun mail --params better-prompt.json
@@ -46,6 +48,9 @@ label are run, and the rerun's results include JOB's for the rest.
 				return err
 			}
 			flags.given = cmd.Flags().Changed
+			if flags.options.Readers, err = a.readers(cmd.Context(), flags.readers); err != nil {
+				return err
+			}
 			if flags.dryRun {
 				return a.planRerun(cmd.Context(), c, id, flags)
 			}
@@ -70,6 +75,7 @@ label are run, and the rerun's results include JOB's for the rest.
 	flags.wait.addTo(cmd, "wait", "", "follow the job until it ends or needs your decision")
 	set.BoolVar(&flags.dryRun, "dry-run", false, "only say whether the owners have room for it")
 	flags.run.addTo(cmd)
+	flags.readers.addTo(cmd)
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	cmd.MarkFlagsMutuallyExclusive("function", "built-in", "model")
 	cmd.MarkFlagsMutuallyExclusive("params", "built-in")
@@ -102,6 +108,9 @@ func (a *app) rerun(ctx context.Context, c *client.Client, id client.JobID, flag
 		a.notef("This is job %s already, so nothing more is run.", words.ShortID(rerun.Job.ID()))
 	default:
 		a.notef("This is run %d of these documents. Over all of them the cap is %s.", rerun.Status.Rerun.Earlier+1, capText(rerun.Status.Terms))
+		if flags.readers.given() {
+			a.notef("Owners whom only this run keeps out may have read part of an earlier one, which `capline given` shows.")
+		}
 		a.notef("The rerun's secret is in %s\nBack that folder up, with those of the earlier runs.", rerun.Job.Dir())
 	}
 	return submitReport{JobStatus: rerun.Status, Folder: rerun.Job.Dir(), Existing: rerun.Existing}, nil

@@ -109,9 +109,10 @@ func (t *treatment) Set(text string) error {
 
 // jobFlags say what a job is made of and how it is run. The commands plan and submit share them.
 type jobFlags struct {
-	input inputFlags
-	terms termsFlags
-	large submit.Treatment
+	input   inputFlags
+	terms   termsFlags
+	large   submit.Treatment
+	readers readersFlags
 	// sendCopiesOf has the IDs of kept documents whose texts are no secret.
 	sendCopiesOf []string
 	// groupSizeGiven reports whether the user chose the size of groups.
@@ -121,6 +122,7 @@ type jobFlags struct {
 func (f *jobFlags) addTo(cmd *cobra.Command) {
 	f.input.addTo(cmd)
 	f.terms.addTo(cmd)
+	f.readers.addTo(cmd)
 	cmd.Flags().Var((*treatment)(&f.large), "large-families", "for a family that alone is over the cap's share of the documents: split, local (run it on this machine) or accept")
 	cmd.Flags().StringArrayVar(&f.sendCopiesOf, "send-copies-of", nil, "send the copies of the kept document with this `ID`, such as a placeholder; may be repeated")
 	f.input.options.SplitOversized = true // arrange refuses such a family with the other large ones.

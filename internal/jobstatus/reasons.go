@@ -15,7 +15,9 @@ const stillAfter = 5 * time.Second
 
 func finding(s *job.Status) (job.Hold, string) {
 	for _, overrun := range s.Overruns {
-		if !overrun.Acknowledged {
+		if !overrun.Acknowledged && overrun.Forbidden {
+			return job.HoldOverrun, fmt.Sprintf("a merge showed that an owner who is excluded, or lacks a required tag, has read %d groups; cancel the job, or resume it without that owner", len(overrun.Groups))
+		} else if !overrun.Acknowledged {
 			return job.HoldOverrun, fmt.Sprintf("a merge showed that one owner has read %d groups, which is over the cap of %d; cancel the job, or resume it without that owner",
 				len(overrun.Groups), s.Terms.Cap)
 		}
@@ -53,7 +55,18 @@ func whyHeld(j *kernel.Job, p *job.Progress) (reason string, ownersMissing int) 
 	if p.Recalled > 0 && !p.Shortage.Hopeless {
 		reason = fmt.Sprintf("%d tasks wait for owners who have read them and are away; without those ", p.Recalled) + reason
 	}
-	return reason, max(p.Shortage.Missing, p.Shortage.MissingAtThatRate)
+	return reason + whoCounts(j.Order().Terms.Readers), max(p.Shortage.Missing, p.Shortage.MissingAtThatRate)
+}
+
+// whoCounts ends the reason of a hold for owners.
+func whoCounts(readers job.Readers) (text string) {
+	if readers.Require != "" {
+		text = fmt.Sprintf("; only owners who are tagged %v count, and the job goes on once the operator has tagged enough", readers.Require)
+	}
+	if n := readers.Exclude.Len(); n > 0 {
+		text += fmt.Sprintf("; the %d whom the job excludes do not count", n)
+	}
+	return text
 }
 
 func shortage(j *kernel.Job, s *job.Shortage) (reason string) {

@@ -29,12 +29,14 @@ func (c *ChargeReader) Next(part []byte, skip func(group uint32, readers []ident
 }
 
 // GivenTo lists, in order, the groups that any of the enrollments, which are in order, was given keys to, in this run or an earlier one.
-func (j *Job) GivenTo(enrollments []ident.Enrollment) (groups []uint32) {
+func (j *Job) GivenTo(enrollments []ident.Enrollment) []uint32 { return j.givenTo(enrollments, true) }
+
+func (j *Job) givenTo(enrollments []ident.Enrollment, inEarlierRuns bool) (groups []uint32) {
 	for _, page := range j.attempts.Pages() {
 		for i := range page {
 			a := &page[i]
 			switch _, theirs := slices.BinarySearch(enrollments, a.enrollment()); {
-			case !theirs:
+			case !theirs, a.state() == inherited && !inEarlierRuns:
 			case a.task.IsCombine():
 				groups = append(groups, j.Inputs(a.task)...)
 			default:

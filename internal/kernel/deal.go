@@ -9,7 +9,7 @@ import (
 // Drawing, checking the limit and charging are this one step, so nothing can come between them.
 func (j *Job) draw(e ident.Enrollment) (ident.Task, bool) {
 	owner := j.owner(e)
-	if j.Cards() == 0 || j.overCap(owner) || j.Room(owner) == 0 {
+	if j.Cards() == 0 || j.shutOut(owner) || j.Room(owner) == 0 {
 		return 0, false
 	}
 	id, ok := j.fresh.Draw(func(id ident.Task) bool {
@@ -87,23 +87,23 @@ func (j *Job) handOver(e ident.Enrollment, id ident.Task) bool {
 // Awaits reports whether the enrollment's owner has paid for a task that needs work, and has yet to answer.
 func (j *Job) Awaits(e ident.Enrollment, id ident.Task) bool {
 	owner := j.owner(e)
-	if !j.needsWork(id) || j.overCap(owner) {
+	if !j.needsWork(id) || j.shutOut(owner) {
 		return false
 	}
 	_, found := j.openAttempt(owner, id)
 	return found
 }
 
-// hears reports whether the enrollment's owner may hold a task's keys: it has paid, has its vote, and is not over the cap.
+// hears reports whether the enrollment's owner may hold a task's keys: it has paid, has its vote, and is not shut out.
 func (j *Job) hears(e ident.Enrollment, id ident.Task) bool {
 	_, votes := j.votingAttempt(e, id)
-	return votes && !j.overCap(e)
+	return votes && !j.shutOut(e)
 }
 
 // MayDraw reports whether the enrollment's owner could be dealt a card of a task, if there were one.
 func (j *Job) MayDraw(e ident.Enrollment, id ident.Task) bool {
 	owner := j.owner(e)
-	if !j.needsWork(id) || j.overCap(owner) {
+	if !j.needsWork(id) || j.shutOut(owner) {
 		return false
 	}
 	_, may := j.price(owner, id)
@@ -136,5 +136,8 @@ func (j *Job) Room(e ident.Enrollment) uint32 {
 // Exposure is how many distinct groups the enrollment's owner has been given keys to.
 func (j *Job) Exposure(e ident.Enrollment) uint32 { return j.accounts.Get(j.owner(e)) }
 
-// overCap owners, whom only a merge can make, get no key again, not even one that they had.
+// shutOut owners get no key, not even one that they had.
+func (j *Job) shutOut(e ident.Enrollment) bool { return j.overCap(e) || !j.Admits(e) }
+
+// overCap owners, whom only a merge can make, are so for good.
 func (j *Job) overCap(owner ident.Enrollment) bool { return j.Exposure(owner) > j.terms().Cap }

@@ -47,12 +47,12 @@ type Entry []byte
 // NewEntry starts, in buf, a list that can go in the log.
 func NewEntry(buf []byte) Entry { return append(buf[:0], EntryVersion) }
 
-// Follow applies news from the directory: bars, merges, and jobs to open and drop.
+// Follow applies news from the directory: bars, tags, merges, and jobs to open and drop.
 func (e Entry) Follow(update *feed.Update) Entry {
 	return codec.AppendBytes(append(e, opFollow), must.Get(json.Marshal(update)))
 }
 
-// CancelAll ends every running job, which is how a restored shard starts.
+// CancelAll ends every running job, which is how a restored shard starts. It forgets all tags, which the restored directory gives anew.
 func (e Entry) CancelAll(reason string) Entry {
 	return codec.AppendBytes(append(e, opCancelAll), []byte(reason))
 }
@@ -111,7 +111,7 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 			for _, j := range k.jobs {
 				j.cancel(reason)
 			}
-			k.rolledBack = false
+			k.rolledBack, k.tags = false, nil
 		case opConfront:
 			lost := k.Lacks(codec.Uint[ident.Machine](&r), codec.Uint[ident.Enrollment](&r), codec.Uint[uint64](&r))
 			k.rolledBack = k.rolledBack || lost

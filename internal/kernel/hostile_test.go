@@ -12,13 +12,14 @@ import (
 	"capline/internal/customer/audit"
 	"capline/internal/kernel"
 	"capline/internal/lab/hostile"
+	"capline/internal/proto/job"
 )
 
 const defaultSeeds = 300
 
 var seeds = flag.Uint64("seeds", defaultSeeds, "how many histories the hostile policy plays")
 
-// The rig panics if the cap, the one result or independence is broken, if a job cannot be finished, or if two replicas differ.
+// The rig panics if the cap, who may read, the one result or independence is broken, if a job cannot be finished, or if two replicas differ.
 func TestAHostilePolicyBreaksNoPromiseAndPassesTheAudit(t *testing.T) {
 	// Each worker takes seeds in turn, so that the first failure ends the test.
 	workers := uint64(runtime.GOMAXPROCS(0))
@@ -27,10 +28,12 @@ func TestAHostilePolicyBreaksNoPromiseAndPassesTheAudit(t *testing.T) {
 		wait.Go(func() {
 			for seed := worker; seed < *seeds && !t.Failed(); seed += workers {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					rig := hostile.New(seed)
-					hostile.Play(rig)
-					for _, run := range rig.Runs {
-						checkAudit(t, rig, run)
+					for _, play := range []func(*hostile.Rig){hostile.Play, hostile.PlayWithReaders} {
+						rig := hostile.New(seed)
+						play(rig)
+						for _, run := range rig.Runs {
+							checkAudit(t, rig, run)
+						}
 					}
 				})
 			}
@@ -49,8 +52,10 @@ func bundleOf(rig *hostile.Rig, run *hostile.Run) *audit.Bundle {
 // checkAudit demands that the audit, from the transcripts alone, names exactly the groups that each owner was sent.
 func checkAudit(t *testing.T, rig *hostile.Rig, run *hostile.Run) {
 	var known audit.Known
+	overruns := len(run.Job.Overruns())
 	for before := run.Before; before != nil; before = before.Before {
 		known.Runs = slices.Insert(known.Runs, 0, bundleOf(rig, before))
+		overruns += len(job.Forbidden(before.Job.Overruns()))
 	}
 	report, err := audit.Verify(t.Context(), bundleOf(rig, run), known)
 	if err != nil || report.Verdict == audit.Failed {
@@ -58,7 +63,7 @@ func checkAudit(t *testing.T, rig *hostile.Rig, run *hostile.Run) {
 	}
 	counts := run.Job.Counts()
 	ledger := fmt.Sprint(counts.Grants, counts.Reads, counts.Accepted, counts.Faulty, counts.CombinesAccepted, counts.Stored, run.Job.Limit(),
-		len(run.Job.Overruns()), run.Job.Doubted(kernel.Rechecking), run.Job.Doubted(kernel.Disputed))
+		overruns, run.Job.Doubted(kernel.Rechecking), run.Job.Doubted(kernel.Disputed))
 	recount := fmt.Sprint(report.Draws, report.Reads, report.Accepted, report.Faulty, report.CombinesAccepted, report.Stored, report.Limit,
 		len(report.Overruns), slices.Sorted(slices.Values(report.Dependent)), slices.Sorted(slices.Values(report.Disputed)))
 	if ledger != recount {

@@ -4,7 +4,7 @@
 // when, and to which machine is decided by a policy outside the log. The policy is handed only what is in policy.go: a [View]
 // that it cannot change, and [Commands] and offers, of which one that is stale or illegal does nothing. The directory's news,
 // machines' reports and the customer's answers are written by other code, and the kernel takes those to be what was said.
-// So a policy that is wrong, or hostile, cannot pass the cap, change a result or let an owner check itself.
+// So a policy that is wrong, or hostile, cannot pass the cap, let in an owner who is shut out, change a result or let an owner check itself.
 // It can waste time and budget, give tasks up, and steer placement, all of it in the transcript.
 //
 // The argument, with the place where each step is kept. Those that are marked * also assert it, by [invariant].
@@ -17,6 +17,10 @@
 // account is a recount from the attempts, as after a merge; an owner who is then over the cap gets no Grant again.
 // [Kernel.follow] skips no merge. A Grant exists only in the outcome of a committed entry, so its charge is durable.
 // Should the log go back in time even so, a machine that remembers more stops the shard by [Entry.Confront].
+//
+// Who may read. [Kernel.grant]* makes no Grant for an owner whom [Job.Admits] refuses, whether the task is a group or a combine,
+// new or held already, and a job's parameters leave only with a Grant. That test goes by the job's order, which no command changes,
+// and by the merges and tags that the shard has now. If a merge shows that such an owner has read, [Job.checkReaders] makes it a finding.
 //
 // One result. Only [Job.accept]* stores a result, and only for a task that is open. [Job.setVerdict]* never leads back to open.
 // A large result is stored as a stub, whose digest pins its records, and [Job.accept]* takes it only with their location.
@@ -45,6 +49,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A Kernel is one shard. The zero value has no jobs. It must not be copied once it has any.
@@ -52,8 +57,9 @@ type Kernel struct {
 	// version is how far the shard has followed the directory.
 	version uint64
 	roster  roster.Roster
-	// barred is indexed by enrollment, and machines by machine.
+	// barred and tags are indexed by enrollment, and machines by machine.
 	barred   []bool
+	tags     []job.Tags
 	machines []machine
 	// rolledBack: see rollback.go.
 	rolledBack bool
@@ -78,7 +84,7 @@ func (k *Kernel) follow(update *feed.Update) {
 	if update.From > k.version || update.To < k.version || update.FirstMerge < 0 || update.FirstMerge > k.MergeCount() {
 		return
 	}
-	// Bars too many for one entry come ahead in parts, which leave the version as it is.
+	// Bars and tags too many for one entry come ahead in parts, which leave the version as it is.
 	for _, e := range update.Enrollments {
 		k.barred = roster.Grow(k.barred, e.ID)
 		k.barred[e.ID] = e.Barred
@@ -86,6 +92,7 @@ func (k *Kernel) follow(update *feed.Update) {
 	for _, m := range update.Machines {
 		k.machine(m.ID).barred = m.Barred
 	}
+	k.retag(update.Tags)
 	if update.To == k.version {
 		return
 	}
@@ -93,8 +100,9 @@ func (k *Kernel) follow(update *feed.Update) {
 	for i, merge := range update.Merges {
 		if update.FirstMerge+i == len(k.roster.Merges()) {
 			k.roster.Merge(merge)
+			tags := update.MergeTags.Of(merge)
 			for _, j := range k.jobs {
-				j.applyMerge()
+				j.applyMerge(tags)
 			}
 		}
 	}

@@ -28,6 +28,10 @@ func (j *Job) list(enrollments []ident.Enrollment) {
 	if j.ended != 0 || len(enrollments) == 0 || !slices.IsSorted(enrollments) || enrollments[0] == 0 || slices.Max(enrollments) > ident.MaxEnrollment {
 		return
 	}
+	j.setList(j.admitted(enrollments))
+}
+
+func (j *Job) setList(enrollments []ident.Enrollment) {
 	j.recordList(transcript.List, enrollments)
 	j.listed.Resize(len(enrollments))
 	j.listed.Refill(enrollments)

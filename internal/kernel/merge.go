@@ -11,7 +11,7 @@ import (
 
 // applyMerge follows the shard's newest merge. What was read cannot be unread, so the owner's account becomes the union
 // of its parts, and work on which they checked each other is judged again. An ended job only reports that.
-func (j *Job) applyMerge() {
+func (j *Job) applyMerge(tags job.Tags) {
 	merge := j.shard.roster.Merges()[j.merges]
 	j.recordMerge(merge)
 	j.refillDrums()
@@ -30,6 +30,7 @@ func (j *Job) applyMerge() {
 			j.voidDependent(members[0], id)
 		}
 	}
+	j.checkReaders(members, tags)
 	if j.ended != 0 {
 		j.transcript.CloseRecord()
 	}
@@ -55,11 +56,11 @@ func (j *Job) recordList(kind transcript.Kind, enrollments []ident.Enrollment) {
 
 // CatchUp applies to a loaded archive those of the directory's merges that are news to it.
 // It goes by what they say, since after a restore the directory may lack some of the job's, or have them in another order.
-func (j *Job) CatchUp(merges []roster.Merge) {
+func (j *Job) CatchUp(merges []roster.Merge, tags job.MergeTags) {
 	for _, merge := range merges {
 		if !j.shard.roster.Implies(merge) {
 			j.shard.roster.Merge(merge)
-			j.applyMerge()
+			j.applyMerge(tags.Of(merge))
 		}
 	}
 }
@@ -157,15 +158,17 @@ func (j *Job) prompted(id ident.Task, theirs func(ident.Enrollment) bool) (place
 	return places
 }
 
-// checkOverrun replaces the overruns of the owner's parts. It is a finding unless one of them was acknowledged with as many groups.
 func (j *Job) checkOverrun(members []ident.Enrollment, groups []uint32) {
-	overrun := job.Overrun{Owner: members[0], Enrollments: members, Groups: groups}
-	if !j.overCap(overrun.Owner) {
-		return
+	if j.overCap(members[0]) {
+		j.addOverrun(transcript.Overrun, job.Overrun{Owner: members[0], Enrollments: members, Groups: groups})
 	}
+}
+
+// addOverrun replaces those of its kind of the owner's parts. It is a finding unless one of them was acknowledged with as many groups.
+func (j *Job) addOverrun(kind transcript.Kind, overrun job.Overrun) {
 	j.overruns = slices.DeleteFunc(j.overruns, func(earlier job.Overrun) bool {
-		part := j.owner(earlier.Owner) == overrun.Owner
-		if part && earlier.Acknowledged && len(earlier.Groups) == len(groups) {
+		part := j.owner(earlier.Owner) == overrun.Owner && earlier.Forbidden == overrun.Forbidden
+		if part && earlier.Acknowledged && len(earlier.Groups) == len(overrun.Groups) {
 			overrun.Acknowledged = true
 		}
 		return part
@@ -173,7 +176,7 @@ func (j *Job) checkOverrun(members []ident.Enrollment, groups []uint32) {
 	if j.overruns = append(j.overruns, overrun); !overrun.Acknowledged {
 		j.findings++
 	}
-	j.recordAttempt(transcript.Overrun, overrun.Owner, 0, uint32(len(groups)))
+	j.recordAttempt(kind, overrun.Owner, 0, uint32(len(overrun.Groups)))
 }
 
 // voidDependent leaves the owner its best attempt at a task, the oldest of equals, or none at a combine over groups that it has read,

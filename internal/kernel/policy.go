@@ -24,6 +24,7 @@ type shardReader interface {
 	Owner(ident.Enrollment) ident.Enrollment
 	Merged(ident.Enrollment) bool
 	Barred(ident.Enrollment) bool
+	HasTags(ident.Enrollment, job.Tags) bool
 	Machines() int
 	Seq(ident.Machine) (seq uint64, barred bool)
 }
@@ -69,7 +70,7 @@ type jobReader interface {
 	Overruns() []job.Overrun
 	Exposures() iter.Seq[job.Exposure]
 	Exposure(ident.Enrollment) uint32
-	Room(ident.Enrollment) uint32
+	Admits(ident.Enrollment) bool
 	Limit() uint32
 	Verdict(ident.Task) Verdict
 	Standing(ident.Task) Standing
@@ -92,6 +93,14 @@ func (v JobView) Order() job.Order {
 		order.Rerun = new(*order.Rerun)
 	}
 	return order
+}
+
+// Room is none for an owner who may not read the job.
+func (v JobView) Room(e ident.Enrollment) uint32 {
+	if !v.j.Admits(e) {
+		return 0
+	}
+	return v.j.Room(e)
 }
 
 // Counts sums the job up.
@@ -120,7 +129,7 @@ func (v JobView) HasTicket(e ident.Enrollment) bool { return v.j.tickets.Has(e) 
 // Entrants counts the holders of tickets who have so much room.
 func (v JobView) Entrants(leastRoom uint32) (n int) {
 	for _, e := range v.j.tickets.Tickets() {
-		if v.j.Room(e) >= leastRoom {
+		if v.Room(e) >= leastRoom {
 			n++
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	ArchiveHeader  = "capline job 3\n"
 )
 
-// snapshotVersion ends the SnapshotHeader. Version 2 lacks the verdict on a rollback.
+// snapshotVersion ends the SnapshotHeader. Version 2 lacks the verdict on a rollback, and the tags.
 const snapshotVersion uint8 = 3
 
 // Snapshot captures the shard, and returns the function that writes it while later entries apply.
@@ -36,7 +36,7 @@ func (k *Kernel) Restore(r io.Reader) error {
 func (j *Job) Snapshot() func(io.Writer) error { return image.Capture(ArchiveHeader, j.visit) }
 
 // LoadArchive reads an ended job. merges is the directory's whole list, and the job applies those that it has not seen.
-func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
+func LoadArchive(r io.Reader, merges []roster.Merge, tags job.MergeTags) (*Job, error) {
 	j := &Job{shard: new(Kernel)}
 	err := image.Load(r, ArchiveHeader, func(im *image.Image) {
 		j.visit(im)
@@ -45,7 +45,7 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	j.CatchUp(merges)
+	j.CatchUp(merges, tags)
 	return j, nil
 }
 
@@ -54,6 +54,7 @@ func (k *Kernel) visit(im *image.Image) {
 	image.Version(im, &format, snapshotVersion)
 	if im.Check(format >= 2) && format >= 3 {
 		image.Bools(im, &k.rolledBack)
+		image.Table(im, &k.tags, visitTags)
 	}
 	image.Int(im, &k.version)
 	image.Int(im, &k.opened)
@@ -81,6 +82,13 @@ func (k *Kernel) visit(im *image.Image) {
 			k.know(*id, nil)
 		}
 	})
+}
+
+func visitTags(im *image.Image, tags *job.Tags) {
+	text := []byte(*tags)
+	if image.Frozen(im, &text); im.Loading() {
+		*tags = job.Tags(text)
+	}
 }
 
 func visitHeld(im *image.Image, held *Held) {

@@ -49,7 +49,7 @@ func (j *Job) MergeCount() int { return j.merges }
 // Findings counts the job's overruns and disputes so far.
 func (j *Job) Findings() uint32 { return j.findings }
 
-// Overruns lists the owners whom merges showed to be over the cap.
+// Overruns lists the owners whom merges showed to be over the cap, or forbidden.
 func (j *Job) Overruns() (overruns []job.Overrun) {
 	for _, o := range j.overruns {
 		o.Enrollments, o.Groups = slices.Clone(o.Enrollments), slices.Clone(o.Groups)

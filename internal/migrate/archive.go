@@ -9,6 +9,7 @@ import (
 	"capline/internal/migrate/job"
 	"capline/internal/migrate/kernel1"
 	earlier "capline/internal/migrate/roster"
+	terms "capline/internal/proto/job"
 	"capline/internal/proto/transcript"
 )
 
@@ -17,7 +18,7 @@ import (
 // An archive is never rewritten, so each load applies the merges that came after it, and customers hold signed checkpoints
 // over what that added to the transcript. An earlier release's archive therefore takes every merge under that release's
 // rules, for good: to show it later ones, load it again. See [CanCatchUp].
-func LoadArchive(r io.Reader, merges []roster.Merge) (*kernel.Job, error) {
+func LoadArchive(r io.Reader, merges []roster.Merge, tags terms.MergeTags) (*kernel.Job, error) {
 	in := bufio.NewReader(r)
 	var old *kernel1.Job
 	var err error
@@ -27,7 +28,7 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*kernel.Job, error) {
 	case startsWith(in, kernel1.ArchiveHeader):
 		old, err = kernel1.LoadArchive(in, merges)
 	default:
-		return kernel.LoadArchive(in, merges)
+		return kernel.LoadArchive(in, merges, tags)
 	}
 	if err != nil {
 		return nil, err

@@ -84,7 +84,7 @@ func (b *budget) goLean() bool {
 func (b *budget) headroomOf(owners []ident.Enrollment, counts func(ident.Enrollment) bool) job.Headroom {
 	read := make([]uint32, 0, len(owners))
 	for _, e := range owners {
-		if counts(e) {
+		if counts(e) && b.job.Admits(e) {
 			read = append(read, b.job.Exposure(e))
 		}
 	}
@@ -97,14 +97,14 @@ func (b *budget) outlook() job.Outlook {
 	j, f := b.job, b.fleet
 	o := job.Outlook{
 		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
-		Known: b.headroomOf(f.known, b.mayBeLargeEnough), Outage: f.hasOutage(),
+		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough), Outage: f.hasOutage(),
 	}
 	o.Outage = o.Outage || o.Started && f.areMostUnheard()
-	if o.Active = o.Known; len(f.suspended) > 0 {
-		o.Active = b.headroomOf(f.known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.mayBeLargeEnough(e) })
+	if o.Active = o.Known; len(j.pool().suspended) > 0 {
+		o.Active = b.headroomOf(j.pool().known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.mayBeLargeEnough(e) })
 	}
 	if o.Proven = o.Active; !j.fitsAny() {
-		o.Proven = b.headroomOf(f.known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.isLargeEnough(e) })
+		o.Proven = b.headroomOf(j.pool().known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.isLargeEnough(e) })
 	}
 	return o
 }
@@ -115,10 +115,11 @@ func (b *budget) weigh(stalled bool) {
 	reads, certain := b.needs(), b.certain()
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
 	first := j.terms.FirstLimit()
-	all, read := int64(len(f.reachable))*int64(first), int64(j.Counts().Reads)
+	there := int64(j.unexcluded(j.pool().reachable))
+	all, read := there*int64(first), int64(j.Counts().Reads)
 	if spare := all/2 - read - j.terms.KeptBack(first) - reads; cmp.Or(limit, first) == first && spare > reads && !stalled && j.fitsAny() {
 		b.setLimit(first)
-		b.readers, b.room, b.spare, b.hopeless, b.lacking = int64(len(f.reachable)), all-read, spare, false, false
+		b.readers, b.room, b.spare, b.hopeless, b.lacking = there, all-read, spare, false, false
 		b.roomAt, b.unproven = j.Counts().Reads, false
 		return
 	}
@@ -139,9 +140,9 @@ func (b *budget) weigh(stalled bool) {
 	if b.unproven = !b.hopeless && outlook.Unproven(); b.hopeless {
 		return
 	}
-	reachable, next := b.headroomOf(f.reachable, b.isUseful), outlook.NextLimit()
+	reachable, next := b.headroomOf(j.pool().reachable, b.isUseful), outlook.NextLimit()
 	switch {
-	case next > limit && limit > 0 && outlook.Known.Owners() < len(f.known) && f.now-b.lackingSince < exchange.StillEvery:
+	case next > limit && limit > 0 && outlook.Known.Owners() < j.unexcluded(j.pool().known) && f.now-b.lackingSince < exchange.StillEvery:
 		// Owners who seem too small are being called, and may have larger machines.
 	case next > limit && j.note.Lean && outlook.Known.Under(limit) >= reads:
 		// The job lacks only the room that it chose to use.

@@ -41,15 +41,15 @@ func (c *canvass) review(lacksOwners, roll bool) {
 	most, isFresh := canvassed, func(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+rollTakes }
 	isPaced, left := func(m *machine) bool {
 		return m.saidPace > 0 || m.gone || m.bidUntil > 0 && f.now < m.bidUntil+exchange.StillEvery
-	}, len(f.reachable)
+	}, len(j.pool().reachable)
 	if roll {
-		most = max(most, len(f.reachable)/int(rollTakes/slack))
+		most = max(most, len(j.pool().reachable)/int(rollTakes/slack))
 	} else if !lacksOwners && !j.starved && !wantsSigns {
 		most, left = 4*canvassed, min(left, ownersPerSurvey)
 	}
 	for ; left > 0 && len(c.called) < most; left-- {
-		c.next = (c.next + 1) % len(f.reachable)
-		owner := f.reachable[c.next]
+		c.next = (c.next + 1) % len(j.pool().reachable)
+		owner := j.pool().reachable[c.next]
 		if fits := c.willFit(owner); !fits && lacksOwners || fits && (wantsSigns || j.starved && c.hasRoom(owner)) || roll && !f.anyMachine(owner, isFresh) ||
 			wantsPaces && !f.anyMachine(owner, isPaced) {
 			f.anyEnrollment(owner, func(e ident.Enrollment) bool {

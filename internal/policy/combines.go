@@ -54,7 +54,7 @@ func (c *combiner) form(stuck int) {
 
 // canSplit reports whether a task is a combine that could be cut up, and anyone has room for a part.
 func (c *combiner) canSplit(id ident.Task) bool {
-	return c.job.FanIn(id) > 1 && c.job.Verdict(id) == kernel.Open && slices.ContainsFunc(c.fleet.reachable, c.hasRoom)
+	return c.job.FanIn(id) > 1 && c.job.Verdict(id) == kernel.Open && slices.ContainsFunc(c.job.pool().reachable, c.hasRoom)
 }
 
 func (c *combiner) split(id ident.Task) {

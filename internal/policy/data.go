@@ -54,9 +54,9 @@ func (w *dataWait) count(r *run) (ended bool) {
 	lacking, j.holdersSuffice = lacking+j.terms.KeptBack(first), false
 	withRoom, before, s := 0, w.ready, setting{job: j, fleet: f}
 	w.ready, w.able, w.hindered, w.countedAt = 0, 0, 0, f.now
-	for _, owner := range f.reachable {
+	for _, owner := range j.pool().reachable {
 		switch {
-		case j.Exposure(owner) >= j.Limit() && j.Limit() < j.terms.Groups && j.uploaded():
+		case !j.Admits(owner), j.Exposure(owner) >= j.Limit() && j.Limit() < j.terms.Groups && j.uploaded():
 			continue
 		case f.anyMachine(owner, func(m *machine) bool { return m.fits(j) }):
 			w.ready, w.able, lacking = w.ready+1, w.able+1, lacking-int64(first-min(first, j.Exposure(owner)))

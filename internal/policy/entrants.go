@@ -67,7 +67,7 @@ func (n *entrants) holdersAreEnough(fanIn, room int) bool {
 // mostLackTickets reports whether further fresh cards could still make the holders many more.
 func (n *entrants) mostLackTickets() bool {
 	held, _ := n.job.Tickets()
-	return 2*held < len(n.fleet.reachable)
+	return 2*held < n.job.unexcluded(n.job.pool().reachable)
 }
 
 // fewAfford reports whether a smaller combine would have many more entrants, where it needs them.
@@ -109,7 +109,7 @@ func (n *entrants) usualWinner() float32 {
 		return f.stranger.pace
 	}
 	quickest := f.quickest(j)
-	at := min(n.leastShort(1, true), len(f.reachable)) / n.quickNames()
+	at := min(n.leastShort(1, true), len(j.pool().reachable)) / n.quickNames()
 	return j.paceOf(&f.machines[quickest[min(at, len(quickest)-1)].id])
 }
 
@@ -124,7 +124,7 @@ func (n *entrants) shortlist(id ident.Task) bool {
 		size /= 2
 	}
 	switch {
-	case f.isFaulty() || size >= len(f.reachable) || f.now < n.tooFewUntil:
+	case f.isFaulty() || size >= len(j.pool().reachable) || f.now < n.tooFewUntil:
 		return false
 	case f.now < n.shortUntil && n.ofQuickest == haste && n.countListed(fanIn) >= least:
 		return true
@@ -143,10 +143,10 @@ func (n *entrants) shortlist(id ident.Task) bool {
 	}
 	slices.Sort(chosen)
 	const stride = 2_147_483_647 // a prime, so that the walk meets no owner twice
-	quick, at := len(chosen), f.random.IntN(len(f.reachable))
-	for left := min(len(f.reachable), 8*size); affording < size && left > 0; left, at = left-1, (at+stride%len(f.reachable))%len(f.reachable) {
-		if _, has := slices.BinarySearch(chosen[:quick], f.reachable[at]); !has {
-			choose(f.reachable[at])
+	quick, at := len(chosen), f.random.IntN(len(j.pool().reachable))
+	for left := min(len(j.pool().reachable), 8*size); affording < size && left > 0; left, at = left-1, (at+stride%len(j.pool().reachable))%len(j.pool().reachable) {
+		if _, has := slices.BinarySearch(chosen[:quick], j.pool().reachable[at]); !has {
+			choose(j.pool().reachable[at])
 		}
 	}
 	if affording < least+least/8 {
@@ -176,7 +176,7 @@ func (n *entrants) relist(id ident.Task, useless bool) {
 		return !n.hasRoom(e) || j.holdersSuffice && !n.willFit(e) && !j.HasTicket(e)
 	}
 	n.listed = slices.DeleteFunc(n.listed, unable)
-	owners := slices.DeleteFunc(slices.Clone(f.reachable), unable)
+	owners := slices.DeleteFunc(slices.Clone(j.pool().reachable), unable)
 	lacksHolder := slices.ContainsFunc(owners, func(e ident.Enrollment) bool {
 		_, listed := slices.BinarySearch(n.listed, e)
 		return !listed && j.HasTicket(e)

@@ -17,8 +17,9 @@ const builtInSeconds = 3600
 type liveJob struct {
 	kernel.JobView
 	pacing
-	order job.Order
-	terms *job.Terms
+	order  job.Order
+	terms  *job.Terms
+	census *census
 	// memoryMiB is what a machine needs for the function and a group of the usual size.
 	memoryMiB uint64
 	// holdersSuffice is set while the owners who have its data could finish it. The others may then never fetch that.

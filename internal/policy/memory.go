@@ -43,7 +43,7 @@ func (s setting) noteNoRoom(id ident.Task, m *machine) {
 
 // reviewBar drops a bar that no reachable owner is above, so that the task has its other tries.
 func (s setting) reviewBar(id ident.Task) {
-	if large := s.job.large[id]; large != nil && large.bar > 0 && !s.anyCouldTake(s.fleet.reachable, id) {
+	if large := s.job.large[id]; large != nil && large.bar > 0 && !s.anyCouldTake(s.job.pool().reachable, id) {
 		large.bar = 0
 	}
 }

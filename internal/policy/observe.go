@@ -194,6 +194,6 @@ func (p *Policy) wantsPrompt(m *machine) bool {
 		} else if j.timed() {
 			return j.freshFor+j.longTask(j.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
 		}
-		return h.job.FreshLeft() <= leastBurst*len(p.fleet.reachable) || h.job.ending()
+		return h.job.FreshLeft() <= leastBurst*len(h.job.pool().reachable) || h.job.ending()
 	})
 }

@@ -1,10 +1,13 @@
 package policy
 
 import (
+	"slices"
+
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A census is the owners that a job can count on, by the directory's word.
@@ -12,9 +15,9 @@ type census struct {
 	kernel kernel.View
 	// standings is indexed by enrollment.
 	standings []feed.Enrollment
-	// known has the owners who were seen in the last day and are not revoked. Of those, reachable are there now, and suspended may not be.
-	// All are in order.
-	known, reachable, suspended []ident.Enrollment
+	pool
+	// tagged has the part of the pool with each set of tags that jobs have asked for since the last count.
+	tagged map[job.Tags]*pool
 	// suspendedMachines has those that are so on their own account.
 	suspendedMachines map[ident.Machine]bool
 	// merged has the enrollments of each owner that has several.
@@ -29,9 +32,39 @@ type census struct {
 	counts int
 }
 
+// A pool has in known the owners who were seen in the last day and are not revoked. Of those, reachable are there now, and suspended may not be.
+// All are in order.
+type pool struct{ known, reachable, suspended []ident.Enrollment }
+
+// pool has the owners with the job's tags, and is shared by all jobs that require those. The few whom it excludes are in it, and have no room.
+func (j *liveJob) pool() *pool {
+	c, tags := j.census, j.terms.Readers.Require
+	if tags == "" {
+		return &c.pool
+	}
+	if c.tagged[tags] == nil {
+		holders := func(owners []ident.Enrollment) []ident.Enrollment {
+			return slices.DeleteFunc(slices.Clone(owners), func(e ident.Enrollment) bool { return !c.kernel.HasTags(e, tags) })
+		}
+		c.tagged[tags] = &pool{holders(c.known), holders(c.reachable), holders(c.suspended)}
+	}
+	return c.tagged[tags]
+}
+
+// unexcluded counts the owners in one of the pool's lists whom the job does not exclude, with no pass over that.
+func (j *liveJob) unexcluded(owners []ident.Enrollment) int {
+	excluded := map[int]bool{}
+	for _, e := range j.terms.Readers.Exclude.List() {
+		if at, found := slices.BinarySearch(owners, j.census.kernel.Owner(e)); found {
+			excluded[at] = true
+		}
+	}
+	return len(owners) - len(excluded)
+}
+
 func (c *census) hear(update *feed.Update) {
 	c.informed = c.informed || update.Whole
-	if len(update.Enrollments)+len(update.Merges) > 0 {
+	if len(update.Enrollments)+len(update.Tags)+len(update.Merges) > 0 {
 		c.stale, c.newsIn = true, max(c.newsIn, update.To)
 	}
 	for _, e := range update.Enrollments {
@@ -60,6 +93,7 @@ func (c *census) recount() {
 	if !c.isStale() {
 		return
 	}
+	clear(c.tagged)
 	c.stale, c.version, c.counts = false, c.kernel.Version(), c.counts+1
 	c.known, c.reachable, c.suspended, c.merged = c.known[:0], c.reachable[:0], c.suspended[:0], map[ident.Enrollment][]ident.Enrollment{}
 	for e := range ident.Enrollment(len(c.standings)) {

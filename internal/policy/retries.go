@@ -170,8 +170,8 @@ func (r *retries) newReaders(id ident.Task, s *kernel.Standing, most int) int {
 		spare -= r.job.combineReads()
 	}
 	sure := spare
-	for _, e := range f.reachable {
-		if r.hasRoom(e) && !r.couldTake(e, id) {
+	for _, e := range r.job.pool().reachable {
+		if !r.job.Admits(e) || r.hasRoom(e) && !r.couldTake(e, id) {
 			continue
 		}
 		if spare++; f.anyMachine(e, func(m *machine) bool { return f.now < m.bidUntil && !m.gone }) {
@@ -256,9 +256,9 @@ func (r *retries) hasPlaceFor(e ident.Enrollment, id ident.Task) bool {
 
 // hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room.
 func (r *retries) hasRunOutOfOwners(id ident.Task) bool {
-	f, s := r.fleet, r.tasks.state(id)
-	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && !r.anyCouldTake(f.known, id) &&
-		slices.ContainsFunc(f.reachable, r.hasRoom)
+	s := r.tasks.state(id)
+	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && !r.anyCouldTake(r.job.pool().known, id) &&
+		slices.ContainsFunc(r.job.pool().reachable, r.hasRoom)
 }
 
 // admit lets a few tasks at a time go through their readers, so that a broken function shows before it has burnt the budget.

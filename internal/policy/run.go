@@ -44,7 +44,7 @@ type run struct {
 
 func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 	r, s := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}, setting{j, f, board}
-	r.drawnAt, r.measuredAt = f.now, f.now
+	r.census, r.drawnAt, r.measuredAt = &f.census, f.now, f.now
 	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}, troubled: map[ident.Task]bool{}}, window{setting: s}, budget{setting: s}
 	r.copies = copies{job: j, budget: &r.budget, spent: j.note.Copies}
 	r.combiner = combiner{setting: s, tasks: &r.tasks}

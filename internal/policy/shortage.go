@@ -9,22 +9,22 @@ import (
 
 // describe gives the numbers of a hold for owners.
 func (s *stall) describe(data *dataWait) job.Shortage {
-	j, f, outlook, there := s.job, s.fleet, s.budget.outlook(), s.headroom()
-	short := job.Shortage{Hopeless: s.budget.hopeless, Known: len(f.known), Limit: j.Limit(), Reads: s.budget.mostNeeds()}
+	j, outlook, there := s.job, s.budget.outlook(), s.headroom()
+	short := job.Shortage{Hopeless: s.budget.hopeless, Known: j.unexcluded(j.pool().known), Limit: j.Limit(), Reads: s.budget.mostNeeds()}
 	short.Reads += int64(j.awaited) // Those may be lost too, or have been under the last leader.
-	owners, among := there, len(f.reachable)
+	owners, among := there, j.unexcluded(j.pool().reachable)
 	least := s.leastNewcomers(there.Owners())
 	switch {
 	case short.Hopeless:
-		if there = s.budget.headroomOf(f.reachable, s.willFit); !outlook.Started {
-			short.Known -= len(f.suspended)
+		if there = s.budget.headroomOf(j.pool().reachable, s.willFit); !outlook.Started {
+			short.Known -= j.unexcluded(j.pool().suspended)
 		}
 		owners, among, short.Limit, least = outlook.Hope(), short.Known, j.terms.HighestLimit(), s.leastNewcomers(there.Owners())
 	case s.budget.unproven:
-		there = s.budget.headroomOf(f.reachable, func(e ident.Enrollment) bool { return s.willFit(e) && s.isLargeEnough(e) })
+		there = s.budget.headroomOf(j.pool().reachable, func(e ident.Enrollment) bool { return s.willFit(e) && s.isLargeEnough(e) })
 		owners, least = there, s.leastNewcomers(there.Owners())
 	case data.lasts:
-		there = s.budget.headroomOf(f.reachable, s.willFit)
+		there = s.budget.headroomOf(j.pool().reachable, s.willFit)
 		owners, least = there, max(1, data.enough-data.able)
 	default:
 		s.countLeft(&short)
@@ -55,7 +55,7 @@ func (s *stall) wasted() int64 {
 // lost adds to those the attempts whose owners have yet to come back, and the room that owners had left when they went away.
 func (s *stall) lost() int64 {
 	hasLeft := func(e ident.Enrollment) bool { return s.hasDrawn(e) && !s.fleet.isThere(e) }
-	return s.wasted() + s.budget.recalled + s.budget.headroomOf(s.fleet.known, hasLeft).Under(s.job.Limit())
+	return s.wasted() + s.budget.recalled + s.budget.headroomOf(s.job.pool().known, hasLeft).Under(s.job.Limit())
 }
 
 // withLoss is how much it takes to put so much to use, if the job goes on losing as it has. The rate is taken as if the job's
@@ -76,7 +76,7 @@ func (s *stall) ownReads() int64 {
 
 // countLeft says why the owners who could help do not.
 func (s *stall) countLeft(short *job.Shortage) {
-	for _, e := range s.fleet.reachable {
+	for _, e := range s.job.pool().reachable {
 		switch {
 		case !s.willFit(e) || !s.couldHelp(e):
 		case s.isFetching(e):
@@ -99,7 +99,7 @@ func (s *stall) leastNewcomers(there int) int {
 		if !id.IsCombine() {
 			lacking += j.combineReads()
 		}
-		for _, e := range s.fleet.reachable {
+		for _, e := range s.job.pool().reachable {
 			if effort--; lacking <= least || effort < 0 {
 				break
 			}
@@ -121,14 +121,16 @@ func (s *stall) leastNewcomers(there int) int {
 // parkedLack is how many more owners it takes to give the parked tasks new readers. It is zero if a resume could find one of them any.
 func (r *retries) parkedLack() (lack int) {
 	j, effort := r.job, mostEffort
-	mayGetRoom := func(e ident.Enrollment) bool { return !r.hasRoom(e) && j.Limit() < j.terms.HighestLimit() }
+	mayGetRoom := func(e ident.Enrollment) bool {
+		return !r.hasRoom(e) && j.Admits(e) && j.Limit() < j.terms.HighestLimit()
+	}
 	for id := range r.parked {
 		standing := j.Standing(id)
 		lack = max(lack, standing.Lacking)
 		if standing.Extra > 0 { // It has cards already, and nobody takes them.
 			continue
 		}
-		for _, e := range r.fleet.reachable {
+		for _, e := range r.job.pool().reachable {
 			if effort--; effort < 0 || r.couldTake(e, id) || mayGetRoom(e) {
 				return 0
 			}

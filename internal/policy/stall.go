@@ -50,7 +50,7 @@ func (s *stall) check(quiet bool) {
 	}
 	if s.idleFor += elapsed; f.now >= s.turnAt {
 		s.waitsItsTurn, s.turnAt = !nobodyMay && s.isFleetBusy(), f.now+2*slack
-		s.hindered = !j.terms.Function.Data.IsZero() && slices.ContainsFunc(f.reachable, s.wouldHelpWithData)
+		s.hindered = !j.terms.Function.Data.IsZero() && slices.ContainsFunc(j.pool().reachable, s.wouldHelpWithData)
 	}
 	if s.waitsItsTurn && !nobodyMay {
 		s.idleFor = min(s.idleFor, silentAfter)
@@ -102,7 +102,7 @@ func (s *stall) isPassing() bool {
 		return false
 	}
 	keptAway := func(e ident.Enrollment) bool { return f.isKeptAway(e) && s.mayBeLargeEnough(e) }
-	room := s.budget.headroomOf(f.known, keptAway).Under(j.Limit()) + s.budget.headroomOf(f.reachable, s.isHindered).Under(j.Limit())
+	room := s.budget.headroomOf(j.pool().known, keptAway).Under(j.Limit()) + s.budget.headroomOf(j.pool().reachable, s.isHindered).Under(j.Limit())
 	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(s.isKeptFromTasks)
 }
 
@@ -123,7 +123,7 @@ func (s *stall) hasFreshToGive() bool { return s.job.Cards() > 0 && len(s.retrie
 func (s *stall) lacksTakers() bool {
 	mayAnswer := func(e ident.Enrollment) bool { return s.fleet.isThere(e) && !s.isKeptFromTasks(e) }
 	return s.lots.inStage[untakeable] == len(s.lots.byTask) && !s.retries.recallsAny(mayAnswer) &&
-		(!s.hasFreshToGive() || !slices.ContainsFunc(s.fleet.reachable, s.window.hasCardFor))
+		(!s.hasFreshToGive() || !slices.ContainsFunc(s.job.pool().reachable, s.window.hasCardFor))
 }
 
 // couldHelp reports whether an owner could take some of the job's work now.
@@ -133,7 +133,7 @@ func (s *stall) couldHelp(e ident.Enrollment) bool {
 }
 
 func (s *stall) allWhoCouldHelp(test func(ident.Enrollment) bool) bool {
-	return !slices.ContainsFunc(s.fleet.reachable, func(e ident.Enrollment) bool { return !test(e) && s.couldHelp(e) })
+	return !slices.ContainsFunc(s.job.pool().reachable, func(e ident.Enrollment) bool { return !test(e) && s.couldHelp(e) })
 }
 
 // wouldHelpWithData reports whether an owner could take some of the work once it has the data, which it is fetching or has no room for.
@@ -165,7 +165,7 @@ func (s *stall) isBusy(e ident.Enrollment) bool {
 // isFleetBusy reports whether the job only waits its turn: some who could help are busy, as are most of whom the shard has news.
 func (s *stall) isFleetBusy() bool {
 	lead, helps := 0, false
-	for _, e := range s.fleet.reachable {
+	for _, e := range s.job.pool().reachable {
 		if s.isBusy(e) {
 			lead, helps = lead+1, helps || s.couldHelp(e)
 		} else if s.fleet.anyMachine(e, s.fleet.hasLatelyBid) {
@@ -178,10 +178,12 @@ func (s *stall) isFleetBusy() bool {
 // isCountedOn reports whether a stalled job can count on a reachable owner, which it cannot on one who could help and does not.
 func (s *stall) isCountedOn(e ident.Enrollment) bool { return s.willFit(e) && !s.couldHelp(e) }
 
-func (s *stall) headroom() job.Headroom { return s.budget.headroomOf(s.fleet.reachable, s.isCountedOn) }
+func (s *stall) headroom() job.Headroom {
+	return s.budget.headroomOf(s.job.pool().reachable, s.isCountedOn)
+}
 
 // isLeft reports whether an owner who could help does not.
-func (s *stall) isLeft() bool { return slices.ContainsFunc(s.fleet.reachable, s.couldHelp) }
+func (s *stall) isLeft() bool { return slices.ContainsFunc(s.job.pool().reachable, s.couldHelp) }
 
 // restCouldFinish reports whether the owners whom the job can count on are enough under its highest limit.
 func (s *stall) restCouldFinish() bool {

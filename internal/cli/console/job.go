@@ -36,6 +36,9 @@ type jobPage struct {
 // RunAgain reports whether a later job has run the same documents.
 func (p jobPage) RunAgain() bool { return p.LatestRun != ident.Job{} }
 
+// Readers says who may read the job.
+func (p jobPage) Readers() string { return jobtext.Readers(p.JobStatus) }
+
 type ownerExposure struct {
 	Number      ident.Enrollment
 	Name, Class string
@@ -45,10 +48,10 @@ type ownerExposure struct {
 type overrun struct {
 	Owner string
 	// Enrollments names all that the owner was enrolled as.
-	Enrollments  string
-	Read         int
-	Groups       head[uint32]
-	Acknowledged bool
+	Enrollments             string
+	Read                    int
+	Groups                  head[uint32]
+	Acknowledged, Forbidden bool
 }
 
 func loadJob(ctx context.Context, caller *api.Caller, r *http.Request) (view, error) {
@@ -91,7 +94,7 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 	if plan != (job.Plan{}) {
 		page.OtherTerms = jobtext.OtherTerms(status.Terms, plan, jobtext.SmallestCapRegrouped(status.Terms, plan, intake.DefaultDocsPerGroup))
 	}
-	// Customers are told only the names of owners who are over the cap.
+	// Customers are told only the names of owners who are over the cap or excluded.
 	name := func(e ident.Enrollment) string {
 		return cmp.Or(status.Names[e], list.Names[e], "Owner "+strconv.Itoa(int(e)))
 	}
@@ -117,7 +120,7 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 		for _, e := range o.Enrollments {
 			names = append(names, name(e))
 		}
-		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged})
+		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged, o.Forbidden})
 	}
 	page.Over = headOf(overruns, shownOwners)
 	return view{Template: "job", Title: "Job " + words.ShortID(status.ID), Section: "jobs", Live: !status.State.Ended(), Body: page}

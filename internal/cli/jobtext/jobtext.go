@@ -54,7 +54,10 @@ func InDoubt(s job.Status) bool { return len(s.Dependent)+len(s.Disputed) > 0 }
 
 // Warnings says, in a few words each, what a job's state alone would hide. The gravest is first.
 func Warnings(s job.Status) (warnings []string) {
-	if len(s.Overruns) > 0 {
+	if len(job.Forbidden(s.Overruns)) > 0 {
+		warnings = append(warnings, "forbidden reader")
+	}
+	if len(job.OverCap(s.Overruns)) > 0 {
 		warnings = append(warnings, "over the cap")
 	}
 	if InDoubt(s) {

@@ -40,6 +40,7 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 	default:
 		all.Audited, all.Recount, all.LargestExposure, all.Overruns = true, other.Recount, other.LargestExposure(), other.Overruns
 	}
+	all.Overruns = append(job.OverCap(all.Overruns), job.Forbidden(report.Overruns)...)
 	if report.AllRuns = all; len(all.Overruns) > 0 {
 		report.Verdict = Qualified
 	}

@@ -186,6 +186,7 @@ const (
 	Seed         Rule = "seed"
 	Draws        Rule = "draws"
 	Cap          Rule = "cap"
+	Readers      Rule = "readers"
 	Independence Rule = "independence"
 	Procedure    Rule = "procedure"
 	Results      Rule = "results"

@@ -74,6 +74,9 @@ func (r *replay) recipient(event transcript.Event, t *task) (who, owner reader, 
 	if owner = r.owners.root(who); r.owners.exposure(owner) > int(r.terms.Cap) {
 		return 0, 0, violation(Cap, "enrollment %d was given %v when its owner was known to be over the cap", event.Enrollment, t)
 	}
+	if !r.admits(owner) {
+		return 0, 0, violation(Readers, "enrollment %d was given %v when its owner was known to be excluded or to lack a tag", event.Enrollment, t)
+	}
 	return who, owner, nil
 }
 

@@ -84,8 +84,12 @@ func (c *cluster) pass(t *testing.T, run *hostile.Run, earlier ...audit.Checkpoi
 func TestHistoriesOfTheKernelPassWhereverTheyAreCut(t *testing.T) {
 	t.Parallel()
 	seen := map[transcript.Kind]int{}
-	for seed := range uint64(30) {
-		c := played(seed)
+	for seed := range uint64(40) {
+		play := played
+		if seed >= 30 {
+			play = playedWithReaders
+		}
+		c := play(seed)
 		for _, run := range c.Runs {
 			c.pass(t, run)
 			all := eventsOf(c.bundle(run))

@@ -142,7 +142,7 @@ func (r *replay) causeOfCard(t *task) (transcript.Cause, *uint64) {
 
 func (r *replay) mayTake(who reader, t *task, leastRoom int) bool {
 	owner := r.owners.root(who)
-	return r.room(owner) >= leastRoom && r.owners.exposure(owner) <= int(r.terms.Cap) && r.barOf(owner, t) == notBarred
+	return r.room(owner) >= leastRoom && r.owners.exposure(owner) <= int(r.terms.Cap) && r.admits(owner) && r.barOf(owner, t) == notBarred
 }
 
 func (r *replay) countTakers(among []reader, t *task) (n int) {
@@ -198,7 +198,7 @@ func (r *replay) entrants(among []reader, t *task, leastRoom int) (n int) {
 			if r.mayTake(owner, t, leastRoom) {
 				n++
 			}
-		} else if r.room(owner) >= max(leastRoom, len(groups)) {
+		} else if r.room(owner) >= max(leastRoom, len(groups)) && r.admits(owner) {
 			n++
 		}
 	}

@@ -27,6 +27,7 @@ var breaches = map[Rule]string{
 	Seed:         "The cluster has not proved that its draws were fixed in advance",
 	Draws:        "A piece of the job was not assigned by the draw",
 	Cap:          "The limit on what one owner may read was not respected",
+	Readers:      "The terms on who may read were not respected",
 	Independence: "Work was not checked by an independent owner",
 	Procedure:    "The record shows a step that the rules do not allow",
 	Results:      "What the cluster shows as the job's outcome differs from its signed record",
@@ -67,6 +68,9 @@ func (report *Report) conclusion() string {
 	}
 	shortfall := "some results lack an independent check"
 	if len(overruns) > 0 {
+		shortfall = "AN OWNER WHO MAY NOT READ THE JOB WAS GIVEN PART OF IT"
+	}
+	if overruns = job.OverCap(overruns); len(overruns) > 0 {
 		shortfall = "THE CAP WAS EXCEEDED"
 		if mayBeRestored && !slices.ContainsFunc(overruns, report.passesWholeCap) {
 			shortfall += ", unless a restore ended the job"
@@ -85,8 +89,15 @@ func (report *Report) findings() (findings []string) {
 		if overrun.Acknowledged {
 			decision = "The record shows that the job was resumed without this owner."
 		}
-		add("Over the cap: enrollments %s are one owner, who could read %s: numbers %s. It was given nothing more once that was known. %s",
-			some(overrun.Enrollments), report.share(uint32(len(overrun.Groups))), some(overrun.Groups), decision)
+		heading := "Over the cap"
+		if overrun.Forbidden {
+			heading = "Excluded, or without a required tag"
+		}
+		add("%s: enrollments %s are one owner, who could read %s: numbers %s. It was given nothing more once that was known. %s",
+			heading, some(overrun.Enrollments), report.share(uint32(len(overrun.Groups))), some(overrun.Groups), decision)
+	}
+	if len(report.LostTags) > 0 {
+		add("Tag taken away: the operator took a required tag from owners who had read some of the job (enrollments %s). They were given nothing while they lacked it.", some(report.LostTags))
 	}
 	for _, list := range []struct {
 		tasks []ident.Task
@@ -141,6 +152,9 @@ func (report *Report) checked() []string {
 		fmt.Sprintf("Work was checked. Each of the %s was accepted only when %d owners, then known as different, agreed on it. None was given its own work to check or combine.",
 			words.Count(report.Accepted+report.CombinesAccepted, "result"), 1+report.Terms.Checks),
 	}
+	if !report.Terms.Readers.IsZero() {
+		checked = append(checked, report.checkedReaders())
+	}
 	if lots := report.Lots; lots.Drawn > 0 {
 		checked = append(checked, fmt.Sprintf("Each of the %s for retries and combines was repeated from the seed. The smallest was among %s. Those ahead in a lot were passed over %s in all.",
 			words.Count(lots.Drawn, "lot"), words.Count(lots.Smallest, "owner"), words.Count(lots.Passes, "time")))
@@ -182,6 +196,9 @@ func (report *Report) limits() (limits []string) {
 	if rerun := report.Rerun; rerun != nil && rerun.Skipped > 0 && !slices.Contains(rerun.Audited, rerun.Completes) {
 		limits = append(limits, fmt.Sprintf("The results of %s are those of job %v, whose record was not at hand. Whether independent owners agreed on them was not checked.",
 			words.Count(rerun.Skipped, "group"), rerun.Completes))
+	}
+	if report.Terms.Readers.Require != "" {
+		limits = append(limits, "That each reader had the required tags is the cluster's signed word, and what a tag stands for is the operator's.")
 	}
 	if n := report.Lots.Listed; n > 0 {
 		limits = append(limits, fmt.Sprintf("The cluster drew %s among the owners that it said were reachable or quickest. The record cannot show that its list was true.", words.Count(n, "lot")))

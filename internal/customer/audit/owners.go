@@ -17,6 +17,7 @@ type owner struct {
 	groups []uint32
 	// acknowledged is the exposure at which the customer last chose to go on without this owner.
 	acknowledged int
+	admission
 }
 
 // owners is a union-find forest of readers.
@@ -71,6 +72,7 @@ func (o *owners) join(a, b reader, shared func(larger reader, group uint32) bool
 	}
 	into.enrollments = append(into.enrollments, from.enrollments...)
 	into.lowest, into.acknowledged = min(into.lowest, from.lowest), max(into.acknowledged, from.acknowledged)
+	into.admission = into.join(from.admission)
 	o.parents[b], o.list[b] = a, owner{}
 	return a
 }

@@ -29,7 +29,11 @@ func pass(t *testing.T, tr *trial) *audit.Report {
 	byOwner := func(a, b job.Overrun) int { return cmp.Compare(a.Owner, b.Owner) }
 	slices.SortFunc(s.Overruns, func(a, b released.Overrun) int { return cmp.Compare(a.Owner, b.Owner) })
 	slices.SortFunc(report.Overruns, byOwner)
-	ledger := []any{s.Grants, s.Reads, s.Owners, s.LargestExposure, s.Limit, s.Lifted, s.Accepted, s.CombinesAccepted, s.Overruns, s.Dependent, s.Disputed}
+	var overruns []job.Overrun
+	for _, o := range s.Overruns {
+		overruns = append(overruns, o.Current())
+	}
+	ledger := []any{s.Grants, s.Reads, s.Owners, s.LargestExposure, s.Limit, s.Lifted, s.Accepted, s.CombinesAccepted, overruns, s.Dependent, s.Disputed}
 	recount := []any{
 		report.Draws, report.Reads, uint32(len(report.Exposures)), report.LargestExposure(), report.Limit, report.LiftedAfter != nil,
 		report.Accepted, report.CombinesAccepted, report.Overruns, inOrder(report.Dependent), inOrder(report.Disputed),

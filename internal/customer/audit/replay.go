@@ -41,8 +41,11 @@ type replay struct {
 	inputs   [][]uint32
 
 	// The customer has yet to answer these, and until then nothing may be dealt.
-	newOverruns map[reader]bool
-	newDispute  bool
+	newOverruns  map[reader]bool
+	newDispute   bool
+	newForbidden []reader
+	// untagged has the owners who have lost a tag after they had read.
+	untagged []ident.Enrollment
 
 	step   step
 	counts Counts
@@ -60,6 +63,8 @@ type step struct {
 	owner  reader
 	// overruns are the entries that the cause has made necessary.
 	overruns []job.Exposure
+	// forbidden is set while the entry is due that the merged owner may not read.
+	forbidden bool
 	// decided is a task on which the step's report completed an agreement.
 	decided *task
 }
@@ -143,6 +148,8 @@ var current = handlers{
 	transcript.Resume:    {ofJob: (*replay).resume, cause: true},
 	transcript.Finish:    {ofJob: (*replay).finish, cause: true},
 	transcript.Cancel:    {ofJob: (*replay).cancel, cause: true},
+	transcript.Tagged:    {ofJob: (*replay).tagged, cause: true},
+	transcript.Forbidden: {ofJob: (*replay).forbid, afterEnd: true},
 	transcript.Accept:    {ofTask: (*replay).accept},
 	transcript.Withdraw:  {ofTask: (*replay).withdraw},
 	transcript.Dispute:   {ofTask: (*replay).dispute},
@@ -207,6 +214,9 @@ func (r *replay) endStep() error {
 	if due := r.step.overruns; len(due) > 0 {
 		return violation(Cap, "owner %d is left with %d groups, over the cap of %d, and the record passes over it", due[0].Owner, due[0].Groups, r.terms.Cap)
 	}
+	if r.step.forbidden {
+		return violation(Readers, "a merge showed that owner %d has read groups and may not, and the record passes over it", r.owners.list[r.step.owner].lowest)
+	}
 	if r.release != nil {
 		if err := r.reviewReleaseStep(); err != nil {
 			return err
@@ -244,13 +254,17 @@ func (r *replay) review(t *task) error {
 	return nil
 }
 
-func (r *replay) held() bool { return r.newDispute || len(r.newOverruns) > 0 }
+func (r *replay) held() bool { return r.newDispute || len(r.newOverruns)+len(r.newForbidden) > 0 }
 
 func (r *replay) resume(transcript.Event) error {
 	for owner := range r.newOverruns {
 		r.owners.list[owner].acknowledged = r.owners.exposure(owner)
 	}
-	r.newOverruns, r.newDispute = map[reader]bool{}, false
+	for _, who := range r.newForbidden {
+		record := &r.owners.list[r.owners.root(who)]
+		record.answered = len(record.forbidden)
+	}
+	r.newOverruns, r.newDispute, r.newForbidden = map[reader]bool{}, false, nil
 	r.counts.Resumes++
 	return nil
 }

@@ -18,7 +18,7 @@ const (
 	// Verified means that the ledger followed every rule, and that the cap and independence hold for owners as now known.
 	Verified Verdict = "verified"
 	// Qualified means that the ledger followed every rule, but a merge has since shown an owner
-	// to be over the cap, or a result to lack independent agreement.
+	// to be over the cap or none of the job's readers, or a result to lack independent agreement.
 	Qualified Verdict = "qualified"
 	// Failed means that the record is not genuine, or shows a rule broken.
 	Failed Verdict = "failed"
@@ -77,6 +77,8 @@ type Recount struct {
 	Reads     uint64         `json:"reads"`
 	Exposures []job.Exposure `json:"exposures"`
 	Overruns  []job.Overrun  `json:"overruns,omitempty"`
+	// LostTags lists the owners from whom the operator took a required tag, after they had read and before the job ended.
+	LostTags []ident.Enrollment `json:"lost_tags,omitempty"`
 
 	// Accepted and CombinesAccepted count the groups and the combines that have a result.
 	Accepted         uint32 `json:"accepted"`
@@ -96,6 +98,8 @@ type Recount struct {
 	LatestRun ident.Job `json:"latest_run,omitzero"`
 
 	owners *owners
+	// forbiddenHere tells that some of the Forbidden among Overruns are this run's own.
+	forbiddenHere bool
 }
 
 // A Rerun says how far the charges that a job inherited were checked.
@@ -173,6 +177,8 @@ func (report *Report) sumUp(r *replay) {
 	for _, o := range r.owners.list {
 		c.countOwner(o, r.terms.CapInForce(r.state.Ended(), r.stored))
 	}
+	forbidden := r.forbiddenSoFar()
+	c.Overruns, c.forbiddenHere, c.LostTags = append(c.Overruns, forbidden...), len(forbidden) > len(r.forbiddenBefore), r.lostTags()
 	slices.SortFunc(c.Exposures, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
 	})

@@ -26,6 +26,8 @@ type lineage struct {
 	before  *replay
 	// whole tells that the runs reach back to the one that uploaded the input.
 	whole bool
+	// forbiddenBefore has what those runs gave to owners who turned out to be none of their readers.
+	forbiddenBefore []job.Overrun
 
 	// nextPrior is the lowest group that the next Prior entry may name.
 	nextPrior uint32
@@ -40,7 +42,7 @@ func (r *replay) hasCharges() bool { return r.manifest.Rerun == nil || r.stored 
 
 // passOn returns the lineage of the run after this one.
 func (r *replay) passOn() lineage {
-	next := lineage{earlier: append(r.earlier, r.manifest.Job), before: r.before, whole: r.whole || r.manifest.Rerun == nil}
+	next := lineage{earlier: append(r.earlier, r.manifest.Job), before: r.before, whole: r.whole || r.manifest.Rerun == nil, forbiddenBefore: r.forbiddenSoFar()}
 	if r.hasCharges() {
 		next.before, r.before = r, nil
 	}
@@ -64,6 +66,8 @@ func (r *replay) checkLineage() error {
 		return api.Errorf(api.Invalid, "the record of the earlier run %v stops before its end: get it again", before.manifest.Job)
 	case r.terms.Groups != before.terms.Groups || r.terms.Cap > before.terms.Cap:
 		return violation(Cap, "the run has a cap of %d of %d groups, and the run before it had %d of %d", r.terms.Cap, r.terms.Groups, before.terms.Cap, before.terms.Groups)
+	case !r.terms.Readers.Within(before.terms.Readers):
+		return violation(Readers, "the run admits owners whom the run before it did not")
 	}
 	return nil
 }

@@ -23,7 +23,9 @@ func (report *Report) compareStatus(shown job.Status) error {
 		return violation(Results, "the job is shown as %s, and its record says %s", shown.State, report.State)
 	case shown.LargestExposure < report.LargestExposure():
 		return violation(Results, "the largest exposure is shown as %d groups, and the recount gives %d", shown.LargestExposure, report.LargestExposure())
-	case len(shown.Overruns) == 0 && len(report.overWholeCap()) > 0: // Earlier releases show no other.
+	case len(job.Forbidden(shown.Overruns)) == 0 && report.forbiddenHere:
+		return violation(Results, "the job's status does not show that an owner has read who may not")
+	case len(shown.Overruns) == 0 && len(job.OverCap(report.overWholeCap())) > 0: // Earlier releases show no other.
 		return violation(Results, "the job's status does not show that an owner is over the cap")
 	}
 	return nil
@@ -36,7 +38,7 @@ func (report *Report) noteRestored() {
 }
 
 func (report *Report) overWholeCap() []job.Overrun {
-	return slices.DeleteFunc(slices.Clone(report.Overruns), func(o job.Overrun) bool { return !report.passesWholeCap(o) })
+	return slices.DeleteFunc(slices.Clone(report.Overruns), func(o job.Overrun) bool { return !o.Forbidden && !report.passesWholeCap(o) })
 }
 
 func (report *Report) passesWholeCap(o job.Overrun) bool {

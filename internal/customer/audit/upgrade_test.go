@@ -79,9 +79,9 @@ func checkNoCombinerMayVote(t *testing.T, k *kernel.Kernel, j *kernel.Job) {
 // The directory's list leaves out the job's own merges here, as it may after a restore.
 func TestAnArchiveOfRelease59ac79bTakesLaterMergesAsThatReleaseDid(t *testing.T) {
 	eachStoppedShard(t, func(t *testing.T, _ uint64, shard stopped) {
-		own := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), nil)).Merges()
+		own := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), nil, nil)).Merges()
 		for _, merges := range [][]roster.Merge{slices.Concat(own, shard.Later), shard.Later} {
-			j := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), merges))
+			j := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), merges, nil))
 			bundle := sign(j.Order().ID, shard.Manifest, shard.Proof, j.Transcript())
 			if string(bundle.Checkpoint) != shard.Merged || migrate.CanCatchUp(j) {
 				t.Fatal("the transcript would fork from one that the release has signed")
@@ -98,7 +98,7 @@ func TestForgeriesOfRelease59ac79bsDecksAreNamed(t *testing.T) {
 	const retries, large, combines = 1, 2, 3
 	tried := map[string]bool{}
 	eachStoppedShard(t, func(t *testing.T, _ uint64, shard stopped) {
-		j := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), nil))
+		j := must(migrate.LoadArchive(bytes.NewReader(shard.Archive), nil, nil))
 		clean := eventsOf(sign(j.Order().ID, shard.Manifest, shard.Proof, j.Transcript()))
 		for name, forgery := range map[string]struct {
 			rule         audit.Rule

@@ -58,6 +58,10 @@ type Options struct {
 	NoCombine, Combine bool
 	// Weight is the job's share of the fleet, relative to the customer's other jobs. The default is 1.
 	Weight float64
+	// Readers, from the cluster's Client.Readers, say which owners may read the job. The zero value admits all.
+	Readers job.Readers
+	// WiderReaders lets in owners whom an earlier job with some of these documents kept out.
+	WiderReaders bool
 	// Module is a WASI module to run in place of the built-in classifier.
 	Module []byte
 	// Data, from OpenData, is the file that the module reads, if it reads one.
@@ -90,7 +94,7 @@ func (o Options) Terms(groups int) (job.Terms, error) {
 	}
 	terms := job.Terms{
 		Groups: uint32(groups), MergeMargin: o.MergeMargin, Checks: cmp.Or(o.Checks, 1),
-		Weight: cmp.Or(o.Weight, 1),
+		Weight: cmp.Or(o.Weight, 1), Readers: o.Readers,
 	}
 	pinned, program, err := o.load()
 	if err != nil {

@@ -38,6 +38,8 @@ const (
 
 	recordFormat  = "capline-job"
 	RecordVersion = 3
+	// readersVersion is that of a job which says who may read it. Earlier releases refuse it, since they would pass over that.
+	readersVersion = 4
 	// UncheckedVersion is the last whose record may have no checksum, and whose course does not say what the folder should hold.
 	UncheckedVersion = 2
 	// UnshuffledVersion is that of a folder whose groups have the same numbers in the input and at the cluster.
@@ -64,17 +66,18 @@ type Job struct {
 
 // A Record is what never changes about a job.
 type Record struct {
-	Format      string      `json:"format"`
-	Version     int         `json:"version"`
-	ID          ident.Job   `json:"id"`
-	Secret      api.Secret  `json:"secret"`
-	Nonce       ident.Hash  `json:"nonce"`
-	Name        string      `json:"name,omitempty"`
-	Terms       job.Terms   `json:"terms"`
-	Fingerprint ident.Hash  `json:"input_fingerprint,omitzero"`
-	DiscardIDs  bool        `json:"discard_ids,omitempty"`
-	FreshBudget bool        `json:"fresh_budget,omitempty"`
-	SendKept    []ident.Job `json:"send_kept,omitempty"`
+	Format       string      `json:"format"`
+	Version      int         `json:"version"`
+	ID           ident.Job   `json:"id"`
+	Secret       api.Secret  `json:"secret"`
+	Nonce        ident.Hash  `json:"nonce"`
+	Name         string      `json:"name,omitempty"`
+	Terms        job.Terms   `json:"terms"`
+	Fingerprint  ident.Hash  `json:"input_fingerprint,omitzero"`
+	DiscardIDs   bool        `json:"discard_ids,omitempty"`
+	FreshBudget  bool        `json:"fresh_budget,omitempty"`
+	SendKept     []ident.Job `json:"send_kept,omitempty"`
+	WiderReaders bool        `json:"wider_readers,omitempty"`
 	// Params are the function's parameters.
 	Params []byte `json:"params,omitempty"`
 	// Listed is unset for a job that an earlier release made.
@@ -112,6 +115,7 @@ func NewJob(root string, in Input, options Options) (*Job, error) {
 		return nil, err
 	}
 	record := Record{Name: options.Name, Terms: terms, Params: options.Params, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, SendKept: options.SendKept, Listed: true}
+	record.WiderReaders = options.WiderReaders
 	var course Course
 	if in.Scanned != nil {
 		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true
@@ -128,6 +132,9 @@ func (j *Job) NewRerun(record Record, module []byte, data function.DataFile) (*J
 func newJob(root string, record Record, course Course, module []byte, data function.DataFile, before *Job) (*Job, error) {
 	secret := keys.NewJobSecret()
 	record.Format, record.Version = recordFormat, RecordVersion
+	if !record.Terms.Readers.IsZero() {
+		record.Version = readersVersion
+	}
 	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
 	j := &Job{dir: filepath.Join(root, record.ID.String()), id: record.ID, record: record}
 	j.record.Terms = cmp.Or(before, j).WithParams(record.Terms, record.Params)
@@ -156,8 +163,8 @@ func OpenJob(dir string) (*Job, error) {
 	}
 	var stored storedJob
 	err = json.Unmarshal(data, &stored)
-	if stored.Format == recordFormat && (stored.Version > RecordVersion || stored.Version < UnshuffledVersion) {
-		return nil, api.Errorf(api.Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, RecordVersion)
+	if stored.Format == recordFormat && (stored.Version > readersVersion || stored.Version < UnshuffledVersion) {
+		return nil, api.Errorf(api.Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, readersVersion)
 	}
 	if err != nil || !stored.isSound(data) {
 		return nil, damagedFile(path)
@@ -199,7 +206,7 @@ func FindUnsubmitted(root string, in Input, options Options) (found *Job, _ erro
 		case j.course.Opened:
 			return j, nil
 		// One that has yet to open goes by its own word on the budget.
-		case r.FreshBudget == options.FreshBudget && slices.Equal(r.SendKept, options.SendKept):
+		case r.FreshBudget == options.FreshBudget && r.WiderReaders == options.WiderReaders && slices.Equal(r.SendKept, options.SendKept):
 			if found == nil || j.Offered() {
 				found = j
 			}

@@ -69,6 +69,7 @@ func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
 // List fixes what the record will say of a job that has yet to open. A job that has a list keeps it.
 func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, contents sent.Contents) (sent.List, error) {
 	if !j.HasList() {
+		contents.Readers = j.record.Terms.Readers
 		if err := book.WriteList(ctx, j.Path(listFile), j.id, index, contents); err != nil {
 			return sent.List{}, err
 		}

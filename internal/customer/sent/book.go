@@ -20,6 +20,7 @@ import (
 	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // What a book's folder holds, besides the lists that earlier releases kept at its top, and those of each keptForm.
@@ -193,7 +194,8 @@ func (b *Book) writeIDs(ctx context.Context, path string, job ident.Job, ids ite
 
 // Contents are what a job's list says of it, besides its input's documents.
 type Contents struct {
-	// Request, Kinship and KeptOnlyKnown are as in an Entry.
+	// Request, Readers, Kinship and KeptOnlyKnown are as in an Entry.
+	Readers       job.Readers
 	Request       ident.Hash
 	Kinship       uint64
 	KeptOnlyKnown bool
@@ -210,7 +212,7 @@ func (c Contents) fateOf(row uint32) Fate {
 
 // WriteList writes a job's list to a file outside the book.
 func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Index, c Contents) (err error) {
-	entry := Entry{Version: version, Job: job, Request: c.Request, Kinship: c.Kinship, KeptOnlyKnown: c.KeptOnlyKnown, Key: b.fingerprintKey()}
+	entry := Entry{Version: version, Job: job, Request: c.Request, Readers: c.Readers, Kinship: c.Kinship, KeptOnlyKnown: c.KeptOnlyKnown, Key: b.fingerprintKey()}
 	if b.key == (api.Secret{}) {
 		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
 			return err

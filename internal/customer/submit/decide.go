@@ -8,11 +8,13 @@ import (
 	"capline/internal/proto/job"
 )
 
-// A Wish is what Decide goes by of a submit. A program's has only FreshBudget.
+// A Wish is what Decide goes by of a submit. A program's has only FreshBudget and the readers.
 type Wish struct {
 	FreshBudget, OnlyNew bool
 	Name                 string
 	Weight               float64
+	Readers              job.Readers
+	WiderReaders         bool
 	// Request and Kinship are as in a [sent.Entry]. Flipped is the Request with the other answer on whether there are families.
 	Request, Flipped ident.Hash
 	Kinship          uint64
@@ -32,6 +34,7 @@ const (
 	Namesakes // Some have the IDs of earlier ones, and nothing tells whether they are those.
 	SomeSent
 	AllSent
+	Wider       // The job has some of them, and kept out owners whom this one would admit.
 	MayBeRepeat // The job awaits a command with a fresh budget, and this may be that one in another form.
 
 	// The job has all of the documents, and is not what was asked for.
@@ -42,6 +45,7 @@ const (
 	OtherProfile
 	EarlierUpload // An earlier release began its upload, and did not end it.
 	AmongOthers
+	OtherReaders
 	Uploading
 	OtherTerms
 	OtherFamilies
@@ -77,14 +81,26 @@ func Decide(w Wish, h *History) Decision {
 	}
 	switch whole := w.jobWithAll(h); {
 	case h.Known() == 0 || w.FreshBudget:
-		return Decision{Verdict: Send}
+		return w.unlessWider(Send, h)
 	case whole != nil:
 		return Decision{Verdict: w.judge(whole, h), Job: whole}
 	case w.OnlyNew && refusalOfKnown(h) == SomeSent:
-		return Decision{Verdict: SendNew}
+		return w.unlessWider(SendNew, h)
 	}
 	return Decision{Verdict: refusalOfKnown(h)}
 }
+
+// unlessWider refuses a later batch or a further budget that has lost a condition on who may read, since nothing can take a key back.
+func (w Wish) unlessWider(send Verdict, h *History) Decision {
+	for _, j := range slices.Backward(h.Jobs) {
+		if w.widens(j.Readers) {
+			return Decision{Verdict: Wider, Job: j}
+		}
+	}
+	return Decision{Verdict: send}
+}
+
+func (w Wish) widens(earlier job.Readers) bool { return !w.WiderReaders && !w.Readers.Within(earlier) }
 
 // owns reports whether this very command began a job, and has yet to succeed.
 func (w Wish) owns(j *Earlier) bool {
@@ -107,7 +123,7 @@ func (w Wish) mayRepeat(j *Earlier) bool {
 // hasTermsOf lets the answer on families count only if it changes the groups.
 func (w Wish) hasTermsOf(j *Earlier) bool {
 	switch {
-	case j.Folder.Weight != w.Weight:
+	case j.Folder.Weight != w.Weight || j.Readers != w.Readers:
 		return false
 	case j.Request != w.Flipped:
 		return j.Request == w.Request
@@ -157,6 +173,8 @@ func (w Wish) judge(j *Earlier, h *History) Verdict {
 		return EarlierUpload
 	case !j.SameSet:
 		return AmongOthers
+	case j.Readers != w.Readers:
+		return OtherReaders
 	case j.isUploading():
 		return Uploading
 	case j.Known < len(h.Likeness) && j.Lack == nil && !w.OnlyNew:

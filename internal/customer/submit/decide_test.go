@@ -17,12 +17,17 @@ func anyCase(dice *rand.Rand) (Wish, *History) {
 	oneIn := func(n int) bool { return dice.IntN(n) == 0 }
 	name := func() string { return []string{"", "a", "b"}[dice.IntN(3)] }
 	w := Wish{FreshBudget: oneIn(3), Name: name(), Weight: 1, Request: ident.Hash{1}, Flipped: ident.Hash{2}, Kinship: 1}
+	readers := func() job.Readers {
+		return []job.Readers{{}, {}, {}, {Require: "nda"}, {Exclude: job.EnrollmentsOf(7)}}[dice.IntN(5)]
+	}
+	w.Readers, w.WiderReaders = readers(), oneIn(4)
 	w.OnlyNew = !w.FreshBudget && oneIn(2)
 	h := &History{Likeness: make([]sent.Likeness, 2)}
 	for range dice.IntN(4) {
 		m := sent.Match{Likeness: []sent.Likeness{sent.Same, sent.Likeness(dice.IntN(int(sent.Same) + 1))}, SameSet: !oneIn(3)}
 		m.Known, m.Namesakes = 2-count(m.Likeness, sent.New), count(m.Likeness, sent.Namesake)
 		m.Version, m.Gone, m.Request, m.Kinship = 2+dice.IntN(3), oneIn(8), ident.Hash{byte(dice.IntN(3))}, dice.Uint64N(3)
+		m.Readers = readers()
 		h.add(m)
 		j := h.Jobs[len(h.Jobs)-1]
 		if !j.Gone && !oneIn(8) {
@@ -59,6 +64,10 @@ func TestKnownDocumentsAreSentOnlyOnAFreshBudgetThatIsNoRepeat(t *testing.T) {
 		case Exists:
 			isSound = j.SameSet && j.Lack == nil && j.Status.State != job.Cancelled && !j.isUploading() &&
 				j.Folder.Weight == w.Weight && j.Request != ident.Hash{} && j.Kinship <= w.Kinship
+		}
+		isNarrower := func(j *Earlier) bool { return !j.Readers.IsZero() && j.Readers != w.Readers }
+		if d.Verdict <= SendNew && !w.WiderReaders && slices.ContainsFunc(h.Jobs, isNarrower) || d.Verdict == Exists && d.Job.Readers != w.Readers {
+			t.Fatalf("in round %d, %+v gets %+v, which has other readers", round, w, d)
 		}
 		if !isSound || d.IsRepeat && !w.FreshBudget {
 			t.Fatalf("in round %d, %+v gets %+v", round, w, d)

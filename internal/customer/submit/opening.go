@@ -115,16 +115,19 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 
 func (k *opening) compare(ctx context.Context) error {
 	allowed := sent.Allowance{FreshBudget: k.job.Record().FreshBudget, SendKept: k.job.Record().SendKept}
+	w := Wish{FreshBudget: allowed.FreshBudget, Readers: k.job.Terms().Readers, WiderReaders: k.job.Record().WiderReaders}
 	isClear := func(id ident.Job) bool {
 		l, found, _ := k.book.Find(id) // Review reports the damage.
-		return k.clear[id] || allowed.FreshBudget && found && l.KnowsKept() && l.Kept == 0
+		return k.clear[id] || allowed.FreshBudget && found && l.KnowsKept() && l.Kept == 0 && !w.widens(l.Readers)
 	}
 	// A job that is not clear ends the opening here.
 	h, err := review(ctx, k.book, k.index, allowed, isClear, func(m sent.Match) { k.clear[m.Job] = true })
 	if err != nil {
 		return err
 	}
-	if Decide(Wish{FreshBudget: allowed.FreshBudget}, h).Verdict != Send {
+	if d := Decide(w, h); d.Verdict == Wider {
+		return api.Errorf(api.Refused, "these documents were not sent, since job %s kept owners from some of them whom this job admits: give it those Readers, or set JobOptions.WiderReaders", d.Job.Job)
+	} else if d.Verdict != Send {
 		known := map[ident.Job]int{}
 		for _, j := range h.Jobs {
 			known[j.Job] = j.Known

@@ -35,6 +35,8 @@ type RerunOptions struct {
 	// NoFamilies says that no unread column of the input holds families. A function that sees a group's documents together
 	// needs it if `capline submit` did not ask, because its own function saw each alone.
 	NoFamilies bool
+	// Readers are further conditions. A rerun keeps those of every run before it, so it never admits more owners.
+	Readers job.Readers
 	// These are as in JobOptions. A NoCombine of false is its Combine.
 	MergeMargin, Checks uint32
 	NoCombine           *bool
@@ -78,11 +80,11 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 	if err := j.CheckReading(ctx, options.functionOf(record), options.NoFamilies); err != nil {
 		return Rerun{}, err
 	}
-	manifest, err := e.rerunManifest(ctx, j, record, options)
+	manifest, err := e.rerunManifest(ctx, j, &record, options)
 	if err != nil {
 		return Rerun{}, err
 	}
-	if rerun.Job == nil {
+	if rerun.Job == nil || rerun.Job.Terms().Readers != record.Terms.Readers {
 		if rerun.Job, err = j.NewRerun(record, options.Module, options.Data); err != nil {
 			return Rerun{}, err
 		}
@@ -105,7 +107,8 @@ func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (rec
 	}
 	options.Module, options.Data = revised.Module, revised.Data
 	terms, err := jobdir.Options{
-		Name: options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, Params: revised.Params, NoCombine: options.noCombineAfter(j),
+		Readers: options.Readers.And(before.Readers),
+		Name:    options.Name, Cap: jobdir.Percent(100), Function: revised.Spec, Module: options.Module, Data: options.Data, Params: revised.Params, NoCombine: options.noCombineAfter(j),
 		Combine:     options.NoCombine != nil,
 		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
 	}.Terms(int(before.Groups))
@@ -117,6 +120,12 @@ func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (rec
 	return record, err
 }
 
+// isRunOf reports whether a rerun's terms are those that are asked for. It may have taken narrower readers from the run before it.
+func isRunOf(own, asked job.Terms, noCombine bool) bool {
+	asked.Readers = asked.Readers.And(own.Readers)
+	return jobdir.Meets(own, asked, noCombine)
+}
+
 // findRerun returns the run that was made for this record, or just its folder if it has yet to open, or nothing.
 func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Record, noCombine bool) (found Rerun, _ error) {
 	for j, err := range jobdir.Under(filepath.Dir(of.Dir())) {
@@ -124,7 +133,7 @@ func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Re
 			return Rerun{}, err
 		}
 		r := j.Record()
-		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || !jobdir.Meets(r.Terms, record.Terms, noCombine) {
+		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || !isRunOf(r.Terms, record.Terms, noCombine) {
 			continue
 		}
 		switch status, err := e.caller.Status(ctx, j.ID()); {
@@ -151,7 +160,7 @@ func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record,
 		switch j.Terms.Documents = record.Terms.Documents; {
 		case j.Problem != "":
 			return api.Errorf(api.Unavailable, "job %s may be this very run, and cannot be read just now: %s", j.ID, j.Problem)
-		case j.State != job.Cancelled && jobdir.Meets(j.Terms, record.Terms, noCombine):
+		case j.State != job.Cancelled && isRunOf(j.Terms, record.Terms, noCombine):
 			return api.Errorf(api.Refused, "nothing was run: this is job %s already, which was started from another profile or copy of the folder. "+
 				"Ask whoever started it for its results, or for its folder, jobs/%[1]s. Documents have one run at a time, and one under another name would cost further reads", j.ID)
 		}
@@ -160,12 +169,14 @@ func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record,
 }
 
 // rerunManifest returns all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation.
-func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record jobdir.Record, options RerunOptions) (*pack.Manifest, error) {
+// It narrows the record's readers to those of the latest run, which need not be j.
+func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record *jobdir.Record, options RerunOptions) (*pack.Manifest, error) {
 	input := j.Input()
 	uploaded, err := e.caller.Status(ctx, input.ID())
 	if err != nil {
 		return nil, err
 	}
+	record.Terms.Readers = record.Terms.Readers.And(uploaded.LatestReaders)
 	o, err := input.Outline()
 	if err != nil {
 		return nil, err
@@ -181,7 +192,7 @@ func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record jobdir
 	} else if !status.State.Ended() {
 		return nil, api.Errorf(api.Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
 	}
-	if _, err := j.FittingProgram(ctx, options.functionOf(record)); err != nil {
+	if _, err := j.FittingProgram(ctx, options.functionOf(*record)); err != nil {
 		return nil, err
 	}
 	m.Skipped, err = results.NewReader(e.caller, e.tried).SoundGroups(ctx, j)
@@ -229,7 +240,7 @@ func (e *Engine) PlanRerun(ctx context.Context, j *jobdir.Job, options RerunOpti
 	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
 		return job.RerunPlan{}, err
 	}
-	manifest, err := e.rerunManifest(ctx, j, record, options)
+	manifest, err := e.rerunManifest(ctx, j, &record, options)
 	if err != nil {
 		return job.RerunPlan{}, err
 	}

@@ -117,7 +117,7 @@ func (s *submission) sendNothing(ctx context.Context, d Decided) error {
 			return err
 		}
 	}
-	if j := d.Job; j != nil && j.Status != nil && d.Verdict != MayBeRepeat {
+	if j := d.Job; j != nil && j.Status != nil && d.Verdict != MayBeRepeat && d.Verdict != Wider {
 		s.outcome = Outcome{Status: *j.Status, Sent: j.Documents, Existing: true}
 		if j.Folder != nil {
 			s.outcome.Job = j.Folder.job

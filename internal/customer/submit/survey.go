@@ -17,7 +17,7 @@ import (
 // wish is the request as Decide and the job's list know it.
 func (s *submission) wish() (w Wish, err error) {
 	o := s.Options
-	w = Wish{FreshBudget: o.FreshBudget, OnlyNew: s.OnlyNew, Name: o.Name, Weight: o.Weight, Kinship: s.scanned.Kinship()}
+	w = Wish{FreshBudget: o.FreshBudget, OnlyNew: s.OnlyNew, Name: o.Name, Weight: o.Weight, Readers: o.Readers, WiderReaders: o.WiderReaders, Kinship: s.scanned.Kinship()}
 	// Lists keep this hash. It stands for all that decides a job's results and its exposure, besides its documents.
 	for hash, noFamilies := range map[*ident.Hash]bool{&w.Request: s.NoFamilies, &w.Flipped: !s.NoFamilies} {
 		encoded, err := json.Marshal([]any{o.Cap.String(), o.MergeMargin, o.Checks, o.NoCombine, o.Function.AsAsked(), s.DocsPerGroup, noFamilies, s.Large})

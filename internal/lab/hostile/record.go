@@ -19,10 +19,12 @@ type record struct {
 	barred         map[ident.Enrollment]bool
 	barredMachines map[ident.Machine]bool
 	spent          map[ident.Machine]uint64
+	// tagged is nil in a history without tags.
+	tagged map[ident.Enrollment]bool
 }
 
 func newRecord() record {
-	return record{map[ident.Enrollment][]ident.Enrollment{}, map[ident.Enrollment]bool{}, map[ident.Machine]bool{}, map[ident.Machine]uint64{}}
+	return record{map[ident.Enrollment][]ident.Enrollment{}, map[ident.Enrollment]bool{}, map[ident.Machine]bool{}, map[ident.Machine]uint64{}, nil}
 }
 
 func (rec *record) membersOf(e ident.Enrollment) []ident.Enrollment {
@@ -68,6 +70,8 @@ type Run struct {
 	shownAt map[pair]int
 	claims  map[ident.Task][]claim
 	results map[ident.Task]job.Result
+	// forbidden has an enrollment of each owner who had read when a merge showed that it may not.
+	forbidden map[ident.Enrollment]bool
 }
 
 type pair struct {
@@ -86,7 +90,7 @@ func newRun(r *Rig, j *kernel.Job, before *Run) *Run {
 	run := &Run{
 		ID: j.Order().ID, Job: j, Before: before, rig: r, terms: j.Order().Terms,
 		read: map[ident.Enrollment]map[uint32]bool{}, given: map[pair]bool{}, combined: map[pair]bool{}, shownAt: map[pair]int{},
-		claims: map[ident.Task][]claim{}, results: map[ident.Task]job.Result{},
+		claims: map[ident.Task][]claim{}, results: map[ident.Task]job.Result{}, forbidden: map[ident.Enrollment]bool{},
 	}
 	if before != nil {
 		for e, groups := range before.read {
@@ -194,6 +198,7 @@ func (r *Rig) checkReply(turn *kernel.Turn, reply *kernel.Reply) {
 func (run *Run) checkGrant(e ident.Enrollment, grant *kernel.Grant) {
 	task, before := grant.Held().Task, len(run.Read(e))
 	demand(before <= int(run.terms.Cap), "cap: enrollment %d is over the cap, and was given %v", e, task)
+	demand(run.mayRead(e), "readers: enrollment %d may not read, and was given %v", e, task)
 	if grant.From() == kernel.Again {
 		demand(run.ownerHas(run.given, e, task), "cap: enrollment %d was given %v again, which its owner never drew", e, task)
 	} else {
@@ -316,9 +321,9 @@ func (run *Run) checkAccounts() {
 		}
 		if reads += len(read); len(read) > most {
 			overruns++
-			demand(slices.ContainsFunc(run.Job.Overruns(), func(o job.Overrun) bool { return o.Owner == members[0] && slices.Equal(o.Groups, read) }),
+			demand(slices.ContainsFunc(run.Job.Overruns(), func(o job.Overrun) bool { return !o.Forbidden && o.Owner == members[0] && slices.Equal(o.Groups, read) }),
 				"cap: the owner of enrollment %d is over the cap, and the job does not say so", e)
 		}
 	}
-	demand(uint64(reads) == run.Job.Counts().Reads && overruns == len(run.Job.Overruns()), "the job's sums are not those of its accounts")
+	demand(uint64(reads) == run.Job.Counts().Reads && overruns == len(job.OverCap(run.Job.Overruns())), "the job's sums are not those of its accounts")
 }

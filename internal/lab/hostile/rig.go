@@ -94,6 +94,9 @@ func (r *Rig) Enroll(owners, machines int) {
 	for range owners {
 		r.enrollments++
 		r.learn(r.enrollments)
+		if r.record.tagged != nil {
+			r.tag(r.enrollments, len(r.Runs) > 0 || !r.oneIn(4))
+		}
 		for range machines {
 			r.machines = append(r.machines, &machine{id: ident.Machine(len(r.machines) + 1), enrollment: r.enrollments})
 		}
@@ -148,7 +151,14 @@ func (r *Rig) open(manifest pack.Manifest, rerun *job.Rerun, before *Run) *Run {
 // Merge declares enrollments one owner.
 func (r *Rig) Merge(enrollments ...ident.Enrollment) {
 	r.record.merge(enrollments)
-	r.follow(&feed.Update{FirstMerge: r.Kernel.MergeCount(), Merges: []roster.Merge{enrollments}})
+	update := &feed.Update{FirstMerge: r.Kernel.MergeCount(), Merges: []roster.Merge{enrollments}}
+	if r.record.hasTag(enrollments[0]) {
+		update.MergeTags.Set(enrollments, Tag)
+	}
+	for _, run := range r.Runs {
+		run.noteMerge(enrollments[0])
+	}
+	r.follow(update)
 }
 
 func (r *Rig) follow(update *feed.Update) {
@@ -221,6 +231,7 @@ func (r *Rig) Check() {
 	for _, run := range r.Runs {
 		run.checkResults()
 		run.checkAccounts()
+		run.checkForbidden()
 	}
 	var leader, follower bytes.Buffer
 	demand(r.Kernel.Snapshot()(&leader) == nil && r.follower.Snapshot()(&follower) == nil, "a snapshot cannot be written")

@@ -18,6 +18,7 @@ func Play(r *Rig) {
 		groups := 1 + r.Rand.Uint32N(1<<(2+r.Rand.IntN(6)))
 		terms := Terms(groups, max(1, groups/(1+r.Rand.Uint32N(6))))
 		terms.Checks, terms.Combine, terms.MergeMargin = 1+r.Rand.Uint32N(4)/3, !r.oneIn(4), min(r.Rand.Uint32N(3), terms.Cap)
+		r.narrow(&terms)
 		r.Open(terms)
 	}
 	if r.oneIn(4) {
@@ -39,6 +40,7 @@ func Play(r *Rig) {
 		for _, run := range ended {
 			if terms := run.terms; run.Job.Inherited() && run.stored == terms.Groups && len(r.Runs) < 5 && r.oneIn(2) {
 				terms.Cap = max(1, terms.MergeMargin, terms.Cap-r.Rand.Uint32N(4)/3)
+				r.narrow(&terms)
 				skipOneIn := 1 + r.Rand.IntN(12)
 				live = append(live, r.Rerun(run, terms, func(uint32) bool { return r.oneIn(skipOneIn) }))
 			}
@@ -63,6 +65,8 @@ func (r *Rig) Storm(entries int) {
 			r.Merge(pick(r, r.machines).enrollment, pick(r, r.machines).enrollment, pick(r, r.machines).enrollment)
 		case r.oneIn(mergeOneIn):
 			r.reopen(run)
+		case r.record.tagged != nil && r.oneIn(12):
+			r.tag(pick(r, r.machines).enrollment, !r.oneIn(3))
 		case r.oneIn(200):
 			r.skipMerge()
 		case r.oneIn(60):

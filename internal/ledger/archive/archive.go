@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/blob"
-	"capline/internal/kernel/roster"
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/dirlog"
@@ -49,7 +48,7 @@ type Store struct {
 	archiving  sync.Map
 	unreadable unreadable
 	// knownMerges is a prefix of the directory's merges in the register's order.
-	knownMerges atomic.Pointer[[]roster.Merge]
+	knownMerges atomic.Pointer[mergeList]
 }
 
 // New returns a Store that has no archive loaded.

@@ -84,7 +84,7 @@ func (c *archiveCache) status(key string, merges int) (job.Status, bool) {
 }
 
 // read runs read on the archived job, after the merges. A load goes on if ctx ends, so that a retry finds it done.
-func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, merges []roster.Merge, read func(*kernel.Job)) error {
+func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, list mergeList, read func(*kernel.Job)) error {
 	entry := c.open(archive)
 	defer c.release(entry)
 	select {
@@ -97,9 +97,9 @@ func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, mer
 	}
 	entry.mu.Lock()
 	defer entry.mu.Unlock()
-	if len(merges) > entry.merges {
+	if merges := list.Merges; len(merges) > entry.merges {
 		if migrate.CanCatchUp(entry.job) {
-			entry.job.CatchUp(merges)
+			entry.job.CatchUp(merges, list.Tags)
 		} else if lacksAny(entry.job, merges) {
 			loaded, err := c.load(ctx, archive)
 			if err != nil {

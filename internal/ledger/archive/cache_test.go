@@ -34,7 +34,7 @@ func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
 		for i := range downloads {
 			wg.Go(func() {
 				for range pages {
-					if err := cache.read(t.Context(), &directory.Archive{Key: fmt.Sprint(i)}, nil, func(*kernel.Job) {}); err != nil {
+					if err := cache.read(t.Context(), &directory.Archive{Key: fmt.Sprint(i)}, mergeList{}, func(*kernel.Job) {}); err != nil {
 						t.Error(err)
 					}
 					time.Sleep(50 * time.Millisecond)
@@ -67,7 +67,7 @@ func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
 		}, 1)
 		for _, want := range []error{down, context.DeadlineExceeded, nil} {
 			ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
-			if err := cache.read(ctx, &directory.Archive{Key: "larger than the cache"}, nil, func(*kernel.Job) {}); !errors.Is(err, want) {
+			if err := cache.read(ctx, &directory.Archive{Key: "larger than the cache"}, mergeList{}, func(*kernel.Job) {}); !errors.Is(err, want) {
 				t.Errorf("read = %v, and not %v", err, want)
 			}
 			cancel()
@@ -82,7 +82,9 @@ func TestAnArchiveBeyondTheCachesCapacityIsNotHeldWhileAnotherIsChecked(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		var loads atomic.Int32
 		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) { loads.Add(1); return nil, nil }, loadedOverhead/2)
-		read := func() { _ = cache.read(t.Context(), &directory.Archive{Key: "large"}, nil, func(*kernel.Job) {}) }
+		read := func() {
+			_ = cache.read(t.Context(), &directory.Archive{Key: "large"}, mergeList{}, func(*kernel.Job) {})
+		}
 		read()
 		done, err := cache.withinCapacity(t.Context())
 		go read()

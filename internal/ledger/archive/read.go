@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"capline/internal/base/headway"
@@ -20,19 +21,29 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// mergesRPC returns the directory's merges, in the register's order, from a number on.
-var mergesRPC = rpc.Path[int, []roster.Merge]("/v1/control/merges")
+// A mergeList is some of the directory's merges, with their tags. It never changes.
+type mergeList struct {
+	Merges []roster.Merge
+	Tags   job.MergeTags `json:",omitempty"`
+}
 
-func (s *Store) serveMerges(ctx context.Context, from int) (merges []roster.Merge, err error) {
+// mergesRPC returns the directory's merges, in the register's order, from a number on.
+var mergesRPC = rpc.Path[int, mergeList]("/v1/control/merges")
+
+func (s *Store) serveMerges(ctx context.Context, from int) (list mergeList, err error) {
 	d, err := s.Directory.Leading()
 	var closed bool
 	if err == nil {
-		err = d.Barrier(ctx, func(state *directory.State) { closed, merges = state.Closed(), state.RegisterMerges(0) })
+		err = d.Barrier(ctx, func(state *directory.State) {
+			merges := state.RegisterMerges(0)
+			list.Merges = merges[max(0, min(from, len(merges))):]
+			closed, list.Tags = state.Closed(), state.TagsOfMerges(list.Merges)
+		})
 	}
 	if err == nil && closed {
-		return nil, d.ErrClosed() // Their order is not settled, and the caller keeps what it is told.
+		return mergeList{}, d.ErrClosed() // Their order is not settled, and the caller keeps what it is told.
 	}
-	return merges[max(0, min(from, len(merges))):], err
+	return list, err
 }
 
 // Inspect loads an archive that the directory does not have yet, and shows it to read.
@@ -84,7 +95,7 @@ func (s *Store) loadFrom(ctx context.Context, get source, archive *directory.Arc
 	merges, err := s.mergesUpTo(ctx, archive.Merges)
 	if err == nil {
 		err = s.streamFrom(ctx, get, archive, func(plain io.Reader) (err error) {
-			loaded, err = migrate.LoadArchive(plain, merges)
+			loaded, err = migrate.LoadArchive(plain, merges.Merges, merges.Tags)
 			return err
 		})
 	}
@@ -158,19 +169,22 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 }
 
 // mergesUpTo returns the directory's merges. It asks for the latest if it has fewer than count.
-func (s *Store) mergesUpTo(ctx context.Context, count int) ([]roster.Merge, error) {
-	var known []roster.Merge
+func (s *Store) mergesUpTo(ctx context.Context, count int) (mergeList, error) {
+	var known mergeList
 	if cached := s.knownMerges.Load(); cached != nil {
 		known = *cached
 	}
-	if len(known) >= count {
+	if len(known.Merges) >= count {
 		return known, nil
 	}
-	later, err := mergesRPC.Call(ctx, s.Mesh, layout.Directory, len(known))
+	later, err := mergesRPC.Call(ctx, s.Mesh, layout.Directory, len(known.Merges))
 	if err != nil {
-		return nil, err
+		return mergeList{}, err
 	}
-	known = slices.Concat(known, later)
+	tags := job.MergeTags{}
+	maps.Copy(tags, known.Tags)
+	maps.Copy(tags, later.Tags)
+	known = mergeList{slices.Concat(known.Merges, later.Merges), tags}
 	s.knownMerges.Store(&known)
 	return known, nil
 }

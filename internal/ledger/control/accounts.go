@@ -75,7 +75,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 	c.directory.Inspect(func(state *directory.State) {
 		all := state.Accounts(role)
 		for i := int(request.After); i < len(all); i++ {
-			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) && i+1 != number {
+			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) && i+1 != number && !all[i].Tags.Has(strings.ToLower(request.Search)) {
 				continue
 			}
 			if len(list.Accounts) == api.MaxPage {
@@ -86,7 +86,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 			account.Unclaimed = role == directory.Customer && all[i].Standing != directory.Revoked && all[i].Unclaimed()
 			if role == directory.Owner {
 				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
-				account.Results = state.ResultsOf(ident.Enrollment(account.ID))
+				account.Results, account.Tags = state.ResultsOf(ident.Enrollment(account.ID)), all[i].Tags
 				if owner := state.OwnerOf(ident.Enrollment(account.ID)); uint32(owner) != account.ID {
 					account.MergedInto = all[owner-1].Name
 				}
@@ -177,17 +177,22 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 			reply.Unmoved[name] = apiStandings[standing]
 		}
 	})
-	behind, err := c.directory.AwaitAcknowledged(ctx, outcome.Version)
+	return reply, c.awaitInForce(ctx, outcome.Version, command.Role)
+}
+
+// awaitInForce returns once every shard obeys a change to a role's accounts, and a restore would keep it.
+func (c *caller) awaitInForce(ctx context.Context, version uint64, role directory.Role) error {
+	behind, err := c.directory.AwaitAcknowledged(ctx, version)
 	switch {
 	case behind == nil && err == nil:
-		err = c.enforce(ctx, command.Role)
+		err = c.enforce(ctx, role)
 	case behind == nil:
 	case behind.Unsaved && len(behind.Shards) == 0:
 		err = c.directory.ErrUnsaved()
 	default:
 		err = api.Errorf(api.Unavailable, "the change is recorded, but shards %v have not applied it yet: see `capline cluster status`", behind.Shards)
 	}
-	return reply, err
+	return err
 }
 
 func (c *caller) standingCommand(request api.StandingRequest) (command *directory.SetStanding, err error) {

@@ -26,6 +26,8 @@ type count struct {
 	partial bool
 	// inherited is for the status of a rerun that completes another job.
 	inherited doubts
+	// forbidden has those findings of the runs before the job. Each run answers for them by its own terms, so no later one has them.
+	forbidden []job.Overrun
 }
 
 // countAllRuns goes to the latest run that has a record, since each inherits all that was given out before it.
@@ -36,6 +38,9 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 	c.directory.Inspect(func(state *directory.State) { runs, merged = state.Runs(bound.Order.Input()), state.LastMerging() })
 	if all.runs = len(runs); q.statusOnly() {
 		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
+			return all, err
+		}
+		if all.forbidden, err = c.forbiddenBefore(ctx, bound, runs); err != nil {
 			return all, err
 		}
 	}
@@ -75,13 +80,14 @@ func (all *count) show(status *api.JobStatus) {
 	status.Dependent, status.Disputed = slices.Concat(status.Dependent, all.inherited.dependent), slices.Concat(status.Disputed, all.inherited.disputed)
 	if s := &all.Status; all.run != status.ID {
 		status.CountedIn = all.run
-		status.Reads, status.Owners, status.LargestExposure, status.Overruns = s.Reads, s.Owners, s.LargestExposure, s.Overruns
+		status.Reads, status.Owners, status.LargestExposure, status.Overruns = s.Reads, s.Owners, s.LargestExposure, append(job.OverCap(s.Overruns), job.Forbidden(status.Overruns)...)
 		// A rerun deals nothing until it has inherited the charges, and these will then hold it.
-		if status.State == job.Running && len(s.Overruns) > 0 {
+		if status.State == job.Running && len(job.OverCap(s.Overruns)) > 0 {
 			status.State, status.Hold = job.Held, job.HoldOverrun
 			status.Reason = "earlier runs gave one owner more than the cap; the job can be resumed without that owner once the ledger has read their charges"
 		}
 	}
+	status.Overruns = slices.Concat(status.Overruns, all.forbidden)
 }
 
 // maxCounted is how many deleted runs have their counts kept, so that listing jobs does not read their charges again.
@@ -194,6 +200,9 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	if refusal := request.Terms.Refusal(); refusal != "" {
 		return job.RerunPlan{}, api.Errorf(api.Refused, "%s", refusal)
 	}
+	if err := c.checkKnown(request.Terms.Readers); err != nil {
+		return job.RerunPlan{}, err
+	}
 	if err := c.checkRunsEnded(ctx, request.Job); err != nil {
 		return job.RerunPlan{}, err
 	}
@@ -205,18 +214,18 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
-	var seen, reachable int
 	var online []job.Exposure
-	left := c.Presence.UnfitFor(c.directory, request.Terms, bound.Order.InputBytes)
+	owners, left, shutOut := c.ownersFor(request.Terms, bound.Order.InputBytes)
 	c.directory.Inspect(func(state *directory.State) {
-		_, seen, reachable = state.Census()
-		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool { return !state.Seen(e.Owner) || left.Has(e.Owner) })
+		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool {
+			return !state.Seen(e.Owner) || left.Has(e.Owner) || !state.MayRead(request.Terms.Readers, e.Owner)
+		})
 		online = slices.DeleteFunc(slices.Clone(exposures), func(e job.Exposure) bool { return !state.Reachable(e.Owner) })
 	})
-	plan := request.Terms.PlanRerun(request.Groups, left.LeftOf(seen), exposures)
-	plan.OwnersOffline = min(seen-reachable, plan.Owners) // As in plan, it errs toward fewer online.
+	plan := request.Terms.PlanRerun(request.Groups, left.LeftOf(owners.Seen), exposures)
+	plan.OwnersOffline = min(owners.Seen-owners.Reachable, plan.Owners) // As in plan, it errs toward fewer online.
 	plan.NeedsOffline = plan.OwnersMissing == 0 && request.Terms.PlanRerun(request.Groups, plan.Owners-plan.OwnersOffline, online).OwnersMissing > 0
-	plan.OwnersTooSmall, plan.OwnersUntried = len(left.Small), left.Untried
+	plan.OwnersTooSmall, plan.OwnersUntried, plan.OwnersShutOut = len(left.Small), left.Untried, shutOut
 	return plan, nil
 }
 

@@ -55,15 +55,15 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		all, err = c.countAllRuns(ctx, &bound, query{}, found)
 		all.show(&status)
 	}
-	var overrun []ident.Enrollment
+	named := bound.Order.Terms.Readers.Exclude.List()
 	for _, o := range status.Overruns {
-		overrun = append(overrun, o.Enrollments...)
+		named = append(named, o.Enrollments...)
 	}
 	c.directory.Inspect(func(state *directory.State) {
-		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, overrun)
+		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, named)
 		status.Released = status.State.Ended() && status.Reads == 0 && state.Released(bound.Order.Input())
 		if runs := state.Runs(bound.Order.Input()); runs[len(runs)-1].Order.ID != id {
-			status.LatestRun = runs[len(runs)-1].Order.ID
+			status.LatestRun, status.LatestReaders = runs[len(runs)-1].Order.ID, runs[len(runs)-1].Order.Terms.Readers
 		}
 	})
 	return status, err

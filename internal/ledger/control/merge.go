@@ -69,7 +69,10 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 		case api.Damaged:
 			effect.Problem, err = err.Error(), nil
 		}
-		c.directory.Inspect(func(state *directory.State) { effect.Customer = state.Account(directory.Customer, bound.Customer).Name })
+		c.directory.Inspect(func(state *directory.State) {
+			effect.Customer = state.Account(directory.Customer, bound.Customer).Name
+			effect.Forbidden = !state.Admits(bound.Order.Terms.Readers, state.Union(merge))
+		})
 		return effect, err
 	})
 	return slices.DeleteFunc(effects, func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" }), err

@@ -38,7 +38,11 @@ type brief struct {
 func briefOf(status *job.Status) brief {
 	b := brief{State: status.State, Stalled: status.Stalled}
 	for _, overrun := range status.Overruns {
-		b.Excess += max(1, len(overrun.Groups)-int(status.CapInForce()))
+		if overrun.Forbidden {
+			b.Excess += len(overrun.Groups)
+		} else {
+			b.Excess += max(1, len(overrun.Groups)-int(status.CapInForce()))
+		}
 	}
 	return b
 }

@@ -58,6 +58,8 @@ func routes() map[string]handler {
 
 	handle(h, api.Plan, quick, (*caller).plan)
 	handle(h, api.PlanRerun, slowPaged, (*caller).planRerun)
+	handle(h, api.NameReaders, quick, (*caller).nameReaders)
+	handle(h, api.FindReaders, paged, (*caller).findReaders)
 	handle(h, api.Prepare, quick, (*caller).prepare)
 	handle(h, api.Submit, slow, (*caller).submit)
 	handle(h, api.Store, quick, (*caller).store)
@@ -85,6 +87,7 @@ func routes() map[string]handler {
 	handle(h, api.Accounts, paged, (*caller).accounts)
 	handle(h, api.Machines, paged, (*caller).machines)
 	handle(h, api.SetStanding, quick, (*caller).setStanding)
+	handle(h, api.SetTags, quick, (*caller).setTags)
 	handle(h, api.SetQuota, quick, (*caller).setQuota)
 	handle(h, api.Reissue, quick, (*caller).reissue)
 	handle(h, api.Merge, slow, (*caller).merge)

@@ -8,7 +8,6 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
-	"capline/internal/ledger/presence"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/api/ticket"
@@ -27,12 +26,13 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 	if err := terms.Validate(); err != nil {
 		return job.Plan{}, api.Errorf(api.Invalid, "%v", err)
 	}
-	var owners presence.Census
-	c.directory.Inspect(func(state *directory.State) { owners = c.Presence.Census(state) })
-	left := c.Presence.UnfitFor(c.directory, terms, request.InputBytes)
+	if err := c.checkKnown(terms.Readers); err != nil {
+		return job.Plan{}, err
+	}
+	owners, left, shutOut := c.ownersFor(terms, request.InputBytes)
 	plan := terms.Plan(left.LeftOf(owners.Seen))
 	// Some of those may be left out already, so it errs toward fewer online.
-	plan.OwnersOffline = min(owners.Seen-owners.Reachable, plan.Owners)
+	plan.OwnersOffline, plan.OwnersShutOut = min(owners.Seen-owners.Reachable, plan.Owners), shutOut
 	plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.Outdated), len(left.Small), left.Untried
 	if plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + owners.Suspended).Limit
@@ -174,6 +174,9 @@ func (c *caller) checkManifest(ctx context.Context, manifest *pack.Manifest) err
 	}
 	if reason := manifest.Terms.Refusal(); reason != "" {
 		return api.Errorf(api.Refused, "%s", reason)
+	}
+	if err := c.checkKnown(manifest.Terms.Readers); err != nil {
+		return err
 	}
 	if err := manifest.CheckModule(ctx, c.Blobs); err != nil {
 		return err

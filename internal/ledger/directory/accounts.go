@@ -10,6 +10,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A Role is a kind of account. Each has its own names and numbers, and an owner's number is its enrollment.
@@ -51,6 +52,9 @@ type Account struct {
 	// Joined is set once a machine is known to have enrolled, even one that a restore has lost. It is the last version
 	// at which the register was told whether the owner is absent. Earlier releases left it at zero.
 	Joined uint64
+	// Tags are the enrollment's own, and Tagged is the last version that set them.
+	Tags   job.Tags
+	Tagged uint64
 }
 
 type accountRef struct {

@@ -38,6 +38,7 @@ type Command struct {
 	Memory   *SetMemory     `json:"memory,omitempty"`
 	Hour     *SeeHour       `json:"hour,omitempty"`
 	ListKey  *SetListKey    `json:"list_key,omitempty"`
+	Tags     *SetTags       `json:"tags,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
 	// The cluster's own commands lack it, and so do earlier releases'.
@@ -145,6 +146,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.setMemory(c.Memory)
 	case c.Hour != nil:
 		return s.seeHour(c.Hour)
+	case c.Tags != nil:
+		return s.setTags(c.Tags)
 	case c.ListKey != nil:
 		return s.setListKey(c.ListKey)
 	}

@@ -17,8 +17,12 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
 	barred := s.Barring > from
 	for i := range s.AccountsAfter(Owner, from) {
-		if a := &s.accounts[Owner][i]; barred && news(a.Changed) || a.Attended > from {
+		a := &s.accounts[Owner][i]
+		if barred && news(a.Changed) || a.Attended > from {
 			update.Enrollments = append(update.Enrollments, s.standingAt(i))
+		}
+		if a.Tagged > 0 && news(a.Tagged) {
+			update.Tags = append(update.Tags, feed.Tagged{ID: ident.Enrollment(i + 1), Tags: a.Tags})
 		}
 	}
 	for i := range s.MachinesAfter(from) {
@@ -28,6 +32,7 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	}
 	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
 	update.Merges = s.Merges()[update.FirstMerge:]
+	update.MergeTags = s.TagsOfMerges(update.Merges)
 	if s.Pressing <= from {
 		return update
 	}

@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // Inherit gives a restored directory facts from the cluster's earlier incarnations. It keeps whichever is newer, the fact
@@ -75,7 +76,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		case fact.Results != nil:
 			s.inheritResults(fact.Results)
 		default:
-			merges = append(merges, s.inheritMerge(fact.Merge))
+			merges = append(merges, s.inheritMerge(fact.Merge, fact.MergeTags))
 		}
 	}
 	if c.Last {
@@ -145,6 +146,7 @@ func (s *State) inheritAccount(fact *AccountFact) {
 		account.Name, account.Invited, account.Named = fact.Name, fact.Invited, fact.Named
 	}
 	s.adopt(fact.Ruling, &account.Standing, &account.Changed)
+	s.inheritTags(ref, fact)
 	if fact.Reissued > account.Reissued {
 		s.Latest = max(s.Latest, fact.Reissued)
 		s.setToken(ref, fact.Token, fact.Reissued)
@@ -203,7 +205,7 @@ func (s *State) inheritQuota(fact *QuotaFact) {
 	}
 }
 
-func (s *State) inheritMerge(owners []ident.Hash) (merge roster.Merge) {
+func (s *State) inheritMerge(owners []ident.Hash, tags job.Tags) (merge roster.Merge) {
 	for _, first := range owners {
 		if e := s.enrollmentOf(first); e != 0 {
 			merge = append(merge, e)
@@ -212,6 +214,7 @@ func (s *State) inheritMerge(owners []ident.Hash) (merge roster.Merge) {
 	slices.Sort(merge)
 	if merge = slices.Compact(merge); len(merge) > 1 {
 		s.unite(merge)
+		s.MergeTags.Set(merge, tags) // The accounts may have others by now.
 	}
 	return merge
 }

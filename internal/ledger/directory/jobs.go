@@ -227,7 +227,11 @@ func (s *State) move(j *Job, place Place, archive *Archive) {
 			j.Dropped, j.Order.WrappedSecret = s.nextPressingVersion(), nil
 		}
 		if place.Gone() {
-			j.Order, j.Name, j.Credited = job.Order{ID: j.Order.ID, Rerun: j.Order.Rerun}, "", nil
+			var kept job.Terms
+			if j.Order.Rerun != nil { // To delete a run must not widen the next.
+				kept.Readers = j.Order.Terms.Readers
+			}
+			j.Order, j.Name, j.Credited = job.Order{ID: j.Order.ID, Terms: kept, Rerun: j.Order.Rerun}, "", nil
 		}
 		j.Place, j.Archive = place, archive
 	})

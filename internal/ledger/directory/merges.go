@@ -57,6 +57,7 @@ func (s *State) unite(merge roster.Merge) (recorded bool) {
 		return false
 	}
 	s.owners.Merge(merge)
+	s.MergeTags.Set(merge, s.CommonTags(s.owners.Members(merge[0])))
 	s.MergeLog = append(s.MergeLog, MergeRecord{merge, s.nextPressingVersion()})
 	return true
 }

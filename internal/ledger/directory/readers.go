@@ -8,7 +8,7 @@ import (
 	"capline/internal/proto/job"
 )
 
-// A merge changes a job's status only if it joins two owners who have both read the job.
+// A merge changes a job's status only if it joins two owners who have both read the job or, if the job says who may read, one who has.
 // So the directory keeps a sketch of each archived job's readers, and no other archive is opened after a merge.
 
 const (
@@ -59,7 +59,11 @@ func (s *State) mostJoined(j *Job, from int) (most int) {
 
 // KeptStatusStands reports whether no merge has changed the status that was kept with a job's archive.
 func (s *State) KeptStatusStands(j *Job) bool {
-	return j.Archive != nil && j.Archive.Status != nil && s.mostJoined(j, 0) < 2
+	return j.Archive != nil && j.Archive.Status != nil && s.mostJoined(j, 0) < 2 && !s.mayBeForbidden(j, 0)
+}
+
+func (s *State) mayBeForbidden(j *Job, fromMerge int) bool {
+	return !j.Order.Terms.Readers.IsZero() && s.mostJoined(j, fromMerge) > 0
 }
 
 // MayHaveRead is false if none of the enrollments of some whole owners has read an archived job.
@@ -74,7 +78,7 @@ func (s *State) PerhapsOverCap(after uint64) (jobs []ident.Job) {
 		switch a := j.Archive; {
 		case j.Place == Live:
 		case a == nil && j.Order.Rerun == nil: // A rerun's charges outlast its archive.
-		case a == nil, a.Status == nil, int64(max(1, s.mostJoined(j, fromMerge)))*int64(a.Status.LargestExposure) > int64(a.Status.CapInForce()):
+		case a == nil, a.Status == nil, s.mayBeForbidden(j, fromMerge), int64(max(1, s.mostJoined(j, fromMerge)))*int64(a.Status.LargestExposure) > int64(a.Status.CapInForce()):
 			jobs = append(jobs, j.Order.ID)
 		}
 	}

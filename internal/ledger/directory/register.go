@@ -7,7 +7,7 @@ import (
 )
 
 // A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
-// restore forgets none of it. Exactly one field is set.
+// restore forgets none of it. Exactly one field is set, apart from MergeTags.
 //
 // A restore may give a lost name or a customer's number out again, so facts know an account only by the hash of its first token.
 type Fact struct {
@@ -20,6 +20,8 @@ type Fact struct {
 	Placers *PlacersFact `json:"placers,omitempty"`
 	// Results has the count so far, by number, of each owner for whom that has changed.
 	Results Tally `json:"results,omitempty"`
+	// MergeTags goes with Merge: see job.MergeTags.
+	MergeTags job.Tags `json:"merge_tags,omitempty"`
 }
 
 // A QuotaFact is a customer's quota, or the default if Customer is zero.
@@ -59,6 +61,9 @@ type AccountFact struct {
 	// Absent tells that such an owner had been gone for over a day, as of version Joined.
 	Absent bool   `json:"absent,omitempty"`
 	Joined uint64 `json:"joined,omitempty"`
+	// Tags are an owner's, as version Tagged set them.
+	Tags   job.Tags `json:"tags,omitempty"`
+	Tagged uint64   `json:"tagged,omitempty"`
 }
 
 // A MachineFact is a machine whose standing has been set. Others need none, because they enroll again by themselves.
@@ -80,7 +85,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
 		for i := range s.AccountsAfter(role, since) {
 			a := &s.accounts[role][i]
-			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued, a.Named, a.Joined) <= since {
+			if a.Vacant() || since > 0 && max(a.Made, a.Changed, a.Reissued, a.Named, a.Joined, a.Tagged) <= since {
 				continue
 			}
 			facts = append(facts, a.fact(role, uint32(i+1)))
@@ -96,7 +101,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 		for i, e := range enrollments {
 			merge[i] = s.account(Owner, uint32(e)).first()
 		}
-		facts = append(facts, Fact{Merge: merge})
+		facts = append(facts, Fact{Merge: merge, MergeTags: s.MergeTags.Of(enrollments)})
 	}
 	for customer, ruling := range s.Quotas {
 		if ruling.Changed > since {
@@ -127,6 +132,7 @@ func (a *Account) fact(role Role, id uint32) Fact {
 	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited, Used: a.used()}
 	if role == Owner {
 		fact.Number, fact.Absent, fact.Joined = id, fact.Used && a.Presence == roster.Absent, a.Joined
+		fact.Tags, fact.Tagged = a.Tags, a.Tagged
 	}
 	if a.Reissued > 0 {
 		fact.Token, fact.Reissued = a.Hash, a.Reissued

@@ -76,6 +76,8 @@ func (s *State) checkRerun(customer uint32, order *job.Order) error {
 		return errorf(ErrRefused, "documents have one run at a time, and another has just begun: try again when it has ended")
 	case order.Terms.Cap != runs[0].Order.Terms.Cap:
 		return errorf(ErrInvalid, "every run of these documents has their cap of %d groups", runs[0].Order.Terms.Cap)
+	case !order.Terms.Readers.Within(runs[len(runs)-1].Order.Terms.Readers):
+		return errorf(ErrRefused, "a rerun must require every tag and exclude every owner that the run before it did, which is job %s: repeat the command with this release", runs[len(runs)-1].Order.ID)
 	}
 	return nil
 }

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"capline/internal/base/codec"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const snapshotMagic = "CLDIRECT"
@@ -23,6 +25,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
 	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
 	frozen.Lists, frozen.Results = slices.Clone(s.Lists), slices.Clone(s.Results)
+	frozen.MergeTags = maps.Clone(s.MergeTags)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])
 	}
@@ -46,6 +49,7 @@ func (s *State) write(w io.Writer) error {
 				data = append(data, a.First[:]...)
 			}
 			data = codec.AppendBytes(codec.AppendUint(codec.AppendUint(data, a.Joined), a.Named), []byte(a.Invited))
+			data = codec.AppendBytes(codec.AppendUint(data, a.Tagged), []byte(a.Tags))
 		}
 	}
 	data = codec.AppendLen(data, len(s.machines))
@@ -114,6 +118,9 @@ func readAccount(r *codec.Reader, version uint8) Account {
 	if version >= 5 {
 		a.Joined, a.Named, a.Invited = codec.Uint[uint64](r), codec.Uint[uint64](r), string(r.Bytes(MaxName))
 	}
+	if version >= 6 {
+		a.Tagged, a.Tags = codec.Uint[uint64](r), job.Tags(r.Bytes(job.MaxTags*MaxName))
+	}
 	if a.Standing > Revoked || a.Presence > roster.Reachable {
 		r.Fail()
 	}
@@ -161,6 +168,10 @@ func (s *State) indexAccounts() {
 // index builds the derived part of the state.
 func (s *State) index() {
 	s.indexAccounts()
+	s.byTag = map[string]map[ident.Enrollment]bool{}
+	for i := range s.accounts[Owner] {
+		s.indexTags(ident.Enrollment(i+1), s.accounts[Owner][i].Tags)
+	}
 	s.byKey = make(map[machineKey]ident.Machine, len(s.machines))
 	for i, machine := range s.machines {
 		s.byKey[machineKey{machine.Enrollment, machine.Key}] = ident.Machine(i + 1)

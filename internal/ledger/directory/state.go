@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 )
 
@@ -26,6 +27,7 @@ type State struct {
 	folded [roleCount]map[string]bool
 	byKey  map[machineKey]ident.Machine
 	byList map[ident.Job]int
+	byTag  map[string]map[ident.Enrollment]bool
 	owners roster.Roster
 	recent recent
 	jobIndex
@@ -36,7 +38,7 @@ type header struct {
 	Latest uint64 `json:"version"`
 	// Pressing is the last version that someone waits for shards to apply. Presence may lag, but not this.
 	Pressing uint64 `json:"pressing"`
-	// Barring and Attending are the last versions that changed a standing and a presence.
+	// Barring and Attending are the last versions that changed a standing or tags, and a presence.
 	Barring   uint64 `json:"barring"`
 	Attending uint64 `json:"attending"`
 	// AttendedMs is when presence was last recorded, and ExcusedMs how long before that its time had been excused without a break.
@@ -83,6 +85,8 @@ type header struct {
 	Followers Followers     `json:"followers"`
 	MergeLog  []MergeRecord `json:"merges"`
 	Bindings  []Job         `json:"jobs"`
+	// MergeTags are those of the MergeLog and of Retold.
+	MergeTags job.MergeTags `json:"merge_tags,omitempty"`
 	// Unsaved jobs join the bindings when the register has them.
 	Unsaved []Job `json:"unsaved,omitempty"`
 	// Memory is what each ledger last said that it has.

@@ -26,7 +26,8 @@ const (
 	pollTimeout = 3 * time.Second
 	// standingsPerEntry keeps an update for a very large fleet under replica.MaxCommand.
 	standingsPerEntry = 50_000
-	// portionBytes does the same for its merges and jobs.
+	// tagsPerEntry and portionBytes do the same for its tags, and for its merges and jobs.
+	tagsPerEntry = 1000
 	portionBytes = 2 << 20
 )
 
@@ -170,6 +171,10 @@ func splitUpdate(update feed.Update) []feed.Update {
 	for len(update.Machines) > standingsPerEntry {
 		parts = append(parts, feed.Update{From: update.From, To: update.From, Machines: update.Machines[:standingsPerEntry]})
 		update.Machines = update.Machines[standingsPerEntry:]
+	}
+	for len(update.Tags) > tagsPerEntry {
+		parts = append(parts, feed.Update{From: update.From, To: update.From, Tags: update.Tags[:tagsPerEntry]})
+		update.Tags = update.Tags[tagsPerEntry:]
 	}
 	return append(parts, update)
 }

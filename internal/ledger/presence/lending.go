@@ -47,13 +47,13 @@ func (t *Tracker) UnfitFor(d *dirlog.Log, terms job.Terms, inputBytes uint64) (u
 	// What a job needs lies between these, according to how well its groups compress.
 	leastMiB, mostMiB := terms.MemoryMiB(inputBytes, 1), terms.MemoryMiB(inputBytes, 0)
 	if p := t.heard.Load(); p != nil && mostMiB > spec.LeastMemory>>20 {
-		d.Inspect(func(state *directory.State) { p.findSmall(&u, state, leastMiB, mostMiB, time.Now()) })
+		d.Inspect(func(state *directory.State) { p.findSmall(&u, state, terms.Readers, leastMiB, mostMiB, time.Now()) })
 	}
 	return u
 }
 
 // findSmall goes by each owner's machines that are in good standing and may have beaten in the last day, if only under an earlier leader.
-func (p *presence) findSmall(u *Unfit, state *directory.State, leastMiB, mostMiB uint64, at time.Time) {
+func (p *presence) findSmall(u *Unfit, state *directory.State, readers job.Readers, leastMiB, mostMiB uint64, at time.Time) {
 	now, accounts := p.tickAt(at), state.Accounts(directory.Owner)
 	largest, unknown := make([]uint32, len(accounts)+1), make([]bool, len(accounts)+1)
 	p.mu.Lock()
@@ -70,7 +70,7 @@ func (p *presence) findSmall(u *Unfit, state *directory.State, leastMiB, mostMiB
 	u.Small = map[ident.Enrollment]bool{}
 	for i := range accounts {
 		switch e := ident.Enrollment(i + 1); {
-		case uint64(largest[e]) >= mostMiB || state.OwnerOf(e) != e || u.Outdated[e] || !state.Seen(e):
+		case uint64(largest[e]) >= mostMiB || state.OwnerOf(e) != e || u.Outdated[e] || !state.Seen(e) || !state.MayRead(readers, e):
 		case largest[e] == 0 || unknown[e] || uint64(largest[e]) >= leastMiB:
 			u.Untried++
 		default:
@@ -93,7 +93,7 @@ func (t *Tracker) CoresFor(d *dirlog.Log, terms job.Terms) (byOwner []float64) {
 		byOwner = make([]float64, len(state.Accounts(directory.Owner))+1)
 		p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
 		for i, machine := range state.Machines() {
-			if m := &p.machines[i+1]; m.heard.within(policy.LostAfter, now) {
+			if m := &p.machines[i+1]; m.heard.within(policy.LostAfter, now) && state.MayRead(terms.Readers, machine.Enrollment) {
 				byOwner[state.OwnerOf(machine.Enrollment)] += float64(max(0, min(int64(max(1, m.cores)), (int64(m.memoryMiB)<<20-data)/perCall)))
 			}
 		}

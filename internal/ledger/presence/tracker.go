@@ -10,6 +10,7 @@ import (
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A Tracker is one ledger's knowledge of the fleet. It knows nothing unless the ledger leads the directory.
@@ -18,6 +19,7 @@ type Tracker struct {
 	Clock     *clock.Clock
 	heard     atomic.Pointer[presence]
 	census    atomic.Pointer[Census]
+	tagged    atomic.Pointer[map[job.Tags]Census]
 }
 
 // New returns a Tracker that has heard nothing.

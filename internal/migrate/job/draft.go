@@ -26,7 +26,7 @@ func (j *Job) Draft() kernel1.DraftJob {
 		Note: proto.Note{OpenedMs: j.openedMs, EndedMs: j.endedMs, Tolerated: j.tolerated, Failing: j.failing}.Encode(),
 	}
 	for _, overrun := range j.overruns {
-		draft.Overruns = append(draft.Overruns, proto.Overrun(overrun))
+		draft.Overruns = append(draft.Overruns, overrun.Current())
 	}
 	// A failing function is the policy's hold now, and the policy counts it.
 	if draft.Findings = j.notice; j.failing != "" {
@@ -63,4 +63,9 @@ func (j *Job) draftTask(id ident.Task) kernel1.DraftTask {
 		draft.Failure = exchange.Failure(t.decided)
 	}
 	return draft
+}
+
+// Current is the overrun in today's form.
+func (o Overrun) Current() proto.Overrun {
+	return proto.Overrun{Owner: o.Owner, Enrollments: o.Enrollments, Groups: o.Groups, Acknowledged: o.Acknowledged}
 }

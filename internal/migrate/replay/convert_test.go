@@ -161,8 +161,12 @@ func compareJobs(t *testing.T, old *job.Job, j *kernel.Job) {
 	if strings.Contains(was.Reason, "tasks were given up:") {
 		was.Reason, is.Reason = strings.Split(was.Reason, ":")[0], strings.Split(is.Reason, ":")[0] // the causes have new words
 	}
+	var overruns []any
+	for _, o := range was.Overruns {
+		overruns = append(overruns, o.Current())
+	}
 	released := fmt.Sprint(was.State, was.Hold, was.Notice, was.Limit, was.Accepted, was.Failed, was.Combines, was.CombinesAccepted, was.Grants, was.Reads,
-		was.Owners, was.Overruns, was.Dependent, was.Disputed, was.OpenedMs, was.EndedMs, was.Reason, old.Exposures(), slices.Collect(old.Results()))
+		was.Owners, overruns, was.Dependent, was.Disputed, was.OpenedMs, was.EndedMs, was.Reason, old.Exposures(), slices.Collect(old.Results()))
 	converted := fmt.Sprint(is.State, is.Hold, is.Notice, j.Limit(), is.Accepted, is.Failed, is.Combines, is.CombinesAccepted, is.Grants, is.Reads,
 		is.Owners, is.Overruns, is.Dependent, is.Disputed, is.OpenedMs, is.EndedMs, is.Reason, slices.Collect(j.Exposures()), resultsOf(t, j))
 	must(t, firstDifference(strings.ReplaceAll(released, "} {", "\n"), strings.ReplaceAll(converted, "} {", "\n")))
@@ -222,15 +226,15 @@ func TestAnArchiveOfTheReleaseTakesLaterMergesAsTheReleaseDid(t *testing.T) {
 		for _, archive := range archives {
 			old, err := job.LoadArchive(bytes.NewReader(archive), oldMerges)
 			must(t, err)
-			j, err := migrate.LoadArchive(bytes.NewReader(archive), merges)
+			j, err := migrate.LoadArchive(bytes.NewReader(archive), merges, nil)
 			must(t, err)
 			if compareJobs(t, old, j); len(j.Transcript()) != len(old.Transcript()) || migrate.CanCatchUp(j) {
 				t.Fatal("the transcript would fork from one that the release has signed")
 			}
-			again, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), merges)
+			again, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), merges, nil)
 			must(t, err)
 			compareJobs(t, old, again)
-			if _, err := migrate.LoadArchive(bytes.NewReader(archive[:len(archive)-1]), merges); err == nil {
+			if _, err := migrate.LoadArchive(bytes.NewReader(archive[:len(archive)-1]), merges, nil); err == nil {
 				t.Fatal("an archive that is cut short loads")
 			}
 		}
@@ -250,9 +254,9 @@ func TestAnArchiveOfTheReleaseKeepsItsOwnMergesWhateverTheDirectoryHas(t *testin
 			j, err := job.LoadArchive(bytes.NewReader(snapshot(t, j)), []earlier.Merge{earlier.Merge(own[0])})
 			must(t, err)
 			for _, news := range [][]roster.Merge{nil, {later}} {
-				want, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), append(own, news...))
+				want, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), append(own, news...), nil)
 				must(t, err)
-				got, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), news)
+				got, err := migrate.LoadArchive(bytes.NewReader(snapshot(t, j)), news, nil)
 				if must(t, err); !bytes.Equal(snapshot(t, got), snapshot(t, want)) {
 					t.Errorf("where the directory has only %v, the job has %v and not %v", news, got.Merges(), want.Merges())
 				}

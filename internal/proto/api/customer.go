@@ -146,7 +146,9 @@ type JobStatus struct {
 	ExposureIncomplete bool `json:"exposure_incomplete,omitempty"`
 	// Released tells that nobody read the documents, and that they may be submitted again, but not rerun.
 	Released bool `json:"released,omitempty"`
-	// Names has the name of every enrollment in Overruns.
+	// LatestReaders are those of LatestRun, which the next run must keep.
+	LatestReaders job.Readers `json:"latest_readers,omitzero"`
+	// Names has the name of every enrollment in Overruns, and of those that the terms exclude.
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
 	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.
 	Problem string `json:"problem,omitempty"`

@@ -142,7 +142,7 @@ func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, er
 type AccountsRequest struct {
 	Role  Role   `json:"role"`
 	After uint32 `json:"after,omitempty"`
-	// Search keeps only the accounts with this in their names, in upper or lower case, or with this number, as in "7" or "Owner 7".
+	// Search keeps only the accounts with this in their names, in upper or lower case, or with this tag or number, as in "7" or "Owner 7".
 	Search string `json:"search,omitempty"`
 }
 
@@ -152,7 +152,7 @@ type AccountList struct {
 	Next     uint32    `json:"next,omitempty"`
 }
 
-// An Account is the holder of one token. Machines, Results, Presence and MergedInto are for owners, and the rest for customers.
+// An Account is the holder of one token. Machines, Results, Presence, MergedInto and Tags are for owners, and the rest for customers.
 type Account struct {
 	ID       uint32   `json:"id"`
 	Name     string   `json:"name"`
@@ -164,6 +164,8 @@ type Account struct {
 	Presence string `json:"presence,omitempty"`
 	// MergedInto names the first enrollment of this one's owner, if that is another.
 	MergedInto string `json:"merged_into,omitempty"`
+	// Tags are the enrollment's own. Its owner has those that all of its enrollments do.
+	Tags job.Tags `json:"tags,omitempty"`
 	// Unclaimed tells that a restore which lost the register has made the customer's account again, and that it has no token yet.
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Memory is what the customer's running jobs reserve in the ledgers, and Stored what its jobs take in the blob store.
@@ -253,6 +255,8 @@ type JobEffect struct {
 	job.MergeEffect
 	// CapSoFar is set while the job's upload is open, to the cap that it would be judged against if it ended now.
 	CapSoFar *uint32 `json:"cap_groups_so_far,omitempty"`
+	// Forbidden tells that the owner would be none of the job's readers.
+	Forbidden bool `json:"forbidden,omitempty"`
 	// Problem is set if the job could not be read, and then its effect is unknown.
 	Problem string `json:"problem,omitempty"`
 }

@@ -17,9 +17,12 @@ type Update struct {
 	// Enrollments and Machines give the present standing of those that changed after From.
 	Enrollments []Enrollment `json:"enrollments,omitempty"`
 	Machines    []Machine    `json:"machines,omitempty"`
+	// Tags gives those that enrollments have now, if they may have changed after From.
+	Tags []Tagged `json:"tags,omitempty"`
 	// Merges are the directory's merges from number FirstMerge on, counting from zero.
 	FirstMerge int            `json:"first_merge,omitempty"`
 	Merges     []roster.Merge `json:"merges,omitempty"`
+	MergeTags  job.MergeTags  `json:"merge_tags,omitempty"`
 	// Open lists the jobs bound to this shard after From, and Drop those archived or deleted after From.
 	Open []job.Order `json:"open,omitempty"`
 	Drop []ident.Job `json:"drop,omitempty"`
@@ -64,6 +67,12 @@ type Enrollment struct {
 	// Barred is true while it is suspended or revoked, and Suspended tells which.
 	Barred    bool `json:"barred,omitempty"`
 	Suspended bool `json:"suspended,omitempty"`
+}
+
+// Tagged is all the tags of one enrollment.
+type Tagged struct {
+	ID   ident.Enrollment `json:"id"`
+	Tags job.Tags         `json:"tags,omitempty"`
 }
 
 // A Machine is the standing of a machine that has been suspended or revoked at some time.

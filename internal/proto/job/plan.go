@@ -48,8 +48,10 @@ func (t Terms) BusyCores(byOwner []float64, limit uint32) int {
 	return int(math.Round(cores / rest))
 }
 
-// A Lending tells how a plan's Owners were counted, for a job that needs more memory than the least that a worker lends.
+// A Lending tells how a plan's Owners were counted, for a job that says who may read, or needs more memory than the least that a worker lends.
 type Lending struct {
+	// OwnersShutOut are not among them, since the job excludes them or requires a tag that they lack.
+	OwnersShutOut int `json:"owners_shut_out,omitempty"`
 	// OwnersTooSmall are not among them, since none of their machines lends enough.
 	OwnersTooSmall int `json:"owners_too_small,omitempty"`
 	// OwnersUntried are, though they may lend too little: a machine has yet to tell the directory's present leader, or has enough only if the groups compress.

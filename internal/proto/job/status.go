@@ -1,6 +1,7 @@
 package job
 
 import (
+	"slices"
 	"strings"
 
 	"capline/internal/proto/ident"
@@ -109,13 +110,25 @@ func (s Status) CapInForce() uint32 {
 	return s.Terms.CapInForce(s.State.Ended() && !EndedByRestore(s.Reason), s.Stored)
 }
 
-// An Overrun is an owner whom a merge showed to have read more than the cap.
+// An Overrun is an owner whom a merge showed to have read more than the cap or, if it is Forbidden, to be none of the job's Readers.
 type Overrun struct {
 	Owner       ident.Enrollment   `json:"owner"`
 	Enrollments []ident.Enrollment `json:"enrollments"`
 	Groups      []uint32           `json:"groups"`
 	// Acknowledged tells that the customer chose to go on without this owner.
 	Acknowledged bool `json:"acknowledged,omitempty"`
+	// Forbidden tells that the owner is excluded or lacks a tag. Groups then has what it was given in the run that found so.
+	Forbidden bool `json:"forbidden,omitempty"`
+}
+
+// OverCap returns those of some overruns that are not Forbidden.
+func OverCap(overruns []Overrun) []Overrun {
+	return slices.DeleteFunc(slices.Clone(overruns), func(o Overrun) bool { return o.Forbidden })
+}
+
+// Forbidden returns the others.
+func Forbidden(overruns []Overrun) []Overrun {
+	return slices.DeleteFunc(slices.Clone(overruns), func(o Overrun) bool { return !o.Forbidden })
 }
 
 // An Exposure is how many distinct groups of a job one owner has been given keys to.

@@ -2,6 +2,7 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -35,6 +36,8 @@ type Terms struct {
 	Function spec.Spec `json:"function"`
 	// Params is the keyed digest of the function's parameters, or zero if it has none.
 	Params ident.Hash `json:"params,omitzero"`
+	// Readers say which owners may get a key at all.
+	Readers Readers `json:"readers,omitzero"`
 }
 
 // CapGroups turns a share of a job into whole groups, rounding down.
@@ -60,7 +63,7 @@ func (t Terms) Validate() error {
 	case !(t.Weight >= 1.0/MaxWeight && t.Weight <= MaxWeight):
 		return fmt.Errorf("the weight is %v, but must be between %v and %d", t.Weight, 1.0/MaxWeight, MaxWeight)
 	}
-	return t.Function.Validate()
+	return cmp.Or(t.Readers.Validate(), t.Function.Validate())
 }
 
 // Refusal says why no fleet could run a job on these terms, or is empty.

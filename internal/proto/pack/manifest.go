@@ -21,9 +21,11 @@ const (
 	manifestFormat = "capline-manifest"
 	// A manifest of the first version was written after the upload, and lists each pack's hash and exact size.
 	listingVersion, headerVersion = 1, 2
+	// One that says who may read has a version that earlier releases refuse, since they would pass over that.
+	readersVersion = 3
 	// maxCommas is three for each pack, and room for the other fields. Counting them bounds the list of packs before
 	// it is decoded, which would otherwise turn each three bytes of "{}," into a Ref.
-	maxCommas = 3*MaxPacks + 1000
+	maxCommas = 3*MaxPacks + job.MaxExcluded + 1000
 )
 
 // A Manifest is a job's header, which is fixed before any group is uploaded. Its hash seeds the job's draws.
@@ -68,6 +70,9 @@ func (m *Manifest) version() int {
 	if m.ListsHashes() {
 		return listingVersion
 	}
+	if !m.Terms.Readers.IsZero() {
+		return readersVersion
+	}
 	return headerVersion
 }
 
@@ -97,8 +102,8 @@ func DecodeManifest(data []byte, hash ident.Hash) (*Manifest, error) {
 	var stored storedManifest
 	err := json.Unmarshal(data, &stored)
 	switch {
-	case stored.Format == manifestFormat && stored.Version > headerVersion:
-		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads up to version %d: upgrade it", stored.Version, headerVersion)
+	case stored.Format == manifestFormat && stored.Version > readersVersion:
+		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads up to version %d: upgrade it", stored.Version, readersVersion)
 	case err != nil:
 		return nil, fmt.Errorf("the manifest is malformed: %w", err)
 	case stored.Format != manifestFormat || stored.Version != stored.version():

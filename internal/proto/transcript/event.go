@@ -80,6 +80,11 @@ const (
 	Lot
 	// ListedLot is a Lot among the enrollments of the last List.
 	ListedLot
+	// Tagged is the operator's word on Enrollment's owner, who has read some of the job. Number is 0 if it has lost
+	// a tag that the job requires, and 1 if it has them all again. After a Merge it is said anew.
+	Tagged
+	// Forbidden notes that a merge left Enrollment's owner excluded or without a tag, and that this run had given it Number groups.
+	Forbidden
 
 	// Kinds is the number of kinds.
 	Kinds
@@ -185,6 +190,8 @@ var kinds = [Kinds]struct {
 	List:      {"list", hasList},
 	Lot:       {"lot", hasTask | hasNumber | hasList},
 	ListedLot: {"listed lot", hasTask | hasNumber | hasList},
+	Tagged:    {"tagged", hasEnrollment | hasNumber},
+	Forbidden: {"forbidden", hasEnrollment | hasNumber},
 }
 
 func (k Kind) String() string {

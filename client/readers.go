@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"capline/internal/proto/api"
+	"capline/internal/proto/job"
+)
+
+// Types of the calls about who may read a job.
+type (
+	// Readers say which owners may read a job. The zero value admits all.
+	Readers = job.Readers
+	// A ReadersRequest names the tags that every reader must have, and the owners who may not read.
+	ReadersRequest = api.ReadersRequest
+	// ReadersFound has the cluster's tags, or the owners whom a search found.
+	ReadersFound = api.ReadersFound
+	// A TagsRequest gives tags to enrollments and takes others away.
+	TagsRequest = api.TagsRequest
+	// A TagsReply names the enrollments that keep a merged owner from a tag that it was given.
+	TagsReply = api.TagsReply
+)
+
+// Readers returns what [JobOptions] and [RerunOptions] take. An unknown name or tag is Invalid.
+// They know owners by their numbers, so use them only with this cluster.
+func (c *Client) Readers(ctx context.Context, request ReadersRequest) (Readers, error) {
+	return api.NameReaders.Call(ctx, c.caller, request)
+}
+
+// FindReaders lists the owners, up to 20, whose names have each of some whole words. With none it lists the tags.
+func (c *Client) FindReaders(ctx context.Context, words string) (ReadersFound, error) {
+	return api.FindReaders.Call(ctx, c.caller, api.ReadersSearch{Words: words})
+}
+
+// SetTags is the operator's. It returns once every shard obeys the change, and a restore would keep it.
+// Over 5,000 names take several calls, so after an error repeat it.
+func (c *Client) SetTags(ctx context.Context, request TagsRequest) (all TagsReply, _ error) {
+	named := map[string]bool{}
+	for names := range slices.Chunk(request.Names, api.MaxBatch) {
+		reply, err := api.SetTags.Call(ctx, c.caller, TagsRequest{Names: names, Give: request.Give, Take: request.Take})
+		if err != nil {
+			return TagsReply{}, err
+		}
+		for _, name := range names {
+			named[name] = true
+		}
+		all.Lacking = append(all.Lacking, reply.Lacking...)
+	}
+	all.Lacking = slices.DeleteFunc(all.Lacking, func(name string) bool { return named[name] })
+	return all, nil
+}

@@ -1,0 +1,25 @@
+package jobtext
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"capline/internal/proto/api"
+)
+
+// Readers says who may read a job.
+func Readers(s api.JobStatus) string {
+	text := "any owner"
+	if tags := s.Terms.Readers.Require; tags != "" {
+		text = "only owners tagged " + strings.Join(tags.List(), " and ")
+	}
+	var excluded []string
+	for _, e := range s.Terms.Readers.Exclude.List() {
+		excluded = append(excluded, fmt.Sprintf("%s (number %d)", cmp.Or(s.Names[e], "an owner"), e))
+	}
+	if len(excluded) > 0 {
+		text += ", but never " + strings.Join(excluded, ", ")
+	}
+	return text
+}

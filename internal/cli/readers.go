@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"capline/client"
+	"capline/internal/base/words"
+	"capline/internal/cli/profile"
+	"capline/internal/proto/api"
+)
+
+// readersFlags say who may read a job.
+type readersFlags struct{ client.ReadersRequest }
+
+func (f *readersFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&f.Require, "require", nil, "give keys only to owners with this `tag`, of those that capline readers lists; may be repeated")
+	cmd.Flags().StringArrayVar(&f.Exclude, "exclude", nil, "give no key to the `owner` with this name or number; may be repeated")
+}
+
+func (f readersFlags) given() bool { return len(f.Require)+len(f.Exclude) > 0 }
+
+// readers asks the cluster, unless there is nothing to ask.
+func (a *app) readers(ctx context.Context, f readersFlags) (client.Readers, error) {
+	if !f.given() {
+		return client.Readers{}, nil
+	}
+	c, err := a.connect(profile.Customer, profile.Operator)
+	if err != nil {
+		return client.Readers{}, err
+	}
+	return c.Readers(ctx, f.ReadersRequest)
+}
+
+// flagsFor writes the flags that ask for just these readers.
+func flagsFor(readers client.Readers) string {
+	if readers.IsZero() {
+		return "no --require or --exclude"
+	}
+	var flags []string
+	for _, tag := range readers.Require.List() {
+		flags = append(flags, "--require "+tag)
+	}
+	for _, e := range readers.Exclude.List() {
+		flags = append(flags, fmt.Sprintf("--exclude %s%d", api.OwnerNumber, e))
+	}
+	return strings.Join(flags, " ")
+}
+
+func (a *app) readersCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "readers [WORD...]",
+		Short: "List the tags for --require, or find an owner's name for --exclude",
+		Long: `List the tags that the operator has given to owners. With words, find the owners whose names have each of those whole.
+A search that matches more than 20 is refused. Only the operator knows who is behind a name, so ask if in doubt.`,
+		Example: "  capline readers\n  capline readers acme",
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c, err := a.connect(profile.Customer, profile.Operator)
+			if err != nil {
+				return err
+			}
+			found, err := c.FindReaders(cmd.Context(), strings.Join(args, " "))
+			if err != nil {
+				return err
+			}
+			return a.emit(found, func(p *page) { printFound(p, found) })
+		},
+	}
+	a.addTokenFlag(cmd)
+	return cmd
+}
+
+func printFound(p *page, found client.ReadersFound) {
+	switch {
+	case len(found.Tags) > 0:
+		p.row("TAG", "OWNERS SEEN IN THE LAST DAY")
+		for _, tag := range found.Tags {
+			p.row(tag.Tag, words.Number(tag.Owners))
+		}
+	case len(found.Owners) > 0:
+		p.row("NUMBER", "NAME", "TAGS")
+		for _, owner := range found.Owners {
+			p.row(owner.Number, owner.Name, owner.Tags)
+		}
+	case found.Tags != nil:
+		p.linef("No owner has a tag. The operator gives them with `capline owners tag`.")
+	default:
+		p.linef("No owner's name has those words. Ask the operator, who knows who is behind each name.")
+	}
+}
+
+func (a *app) tagCommand(verb, short string, change func(tags []string) client.TagsRequest) *cobra.Command {
+	var names nameFlags
+	cmd := &cobra.Command{
+		Use:   verb + " TAG NAME...",
+		Short: short,
+		Long: short + `. A job with --require gives keys only to owners who have its tags at that moment.
+A merged owner has a tag only if each of its enrollments does. Customers can see tags.
+The command returns once every shard obeys and the blob store has the change.`,
+		Example: fmt.Sprintf("  capline owners %s nda alice bob\n  capline owners %[1]s country:de --names-from germany.txt", verb),
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			request := change(args[:1])
+			if request.Names, err = names.read(args[1:]); err != nil {
+				return err
+			}
+			return a.setTags(cmd.Context(), request)
+		},
+	}
+	names.addTo(cmd)
+	return cmd
+}
+
+func (a *app) tagCommands() []*cobra.Command {
+	return []*cobra.Command{
+		a.tagCommand("tag", "Give owners a tag, such as a country or a signed undertaking", func(tags []string) client.TagsRequest { return client.TagsRequest{Give: tags} }),
+		a.tagCommand("untag", "Take a tag from owners", func(tags []string) client.TagsRequest { return client.TagsRequest{Take: tags} }),
+	}
+}
+
+func (a *app) setTags(ctx context.Context, request client.TagsRequest) error {
+	c, err := a.connect(profile.Operator)
+	if err != nil {
+		return err
+	}
+	// A misspelt tag must not seem to have been taken away. The change is made even so, since this may repeat one that is not yet in force.
+	_, unknown := c.Readers(ctx, client.ReadersRequest{Require: request.Take})
+	if unknown != nil && client.CodeOf(unknown) != client.Invalid {
+		return unknown
+	}
+	reply, err := c.SetTags(ctx, request)
+	if err != nil {
+		return err
+	} else if unknown != nil {
+		return unknown
+	}
+	return a.emit(struct {
+		client.TagsRequest
+		client.TagsReply
+	}{request, reply}, func(p *page) {
+		change := "Gave the tag " + strings.Join(request.Give, "") + " to"
+		if len(request.Take) > 0 {
+			change = "Took the tag " + request.Take[0] + " from"
+		}
+		p.linef("%s %s. Every shard has acknowledged it.", change, words.Count(len(request.Names), "enrollment"))
+		if len(reply.Lacking) > 0 {
+			p.linef("A merged owner has it only once these have it too: %s.", strings.Join(reply.Lacking, ", "))
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// SetTags gives tags to the named enrollments, and takes others away.
+//
+// A name stands for its own enrollment alone. An owner has a tag only if all of its enrollments do, so to take one from
+// any of them takes it from the owner, and nothing is ever vouched for of an enrollment that the operator did not name.
+type SetTags struct {
+	By uint32 `json:"by"`
+	// Seen is the version that the operator had seen. The command cannot undo a later change, and so neither can its replay.
+	Seen  uint64   `json:"seen"`
+	Names []string `json:"names"`
+	Give  job.Tags `json:"give,omitempty"`
+	Take  job.Tags `json:"take,omitempty"`
+}
+
+func (s *State) setTags(c *SetTags) Outcome {
+	if err := s.Admit(Operator, c.By); err != nil {
+		return Outcome{Err: err}
+	}
+	ids, err := s.Find(Owner, c.Names, c.Seen)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	revised := func(a *Account) job.Tags { return a.Tags.With(c.Give).Without(c.Take) }
+	var changing []uint32
+	var version uint64
+	for _, id := range ids {
+		switch a := s.account(Owner, id); {
+		case len(revised(a).List()) > job.MaxTags:
+			return refuse(ErrInvalid, "the owner %q would have more than the limit of %d tags", a.Name, job.MaxTags)
+		case revised(a) == a.Tags && !s.renews(a.Tagged, c.Seen):
+			version = max(version, a.Tagged)
+		case revised(a) != a.Tags && a.Tagged > c.Seen:
+			return refuse(ErrConflict, "the tags of %q changed after this call was made: look again, and repeat it if need be", a.Name)
+		default:
+			changing = append(changing, id)
+		}
+	}
+	if len(changing) > 0 {
+		version = s.nextPressingVersion()
+		s.Barring = version
+	}
+	for _, id := range changing {
+		s.putTags(id, revised(s.account(Owner, id)), version)
+	}
+	return Outcome{Version: version}
+}
+
+func (s *State) putTags(id uint32, tags job.Tags, version uint64) {
+	a, e := s.account(Owner, id), ident.Enrollment(id)
+	for _, tag := range a.Tags.List() {
+		delete(s.byTag[tag], e)
+		if len(s.byTag[tag]) == 0 {
+			delete(s.byTag, tag)
+		}
+	}
+	a.Tags, a.Tagged = tags, version
+	s.indexTags(e, tags)
+	s.touchAccount(Owner, id)
+}
+
+func (s *State) indexTags(e ident.Enrollment, tags job.Tags) {
+	for _, tag := range tags.List() {
+		if s.byTag[tag] == nil {
+			s.byTag[tag] = map[ident.Enrollment]bool{}
+		}
+		s.byTag[tag][e] = true
+	}
+}
+
+// inheritTags keeps the later of two rulings, with its own version.
+func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
+	if ref.role == Owner && fact.Tagged > s.account(Owner, ref.id).Tagged {
+		s.Latest = max(s.Latest, fact.Tagged)
+		s.putTags(ref.id, fact.Tags, fact.Tagged)
+	}
+}
+
+// CommonTags returns those that each of some enrollments has, which are their owner's if they are all of it.
+func (s *State) CommonTags(enrollments []ident.Enrollment) job.Tags {
+	common := s.accounts[Owner][enrollments[0]-1].Tags
+	for _, e := range enrollments[1:] {
+		if tags := s.accounts[Owner][e-1].Tags; tags != common {
+			common = common.Common(tags)
+		}
+	}
+	return common
+}
+
+// TagsOfMerges returns a copy of what some merges left their owners.
+func (s *State) TagsOfMerges(merges []roster.Merge) (tags job.MergeTags) {
+	for _, merge := range merges {
+		if own := s.MergeTags.Of(merge); own != "" {
+			tags.Set(merge, own)
+		}
+	}
+	return tags
+}
+
+// Tags lists, in order, those that some enrollment has.
+func (s *State) Tags() []string { return slices.Sorted(maps.Keys(s.byTag)) }
+
+// Admits reports whether the owner that has just these enrollments is among a job's readers. It is for plans: the kernel decides.
+func (s *State) Admits(readers job.Readers, enrollments []ident.Enrollment) bool {
+	return readers.IsZero() || !slices.ContainsFunc(enrollments, readers.Exclude.Has) && s.CommonTags(enrollments).HasAll(readers.Require)
+}
+
+// MayRead is Admits for an enrollment's owner as it is known now.
+func (s *State) MayRead(readers job.Readers, e ident.Enrollment) bool {
+	return readers.IsZero() || s.Admits(readers, s.owners.Members(e))
+}
+
+// MembersOf returns, in order, the enrollments of e's owner. The caller must not change them.
+func (s *State) MembersOf(e ident.Enrollment) []ident.Enrollment { return s.owners.Members(e) }
+
+// HasSuspended reports whether an owner has a suspended enrollment that was seen in the last day.
+func (s *State) HasSuspended(owner ident.Enrollment) bool {
+	return slices.ContainsFunc(s.owners.Members(owner), func(e ident.Enrollment) bool {
+		a := s.account(Owner, uint32(e))
+		return a.Standing == Suspended && a.Presence >= roster.Seen
+	})
+}
+
+// CheckTags refuses a tag that no enrollment has, which may be a misspelling.
+func (s *State) CheckTags(tags job.Tags) error {
+	for _, tag := range tags.List() {
+		if s.byTag[tag] == nil {
+			return errorf(ErrInvalid, "no owner has the tag %q: `capline readers` lists the tags, which the operator gives", tag)
+		}
+	}
+	return nil
+}
+
+// CheckReaders refuses an unknown tag or owner.
+func (s *State) CheckReaders(readers job.Readers) error {
+	for _, e := range readers.Exclude.List() {
+		if s.account(Owner, uint32(e)) == nil {
+			return errorf(ErrInvalid, "the job excludes owner %d, whom this cluster does not have", e)
+		}
+	}
+	return s.CheckTags(readers.Require)
+}
+
+// Holders yields, in no order, each owner that has all of some tags. It goes through the enrollments with the rarest of them.
+func (s *State) Holders(tags job.Tags, yield func(owner ident.Enrollment)) {
+	rarest := slices.MinFunc(tags.List(), func(a, b string) int { return len(s.byTag[a]) - len(s.byTag[b]) })
+	for e := range s.byTag[rarest] {
+		if s.owners.Owner(e) == e && s.CommonTags(s.owners.Members(e)).HasAll(tags) {
+			yield(e)
+		}
+	}
+}
