@@ -22,13 +22,23 @@ func (m *Runner) CheckSandbox(ctx context.Context) {
 
 // blame follows a task that ended with no result. A module can end its own sandbox, so that is the job's fault
 // until a trial that needs no job fails too. The built-in function and the terms run nothing of the customer's.
-func (m *Runner) blame(t *Task, fault error, now loop.Moment) {
+//
+// A system that is short of memory ends sandboxes first. So a task with saved work starts again here, for as long as it
+// finishes a document between two faults. To give it back would lose that work, and cost its job a read.
+func (m *Runner) blame(r *run, now loop.Moment) {
+	t, fault := r.task, r.fault
 	if t.Function.IsBuiltIn() || t.Function.Validate() != nil {
 		m.unfit = m.unfit || t.Function.IsBuiltIn()
 		m.noteFault(fault, now)
 		return
 	}
-	t.Holder.Finished(exchange.Report{Failure: exchange.Disowned}, now)
+	if t.hasSaved && r.doneBytes > t.doneAtFault {
+		t.doneAtFault = r.doneBytes
+		m.Drop(t)
+		m.Enqueue(t)
+	} else {
+		t.Holder.Finished(exchange.Report{Failure: exchange.Disowned}, now)
+	}
 	if ctx := m.loop.Ctx; m.restFrom(t.Job, fault) {
 		m.supplies.Recheck(t.Function.Data)
 		m.loop.Go(func() { m.CheckSandbox(ctx) })

@@ -96,6 +96,8 @@ type Runner struct {
 
 	// leftovers has the saved work of earlier processes and shelved tasks, until its task is granted again.
 	leftovers []saved.Task
+	// deleting has the tasks whose saved work is being deleted. Each channel is closed once it is gone.
+	deleting  map[saved.Task]chan struct{}
 	diskFails atomic.Bool
 
 	// withRecords lists the tasks that have memory for a record, the latest last.
@@ -122,7 +124,7 @@ type Runner struct {
 
 // New returns an idle runner.
 func New(loop *loop.Loop, machine Machine, supplies Supplies, config Config) *Runner {
-	return &Runner{loop: loop, machine: machine, supplies: supplies, config: config}
+	return &Runner{loop: loop, machine: machine, supplies: supplies, config: config, deleting: map[saved.Task]chan struct{}{}}
 }
 
 // Totals returns the present figures.

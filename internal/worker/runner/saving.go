@@ -50,9 +50,16 @@ func (m *Runner) DropLeftovers(closed func(ident.Shard, ident.Job) bool) {
 
 func (t *Task) savedName() saved.Task { return saved.Task{Shard: t.Shard, Name: t.Name()} }
 
+// findSaved makes a task the one owner of the files under its name, so that no earlier hold on it deletes what it saves.
 func (m *Runner) findSaved(t *Task) {
-	t.hasSaved = slices.Contains(m.leftovers, t.savedName())
-	m.leftovers = without(m.leftovers, t.savedName())
+	name := t.savedName()
+	t.hasSaved, t.cleared = slices.Contains(m.leftovers, name), m.deleting[name]
+	m.leftovers = without(m.leftovers, name)
+	for _, r := range m.runs {
+		if r.task.hasSaved && r.task.savedName() == name {
+			t.hasSaved, r.task.hasSaved = true, false
+		}
+	}
 }
 
 // Shelve comes before Close for a task that may be granted again. Its saved work becomes a leftover.
@@ -73,9 +80,20 @@ func (m *Runner) Close(t *Task) {
 
 // deleteSaved leaves what it cannot delete to the next start.
 func (m *Runner) deleteSaved(name saved.Task) {
+	before, done := m.deleting[name], make(chan struct{})
+	m.deleting[name] = done
 	m.loop.Go(func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
 		if err := m.config.Saved.Delete(name); err != nil {
 			m.noteDisk(err)
+		}
+		m.loop.Lock()
+		defer m.loop.Unlock()
+		if m.deleting[name] == done {
+			delete(m.deleting, name)
 		}
 	})
 }
@@ -113,7 +131,7 @@ func (r *run) readSaved() (found []saved.Piece) {
 
 // addUnsaved notes a finished piece, under the lock. It returns the batch that is now due, if any.
 func (r *run) addUnsaved(p saved.Piece) (due batch) {
-	if r.runner.config.Saved == nil {
+	if r.runner.config.Saved == nil || r.task.closed {
 		return due
 	}
 	if p.Place == saved.Result {
@@ -131,6 +149,9 @@ func (r *run) save(b batch) {
 		return
 	}
 	m, t, first := r.runner, r.task, b.pieces[0]
+	if t.cleared != nil {
+		<-t.cleared
+	}
 	resultBytes := 0
 	for _, p := range b.pieces {
 		resultBytes += len(p.Bytes)

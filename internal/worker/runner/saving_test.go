@@ -128,13 +128,15 @@ func TestShortWorkIsNotWrittenAndAFullDiskStopsNone(t *testing.T) {
 	}
 }
 
+func aMinuteWhateverHappens(_ context.Context, _ ident.Job, _ ident.Task, _ [][]byte, _ int, run func()) {
+	run()
+	time.Sleep(time.Minute)
+}
+
 func TestAPieceThatEndsAsItsTaskClosesLeavesNoFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder := saved.Folder(t.TempDir())
-		m := newBench(t.Context(), Config{Cores: 1, Saved: folder, Piece: func(_ context.Context, _ ident.Job, _ ident.Task, _ [][]byte, _ int, run func()) {
-			run()
-			time.Sleep(time.Minute)
-		}})
+		m := newBench(t.Context(), Config{Cores: 1, Saved: folder, Piece: aMinuteWhateverHappens})
 		h := m.give(newSample(30, 30, 30))
 		time.Sleep(90 * time.Second)
 		before := filesIn(folder)
@@ -164,5 +166,91 @@ func TestNothingIsSavedOfAPieceWhoseDataChanged(t *testing.T) {
 		if files := filesIn(folder); (len(files) == 0) != changed || h.report.Failure.Untried() != changed {
 			t.Errorf("with its data changed (%v) it saved %q, and ended with %v", changed, files, h.report.Failure)
 		}
+	}
+}
+
+// A slowDisk takes a while over a deletion.
+type slowDisk struct{ saved.Folder }
+
+func (d slowDisk) Delete(task saved.Task) error {
+	time.Sleep(45 * time.Second)
+	return d.Folder.Delete(task)
+}
+
+func TestATaskThatIsGrantedAgainLosesNothingToItsEarlierClosing(t *testing.T) {
+	for name, stopping := range map[string]time.Duration{"while its files are deleted": 0, "while its last run stops": 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			folder, s := saved.Folder(t.TempDir()), newSample(30, 30, 30)
+			m := newBench(t.Context(), Config{Cores: 2, Saved: slowDisk{folder}, Piece: func(ctx context.Context, job ident.Job, task ident.Task, docs [][]byte, place int, run func()) {
+				if aSecondAByte(ctx, job, task, docs, place, run); ctx.Err() != nil {
+					time.Sleep(stopping)
+				}
+			}})
+			first := m.give(s)
+			time.Sleep(40 * time.Second)
+			m.loop.Change(func() {
+				m.Drop(&first.Task)
+				m.Close(&first.Task)
+			})
+			time.Sleep(time.Second)
+			m.give(s).check(t, builtIn)
+			m.loop.Wait()
+			if h := life(t, folder, s, time.Hour); h.endedAt != 0 {
+				t.Errorf("granted %s, it took %v again after a restart", name, h.endedAt)
+			}
+		})
+	}
+}
+
+func TestAPieceThatEndsAsItsTaskIsShelvedTakesNoOtherWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := saved.Folder(t.TempDir())
+		m := newBench(t.Context(), Config{Cores: 1, Saved: folder, Piece: aMinuteWhateverHappens})
+		h := m.give(newSample(30, 30, 30))
+		time.Sleep(90 * time.Second)
+		m.loop.Change(func() {
+			m.Drop(&h.Task)
+			m.Shelve(&h.Task)
+			m.Close(&h.Task)
+		})
+		if m.checkAllIsFree(t); len(filesIn(folder)) == 0 {
+			t.Error("its saved work is gone")
+		}
+	})
+}
+
+func TestATaskOutlivesItsSandboxWhileItGetsOn(t *testing.T) {
+	t.Parallel()
+	wasm, loader := functiontest.Reactor(t, functiontest.Alone), new(function.Loader)
+	for name, test := range map[string]struct {
+		killed []int
+		calls  int
+		want   exchange.Failure
+	}{
+		"twice, with a document between": {[]int{2, 4}, 6, exchange.NoFailure},
+		"twice in one document":          {[]int{2, 3}, 3, exchange.Disowned},
+		"with nothing to lose":           {[]int{1}, 1, exchange.Disowned},
+	} {
+		s, calls := newSample(1, 1, 1, 1), 0
+		s.function = function.ModuleSpec(wasm)
+		s.function.Format = spec.OneByOne
+		var m *bench
+		ctx, stop := context.WithCancel(t.Context())
+		m = newBench(ctx, Config{Cores: 1, Saved: saved.Folder(t.TempDir()), Loader: loader, SandboxReady: function.SandboxReady,
+			Piece: func(_ context.Context, _ ident.Job, _ ident.Task, _ [][]byte, _ int, run func()) {
+				r := m.runs[0]
+				defer func(sound function.Function) { r.program = sound }(r.program)
+				if calls++; slices.Contains(test.killed, calls) {
+					r.program = failing{function.ErrSandbox}
+				}
+				run()
+			}})
+		m.wasm, m.loop.Haste = wasm, 32
+		h := m.give(s)
+		if <-h.ended; h.report.Failure != test.want || calls != test.calls {
+			t.Errorf("killed %s, it ended with %v after %d calls", name, h.report.Failure, calls)
+		}
+		stop()
+		m.checkAllIsFree(t)
 	}
 }

@@ -39,6 +39,10 @@ type Task struct {
 	// inPieces is set if its documents stand alone. hasSaved is set if the disk may have work of it,
 	// opened once this process has read that, and closed once the machine no longer holds the task.
 	inPieces, hasSaved, opened, closed bool
+	// cleared, if set, is closed once the files of an earlier hold on the task are deleted.
+	cleared <-chan struct{}
+	// doneAtFault is the weight of the documents that were finished when its sandbox last failed.
+	doneAtFault int64
 	// These are as Foresee last found them.
 	done         float64
 	worked, left time.Duration

@@ -134,7 +134,7 @@ func (r *run) conclude(now loop.Moment) {
 	case err != nil:
 		t.Holder.Missing(now)
 	case r.fault != nil:
-		m.blame(t, r.fault, now)
+		m.blame(r, now)
 	case r.withheld:
 		t.Holder.Withheld()
 	default:
