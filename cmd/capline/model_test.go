@@ -73,6 +73,50 @@ func TestAModelGivesOnWorkersWhatItGivesHereAndItsPromptReachesNoDisk(t *testing
 	}
 }
 
+func TestAPromptOutlastsARestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a restored cluster waits before it deals")
+	}
+	t.Parallel()
+	for name, restore := range map[string]func(e *estate, job string) (goesOn string){
+		"from a salvage": func(e *estate, job string) string {
+			e.up.interrupt()
+			backup := filepath.Join(e.t.TempDir(), "backup")
+			disks, err := filepath.Glob(filepath.Join(e.founded, "servers", "ledger-?"))
+			must(e.t, err)
+			e.ok("backup", backup, "--salvage", strings.Join(disks, ","))
+			e.restoreAndWait(backup)
+			return job
+		},
+		"from a backup": func(e *estate, job string) string {
+			e.ok("cancel", job)
+			e.restoreAndWait(e.backup())
+			return strings.TrimSpace(e.run("rerun", job).stdout)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, mail := newEstate(t), folderOf(t, documents(10))
+			prompt, _ := promptFile(t, "Is this about Operation Larkspur?")
+			job := restore(e, e.ok("submit", mail, "--cap", "100%", "--model", tinyModel("prompt"), "--params", prompt))
+			e.addWorkers("owner", 4)
+			if got, want := e.ok("results", job, "--wait"), e.ok("try", mail, "--model", tinyModel("prompt"), "--params", prompt); got != want {
+				t.Errorf("the job gave\n%.700s\nand this machine\n%.700s", got, want)
+			}
+		})
+	}
+}
+
+func TestTheSummaryCountsTheDocumentsThatWereCut(t *testing.T) {
+	t.Parallel()
+	long := strings.Repeat("~", 300)
+	p, mail := newPerson(t), folderOf(t, []string{"short", long, long + "!"})
+	p.exits(0, "Only the beginning of 2 documents was read", "try", mail, "--model", tinyModel("embed"))
+	if said := p.ok("try", mail, "--model", tinyModel("classify"), "--summary", "--json"); !strings.Contains(strings.Join(strings.Fields(said), ""), `"truncated":2`) {
+		t.Errorf("the summary is %s", said)
+	}
+}
+
 func TestFinishRunsTheJobsPromptOrAnother(t *testing.T) {
 	t.Parallel()
 	for _, changes := range []bool{false, true} {
@@ -152,6 +196,7 @@ func TestAModelThatCannotRunIsRefusedByName(t *testing.T) {
 	p.exits(2, "python -m capline convert", "try", mail, "--model", prompt)
 	p.exits(2, "python -m capline convert", "try", mail, "--model", mail)
 	p.exits(2, "needs a prompt", "try", mail, "--model", tinyModel("prompt"))
+	p.exits(2, "more than once", "try", mail, "--model", tinyModel("classify"), "--params", fileOf(t, "twice", `{"scores": true, "scores": false}`))
 	p.exits(2, "--params needs", "try", mail, "--params", prompt)
 	p.exits(2, "at most 32 KiB", "try", mail, "--model", tinyModel("prompt"), "--params", fileOf(t, "long", strings.Repeat(" ", 32<<10+1)))
 	p.exits(2, `declares "params"`, "try", mail, "--function", "../../internal/lab/drill/customer/lookup.wasm", "--data", prompt, "--params", prompt)

@@ -24,6 +24,8 @@ type functionFlags struct {
 	// resultBytes and summaryBytes are zero unless given.
 	resultBytes, summaryBytes uint32
 	given                     func(flag string) bool
+	// unhashed spares a command that makes no job, and shows no hash, the reading of all the data.
+	unhashed bool
 }
 
 func (f *functionFlags) addTo(cmd *cobra.Command) {
@@ -62,12 +64,12 @@ func (f functionFlags) open() (named jobdir.Function, err error) {
 		return named, usageErrorf("--function-time must be 1s to %ds", spec.MaxSeconds)
 	}
 	if f.model != "" {
-		if named, err = openModel(f.model); err != nil {
+		if named, err = f.openModel(); err != nil {
 			return named, usageErrorf("--model %s: %w", f.model, err)
 		}
 	}
 	if f.data != "" {
-		if named.Data, err = client.OpenData(f.data); err != nil {
+		if named.Data, err = f.openData(f.data); err != nil {
 			return named, usageErrorf("--data: %w", err)
 		}
 	}
@@ -91,12 +93,19 @@ func (f functionFlags) open() (named jobdir.Function, err error) {
 	return named, nil
 }
 
-func openModel(path string) (jobdir.Function, error) {
-	limits, err := shipped.LimitsOf(path)
+func (f functionFlags) openData(path string) (function.DataFile, error) {
+	if f.unhashed {
+		return function.UnhashedData(path)
+	}
+	return function.OpenData(path)
+}
+
+func (f functionFlags) openModel() (jobdir.Function, error) {
+	limits, err := shipped.LimitsOf(f.model)
 	if err != nil {
 		return jobdir.Function{}, err
 	}
-	data, err := client.OpenData(path)
+	data, err := f.openData(f.model)
 	return jobdir.Function{Spec: spec.Spec{MemoryMiB: limits.MemoryMiB, Seconds: limits.Seconds}, Module: shipped.Module(), Data: data}, err
 }
 

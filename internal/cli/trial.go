@@ -11,9 +11,6 @@ import (
 
 // tryModule is the trial that the client gives a module before a job opens, for a command that has no job.
 func (a *app) tryModule(ctx context.Context, chosen chosenFunction, in *intake.Input) error {
-	if chosen.Spec.IsBuiltIn() {
-		return nil
-	}
 	var sample function.Sample
 	for docs, err := range in.All(ctx) {
 		if err != nil {

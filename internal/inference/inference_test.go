@@ -167,6 +167,8 @@ func TestParametersThatCannotWorkAreRefusedByName(t *testing.T) {
 		{"prompt", "prompt: Well?", "JSON object"},
 		{"prompt", question + "}{}", "nothing after it"},
 		{"prompt", question + `, "reasons": true}`, `unknown field "reasons"`},
+		{"prompt", question + `, "prompt": "Or this?", "reason": true}`, `"prompt" more than once`},
+		{"prompt", question + `, "L\u0061bels": ["a", "b"]}`, `"Labels" more than once`},
 		{"prompt", `{"prompt": "{document}{document}", "labels": ["a", "b"]}`, "only once"},
 		{"prompt", `{"prompt": "Well?", "labels": ["a"]}`, "2 to 64"},
 		{"prompt", `{"prompt": "Well?", "labels": ["a", "b", "a"]}`, "label 3 repeats"},

@@ -44,6 +44,8 @@ func parseParams(raw []byte, task string) (p params, err error) {
 			return p, fmt.Errorf("the parameters must be a JSON object with known keys: %w", err)
 		} else if !json.Valid(raw) {
 			return p, errors.New("the parameters must be one JSON object, with nothing after it")
+		} else if key, found := repeatedKey(raw); found {
+			return p, fmt.Errorf("the parameters have the key %q more than once", key)
 		}
 	}
 	switch {
@@ -55,6 +57,19 @@ func parseParams(raw []byte, task string) (p params, err error) {
 		return p, errors.New("this model was converted to embed, and gives no scores")
 	}
 	return p, nil
+}
+
+// repeatedKey searches a valid object. Its decoder ignores the case of keys, and would take the last value in silence.
+func repeatedKey(object []byte) (key string, found bool) {
+	var keys []string
+	in := json.NewDecoder(bytes.NewReader(object))
+	for _, _ = in.Token(); in.More() && !found; _ = in.Decode(new(json.RawMessage)) {
+		token, _ := in.Token()
+		key, _ = token.(string)
+		found = slices.ContainsFunc(keys, func(earlier string) bool { return strings.EqualFold(earlier, key) })
+		keys = append(keys, key)
+	}
+	return key, found
 }
 
 func (p params) checkPrompt() error {

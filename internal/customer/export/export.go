@@ -40,6 +40,8 @@ type Report struct {
 	// Local counts the labels of a job that this machine computed.
 	Local    int `json:"local,omitempty"`
 	Problems int `json:"problems"`
+	// Truncated counts the rows whose field "truncated" is true, as a model's is if it read only the document's beginning.
+	Truncated int `json:"truncated,omitempty"`
 	// Guarded counts the cells that got an apostrophe, so that no spreadsheet runs them.
 	Guarded int `json:"guarded_cells,omitempty"`
 	// Failed names each document that the function failed on.
@@ -82,7 +84,7 @@ type Options struct {
 // FormatFor checks the flags, and returns the format that they choose.
 func (f Options) FormatFor(jsonFlag bool) (Format, error) {
 	for _, column := range f.With {
-		if !slices.Contains([]string{WithFamily, withRun, withFunction}, column) {
+		if !slices.Contains([]string{WithFamily, withRun, WithFunction}, column) {
 			return "", api.Errorf(api.Invalid, "--with takes family, run and function, not %q", column)
 		}
 	}
@@ -165,6 +167,9 @@ func (r *Report) count(label results.Label) {
 		r.Labelled++
 		r.Summary.Counts[label.Label]++
 		r.countFunction(label)
+	}
+	if slices.ContainsFunc(label.Fields, func(f function.Field) bool { return f.Name == "truncated" && string(f.Value) == "true" }) {
+		r.Truncated++
 	}
 	if r.Lacking.Add(label.State, label.Kept); problemOf(label) != "" {
 		r.Problems++

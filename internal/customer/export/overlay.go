@@ -20,7 +20,7 @@ import (
 const (
 	WithFamily   = "family"
 	withRun      = "run"
-	withFunction = "function"
+	WithFunction = "function"
 )
 
 // layoutOf gives an overlay's ID column the input's name, by which a review platform matches it. Scripts read CSV
@@ -40,7 +40,7 @@ func (f Options) layoutOf(source Source, chosen Format) (rowLayout, error) {
 	l.idName = cmp.Or(f.IDHeading, l.idName)
 	names := append([]string{l.idName, "label", "problem"}, l.fields...)
 	for _, name := range f.With {
-		l.extras = append(l.extras, extra{name, map[string]func(results.Label) string{WithFamily: source.FamilyOf, withRun: runOf, withFunction: source.FunctionOf}[name]})
+		l.extras = append(l.extras, extra{name, map[string]func(results.Label) string{WithFamily: source.FamilyOf, withRun: runOf, WithFunction: source.FunctionOf}[name]})
 		names = append(names, name)
 	}
 	for i, name := range names {
@@ -94,7 +94,7 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 		switch {
 		case i > 0 && !slices.Equal(fields, source.Fields):
 			return source, api.Errorf(api.Invalid, "job %s has the fields %q and job %s has %q, so they cannot share a file", words.ShortID(jobs[0].ID()), source.Fields, words.ShortID(local.ID()), fields)
-		case program.HasVectors() && local.Terms().Function.Data != jobs[0].Terms().Function.Data && !flags.Wants(withFunction) && !flags.Wants(withRun):
+		case program.HasVectors() && local.Terms().Function.Data != jobs[0].Terms().Function.Data && !flags.Wants(WithFunction) && !flags.Wants(withRun):
 			return source, api.Errorf(api.Invalid, "jobs %s and %s ran different models or data, so their vectors cannot be compared: write each apart, or pass --with function to tell their rows apart",
 				words.ShortID(jobs[0].ID()), words.ShortID(local.ID()))
 		case flags.Wants(WithFamily) && origins[i].Families == nil:

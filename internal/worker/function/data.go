@@ -23,15 +23,28 @@ type DataFile struct {
 	PartHashes pack.Index
 }
 
-// OpenData reads a file of data, to learn its hashes. It must not change while it is in use.
-func OpenData(path string) (DataFile, error) {
-	switch info, err := os.Stat(path); {
+// UnhashedData has only a file's size. That is enough to run a module on this machine, and no job can have it.
+func UnhashedData(path string) (DataFile, error) {
+	info, err := os.Stat(path)
+	switch {
 	case err != nil:
 		return DataFile{}, err
 	case !info.Mode().IsRegular() || info.Size() > spec.MaxDataBytes:
 		return DataFile{}, fmt.Errorf("%s is not a file of at most %s", path, humanize.IBytes(spec.MaxDataBytes))
 	case info.Size() == 0:
 		return DataFile{}, fmt.Errorf("%s is empty", path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return DataFile{}, err
+	}
+	return DataFile{Path: path, Data: spec.Data{Bytes: uint64(info.Size())}}, file.Close()
+}
+
+// OpenData reads a file of data, to learn its hashes. It must not change while it is in use.
+func OpenData(path string) (DataFile, error) {
+	if _, err := UnhashedData(path); err != nil {
+		return DataFile{}, err
 	}
 	file, err := os.Open(path)
 	if err != nil {
