@@ -23,7 +23,9 @@ func TestTheModelsModuleGivesTheSameBytesOnEveryProcessor(t *testing.T) {
 	t.Parallel()
 	code := t.TempDir()
 	for _, set := range simd.Sets() {
-		t.Run(set.Name, func(t *testing.T) { checkShippedRows(t, settings{Instructions: set.Name, CodeDir: code, MayInterpret: true}) })
+		t.Run(set.Name, func(t *testing.T) {
+			checkShippedRows(t, settings{Instructions: set.Name, CodeDir: code, MayInterpret: true})
+		})
 	}
 	t.Run("interpreted", func(t *testing.T) { checkShippedRows(t, settings{MustInterpret: true, MayInterpret: true}) })
 }
