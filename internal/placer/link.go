@@ -16,7 +16,6 @@ import (
 
 	"capline/internal/base/sleep"
 	"capline/internal/placer/bids"
-	"capline/internal/placer/poll"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/wire"
 )
@@ -174,7 +173,7 @@ func (ls *linkSet) dial(ctx context.Context, address string) (*tls.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return client.Handshake(ctx, poll.Direct(raw), pki.Ledger, wire.LinkProtocol)
+	return client.Handshake(ctx, raw, pki.Ledger, wire.LinkProtocol)
 }
 
 // connect runs one link until it fails, and reports whether the node was ever heard on it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"capline/internal/placer/poll"
+	"capline/internal/proto/wire"
 )
 
 const (
@@ -27,6 +28,8 @@ var errSlowReader = errors.New("the machine does not read what it is sent")
 // will not take goes to a backlog, which a goroutine drains for as long as there is one.
 type socket struct {
 	net.Conn
+	// accepted is the connection as the listener gave it, until unblock.
+	accepted net.Conn
 	door     *door
 	standing atomic.Int32
 	// handshaking is set while it has one of the door's turns.
@@ -47,8 +50,9 @@ type socket struct {
 
 // unblock hands the connection to the poller. Nothing else may be using it.
 func (s *socket) unblock(poller *poll.Poller) {
-	s.polled = poller.Adopt(s.Conn)
-	s.Conn = s.polled
+	wire.SilenceKeepAlive(s.accepted)
+	s.polled = poller.Adopt(s.accepted)
+	s.Conn, s.accepted = s.polled, nil
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"capline/internal/base/direct"
 )
 
 // turnBytes is how much a connection may read in one turn. It then goes on in a goroutine, and holds up no other.
@@ -103,7 +105,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.drained || c.allowance <= 0 {
 		return 0, ErrDrained
 	}
-	n, err := receive(c.fd, p)
+	n, err := direct.Receive(c.fd, p)
 	switch {
 	case errors.Is(err, unix.EAGAIN):
 		c.drained = true
@@ -127,7 +129,7 @@ func (c *conn) offer(p []byte) (int, error) {
 	if c.closed.Load() {
 		return 0, net.ErrClosed
 	}
-	return send(c.fd, p)
+	return direct.Send(c.fd, p)
 }
 
 // Write is for one goroutine at a time. A deadline applies only to the writes that begin after it is set.

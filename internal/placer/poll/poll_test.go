@@ -182,22 +182,3 @@ func TestAConnectionEndsOnceAtItsDeadlineOrAClose(t *testing.T) {
 		}
 	})
 }
-
-func TestADirectConnectionCarriesBytesAndKeepsDeadlines(t *testing.T) {
-	bothWays(t, func(t *testing.T, r *rig) {
-		near, far := r.pair()
-		near, far = poll.Direct(near), poll.Direct(far)
-		_ = near.SetReadDeadline(time.Now().Add(time.Millisecond))
-		if _, err := near.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Errorf("a read past its deadline gave %v", err)
-		}
-		data := noise(2, 20<<20)
-		go func() {
-			must.Get(near.Write(data))
-			_ = near.Close()
-		}()
-		if !bytes.Equal(must.Get(io.ReadAll(far)), data) {
-			t.Error("the bytes differ")
-		}
-	})
-}

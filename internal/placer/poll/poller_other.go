@@ -20,9 +20,6 @@ func (*Poller) Run(context.Context, func(round func()) time.Duration) {}
 // Adopt takes over a connection.
 func (*Poller) Adopt(conn net.Conn) Conn { return plainConn{conn} }
 
-// Direct returns conn.
-func Direct(conn net.Conn) net.Conn { return conn }
-
 // Waited is not known on this system.
 func Waited(net.Conn) time.Duration { return 0 }
 

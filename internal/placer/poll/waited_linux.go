@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"capline/internal/base/direct"
 )
 
 // Waited is how long a connection that has just been accepted has waited for that, or zero if it is not known.
@@ -28,7 +30,7 @@ func Waited(conn net.Conn) (waited time.Duration) {
 func Peek(conn net.Conn, space []byte) []byte {
 	n := 0
 	if raw, err := rawConn(conn); err == nil {
-		_ = raw.Control(func(fd uintptr) { n, _ = transfer(unix.SYS_RECVFROM, int(fd), space, unix.MSG_PEEK) }) // a failure shows nothing
+		_ = raw.Control(func(fd uintptr) { n, _ = direct.Peek(int(fd), space) }) // a failure shows nothing
 	}
 	return space[:n]
 }

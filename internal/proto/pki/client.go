@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"capline/internal/base/direct"
 )
 
 const (
@@ -103,6 +105,9 @@ func (c Client) Dial(ctx context.Context, addr string, role Role, protocol strin
 func (c Client) Handshake(ctx context.Context, raw net.Conn, role Role, protocol string, terms ...string) (*tls.Conn, error) {
 	config := c.TLS(role, protocol)
 	config.NextProtos = append(config.NextProtos, terms...)
+	if c.credential != nil {
+		raw = direct.Conn(raw)
+	}
 	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"capline/internal/base/direct"
 )
 
 const (
@@ -91,7 +93,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		slots <- struct{}{}
 		go func() {
 			defer func() { <-slots }()
-			if err := s.admit(ctx, tls.Server(raw, config), protocols); err != nil {
+			if err := s.admit(ctx, tls.Server(direct.Conn(raw), config), protocols); err != nil {
 				log.Debug("refused a connection", "peer", raw.RemoteAddr(), "error", err)
 				_ = raw.Close()
 			}
