@@ -48,6 +48,24 @@ func (o *outbox) waitsSince(then bids.Moment) bool {
 	return o.frames != nil && o.since == then
 }
 
+// join adds frames only behind others, for which a write is due.
+func (o *outbox) join(frames []byte) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.frames == nil || len(o.frames.bytes)+len(frames) > tlsRecordSize {
+		return false
+	}
+	o.frames.bytes = append(o.frames.bytes, frames...)
+	return true
+}
+
+// sendWithOutbox has small frames share the outbox's write, if there is to be one.
+func (s *session) sendWithOutbox(frames []byte) {
+	if !s.outbox.join(frames) {
+		s.send(frames)
+	}
+}
+
 // send writes the outbox and then whole frames, without waiting. It is safe for concurrent use.
 func (s *session) send(frames []byte) bool {
 	o := &s.outbox

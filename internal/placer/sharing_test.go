@@ -79,7 +79,14 @@ func TestPlacersTogetherLoadAJobOnce(t *testing.T) {
 
 // The bad placer has no machines of its own, so it loads a pack only as its keeper. Jobs are run until it has been one.
 func TestABadKeeperCostsOnlyTime(t *testing.T) {
-	for name, bad := range map[string]*farStore{"forges": {forges: true}, "hangs": {hangs: true}} {
+	for name, fault := range map[string]struct {
+		bad    *farStore
+		record int
+	}{
+		"forges": {&farStore{forges: true}, 100 << 10}, "forges small records": {&farStore{forges: true}, 500},
+		"hangs": {&farStore{hangs: true}, 100 << 10}, "hangs on small records": {&farStore{hangs: true}, 500},
+	} {
+		bad := fault.bad
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := edgetest.Start(t)
@@ -91,7 +98,7 @@ func TestABadKeeperCostsOnlyTime(t *testing.T) {
 			c.AddPlacer()
 			c.Await("the bad placer is a peer", func() bool { return total(all, "peers") == 4 })
 			for !bad.loaded.Load() {
-				job := c.Upload(8, 100<<10, nil)
+				job := c.Upload(8, fault.record, nil)
 				c.Ledger.Open(job)
 				job.AwaitResults(builtIn)
 			}
@@ -109,8 +116,8 @@ func TestThePacksOfAPlacerThatStopsGoToTheOthersUntilItIsBack(t *testing.T) {
 	all := startCircle(c, far, far, far)
 	startFleet(c, 12)
 	all[0].Stop()
-	for range 8 {
-		job := c.Upload(12, 100<<10, nil)
+	for i := range 16 {
+		job := c.Upload(12, []int{100 << 10, 500}[i%2], nil)
 		c.Ledger.Open(job)
 		job.AwaitResults(builtIn)
 	}

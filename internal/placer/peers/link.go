@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -65,11 +66,8 @@ type loan struct {
 	group   uint32
 	weight  int64
 	askedAt time.Time
-
-	// The link's lock guards these until ended is closed.
-	records          []byte
-	wanted, answered bool
-	ended            chan struct{}
+	// then is called once, without the link's lock. The records are valid only during the call, and nil if the link has closed.
+	then func(records []byte)
 }
 
 func newLink(conn net.Conn, rounds *rounds) *link {
@@ -140,84 +138,111 @@ func (l *link) ping() {
 
 // settle reports whether the frames were well formed.
 func (l *link) settle(frames wire.Batch) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	for kind, body := range frames.All() {
 		var lent wire.Loan
 		if kind != wire.KindLoan || lent.Decode(body) != nil {
 			return false
 		}
-		var askedAt time.Time
-		if loan := l.open[lent.ID]; loan != nil {
-			if askedAt, loan.answered = loan.askedAt, true; loan.wanted {
-				loan.records = append(loan.records, lent.Records...)
-			}
-			if len(lent.Records) == 0 {
-				l.failed = loan
-			}
-			delete(l.open, lent.ID)
-			l.end(loan)
-		} else if lent.ID == l.pingID {
-			askedAt = l.pingedAt
+		if len(lent.Records) == 0 {
+			lent.Records = []byte{} // an answer, though an empty one
 		}
-		if askedAt.After(l.answeredUpTo) {
-			l.answeredUpTo = askedAt
+		if loan := l.noteAnswer(&lent); loan != nil {
+			l.end(loan, lent.Records)
 		}
 	}
 	return true
 }
 
-func (l *link) end(loan *loan) {
+// noteAnswer returns the loan that is now closed, if there is one.
+func (l *link) noteAnswer(lent *wire.Loan) *loan {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var askedAt time.Time
+	loan := l.open[lent.ID]
+	if loan != nil {
+		if askedAt = loan.askedAt; len(lent.Records) == 0 {
+			l.failed = loan
+		}
+		delete(l.open, lent.ID)
+	} else if lent.ID == l.pingID {
+		askedAt = l.pingedAt
+	}
+	if askedAt.After(l.answeredUpTo) {
+		l.answeredUpTo = askedAt
+	}
+	return loan
+}
+
+func (l *link) end(loan *loan, records []byte) {
 	l.room.Release(loan.weight)
-	close(loan.ended)
+	loan.then(records)
 }
 
 // close also ends the wait of all who borrow on the link.
 func (l *link) close() {
 	l.out.Close()
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, loan := range l.open {
-		l.end(loan)
-	}
+	open := l.open
 	l.open = nil
+	l.mu.Unlock()
+	for _, loan := range open {
+		l.end(loan, nil)
+	}
 }
+
+func weightOf(bytes int) int64 { return min(max(int64(bytes), lentAtOnce/loansAtOnce), lentAtOnce) }
 
 // borrow appends the records that are lent, which have about so many bytes, to dst.
 func (l *link) borrow(ctx context.Context, dst []byte, job supply.Job, groups []uint32, bytes int) ([]byte, error) {
-	weight := min(max(int64(bytes), lentAtOnce/loansAtOnce), lentAtOnce)
-	if err := l.room.Acquire(ctx, weight); err != nil {
+	if err := l.room.Acquire(ctx, weightOf(bytes)); err != nil {
 		return dst, err
 	}
-	loan := &loan{job: job, group: groups[0], weight: weight, askedAt: time.Now(), records: dst, wanted: true, ended: make(chan struct{})}
-	l.queue(loan, groups)
-	select {
-	case <-loan.ended:
-		if !loan.answered {
-			return dst, net.ErrClosed
+	// Whoever sets settled first has dst.
+	var settled atomic.Bool
+	full, ended := dst, make(chan error, 1)
+	queued := l.queue(job, groups, weightOf(bytes), func(records []byte) {
+		switch {
+		case settled.Swap(true):
+		case records == nil:
+			ended <- net.ErrClosed
+		default:
+			full = append(dst, records...)
+			ended <- nil
 		}
-		return loan.records, nil
+	})
+	if !queued {
+		return dst, net.ErrClosed
+	}
+	select {
+	case err := <-ended:
+		return full, err
 	case <-ctx.Done():
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		loan.wanted = false
+		if settled.Swap(true) {
+			<-ended
+		}
 		return dst, ctx.Err()
 	}
 }
 
-func (l *link) queue(loan *loan, groups []uint32) {
+func (l *link) ask(job supply.Job, group uint32, bytes int, then func(records []byte)) bool {
+	return l.room.TryAcquire(weightOf(bytes)) && l.queue(job, []uint32{group}, weightOf(bytes), then)
+}
+
+// queue opens a loan for which room has been taken, unless the link has closed.
+func (l *link) queue(job supply.Job, groups []uint32, weight int64, then func(records []byte)) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.open == nil {
-		l.end(loan)
-		return
+		l.room.Release(weight)
+		return false
 	}
 	if len(l.queued) == 0 {
 		l.rounds.enter(l)
 	}
 	l.lastID++
-	l.open[l.lastID] = loan
-	l.queued = (&wire.Borrow{ID: l.lastID, Job: loan.job.ID, Manifest: loan.job.Manifest, Groups: groups}).Append(l.queued)
+	l.open[l.lastID] = &loan{job: job, group: groups[0], weight: weight, askedAt: time.Now(), then: then}
+	l.queued = (&wire.Borrow{ID: l.lastID, Job: job.ID, Manifest: job.Manifest, Groups: groups}).Append(l.queued)
+	return true
 }
 
 func (l *link) flush() {

@@ -97,6 +97,32 @@ func TestAFrozenKeeperIsGoneWithinFourSeconds(t *testing.T) {
 	})
 }
 
+func TestEachAskEndsOnceWhetherItIsAnsweredOrItsLinkCloses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := startKeeper(t, func(asked wire.Borrow) time.Duration {
+			if len(asked.Groups) > 0 && asked.Groups[0]%2 == 1 {
+				return never
+			}
+			return time.Microsecond
+		})
+		var ends, lent atomic.Int64
+		ask := func(group uint32) bool {
+			return k.Ask(supply.Job{}, group, 1, func(records []byte) {
+				ends.Add(1)
+				lent.Add(int64(len(records)))
+			})
+		}
+		asked := uint32(0)
+		for ask(asked) {
+			asked++
+		}
+		time.Sleep(time.Second)
+		if k.Relieve(); asked != loansAtOnce || ends.Load() != loansAtOnce || lent.Load() != loansAtOnce/2 || ask(0) {
+			t.Errorf("of %d asks, %d ended and %d were lent", asked, ends.Load(), lent.Load())
+		}
+	})
+}
+
 func TestALoanThatIsPassedOverIsNamedThoughItsBorrowerHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := startKeeper(t, func(asked wire.Borrow) time.Duration { return never * time.Duration(len(asked.Groups)) })

@@ -48,6 +48,14 @@ func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint
 	return dst, nil
 }
 
+func (n *neighbour) Ask(job Job, group uint32, bytes int, then func([]byte)) bool {
+	go func() {
+		records, _ := n.Lend(n.ctx, nil, job, []uint32{group}, bytes)
+		then(records)
+	}()
+	return true
+}
+
 func (n *neighbour) Shun(string) { n.shunned.Store(true) }
 
 func (n *neighbour) Relieve() { n.shunned.Store(true) }
@@ -120,6 +128,33 @@ func TestABatchComesFromEachPacksKeeperInOneLoan(t *testing.T) {
 			t.Errorf("keeper %d made %d loans: %+v", i, keeper.loans.Load(), stats)
 		}
 	}
+}
+
+func TestARecordThatIsAskedForIsLentAndAudited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, keepers := newBorrower(t, 0)
+		j := f.storeJob(1, 8, 1000, 4000)
+		lent := make(chan []byte)
+		ask := func(limit int) bool {
+			return f.Ask(j.name, 1, limit, func(records []byte) { lent <- append([]byte("before"), records...) })
+		}
+		if ask(MaxLent) {
+			t.Fatal("a job whose manifest is unread was asked for")
+		}
+		if f.deliverShared(j, 0); ask(1) {
+			t.Fatal("a record over the limit was asked for")
+		}
+		if !ask(MaxLent) || !bytes.Equal(<-lent, j.want(1)) {
+			t.Fatal("the record was not lent")
+		}
+		keepers[0].forges.Store(true)
+		if time.Sleep(2 * time.Second); ask(MaxLent) {
+			<-lent
+		}
+		if time.Sleep(time.Second); !keepers[0].shunned.Load() {
+			t.Error("a forger was not shunned")
+		}
+	})
 }
 
 func TestAKeeperWithNoRoomLendsFromTheStore(t *testing.T) {
