@@ -33,6 +33,8 @@ var promises = map[string]func(trial){
 	"no text twice":        trial.checkCopies,
 	"cap":                  trial.checkCap,
 	"cap after a merge":    trial.checkMergedCap,
+	"who may read":         trial.checkReaders,
+	"forbidden reported":   trial.checkForbidden,
 	"charged first":        trial.checkCharges,
 	"overrun reported":     trial.checkOverruns,
 	"a key a group":        trial.checkKeys,

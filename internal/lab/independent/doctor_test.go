@@ -10,6 +10,7 @@ import (
 	"capline/client"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	proto "capline/internal/proto/job"
 )
 
 // Two enrollments that no history has, and moments after all that it has.
@@ -260,6 +261,20 @@ var forgeries = map[string][]func(trial){
 			t.restate(func(s *Status) { s.Faulty++ })
 		},
 	},
+	"who may read": {
+		func(t trial) { t.Terms.Readers.Exclude = proto.EnrollmentsOf(t.Deals[0].Enrollment) },
+		func(t trial) { t.Terms.Readers.Require = "nda" },
+		func(t trial) {
+			t.Terms.Readers.Exclude = proto.EnrollmentsOf(nobodyElse)
+			t.mergeNobodies()
+			t.deal(dealOf(nobody, latest, 0, 1))
+		},
+	},
+	"forbidden reported": {func(t trial) {
+		t.Terms.Readers.Exclude = proto.EnrollmentsOf(nobodyElse)
+		t.deal(dealOf(nobody, Span{}, 0, 1))
+		t.mergeNobodies()
+	}},
 	"audit":              {func(t trial) { t.Audits = slices.Concat([]string{"failed"}, t.Audits) }},
 	"customers' privacy": {func(t trial) { t.Peeks = []client.Code{""} }},
 }

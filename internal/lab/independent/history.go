@@ -28,8 +28,9 @@ func (s Span) After(other Span) bool { return s.Sent > other.Answered }
 type History struct {
 	Jobs map[ident.Job]*Job
 	// Merges are in order. Each was acknowledged before the next was sent.
-	Merges []Merge
-	Bars   []Bar
+	Merges   []Merge
+	Bars     []Bar
+	Taggings []Tagging
 	// Turns are what shards answered to dishonest placers, opened with the machines' secrets.
 	Turns []Turn
 	// Blackouts are the times in which the cluster could not know that it was up to date: its blob store was away,

@@ -144,7 +144,7 @@ func (t trial) isAmple(limit int) bool {
 	}
 	inherited := t.inherited(nil, Never)
 	for e, joined := range t.Enrolled {
-		if joined < t.Statuses[0].Sent && !t.Unsteady[e] {
+		if joined < t.Statuses[0].Sent && !t.Unsteady[e] && t.whyNot(e, t.Statuses[0].Span) == "" {
 			room += max(0, limit-len(inherited[e]))
 		}
 	}

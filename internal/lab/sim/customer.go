@@ -97,7 +97,7 @@ func (w *world) sealJobs() {
 			j.cancelAfter = between(dice, time.Second, w.plan.storm/2)
 		}
 		j.Job = must.Get(customer.Seal(w.ctx, w.cast, corpus, &w.cast.Work[i], customer.Options{
-			Client: w.customer, Dir: w.dir, Record: j.record, RolledBack: w.rolledBack.Load, NoSandbox: true,
+			Client: w.customer, Dir: w.dir, Record: j.record, RolledBack: w.rolledBack.Load, NoSandbox: true, Readers: w.plan.readers(),
 		}))
 		w.say("job %s is %v, with %+v", j.Name, j.ID(), j.Terms)
 		w.jobs = append(w.jobs, j)

@@ -10,7 +10,7 @@ import (
 // judge holds what the job's machines and customer saw against the promises, with the drills' checker and the audit.
 func (w *world) judge(j *job) {
 	evidence := check.Case{
-		Fleet: check.FleetOf(w.cast), Terms: j.Terms, Merges: w.merges, Closures: w.closures[:len(w.closures):len(w.closures)],
+		Fleet: check.FleetOf(w.cast), Terms: j.Terms, Merges: w.merges, Closures: append(w.shutOut(), w.closures...),
 		Expect: check.Expectation{States: []client.State{client.Finished}},
 	}
 	if j.cancelled.Load() {
@@ -46,6 +46,7 @@ func (w *world) judge(j *job) {
 	} else {
 		w.count("jobs cancelled", 1)
 	}
+	w.judgeForbidden(j, view.Status.Overruns)
 	w.count("overruns", len(view.Status.Overruns))
 }
 

@@ -44,6 +44,8 @@ func (w *world) enlist(ctx context.Context, owners ...uint32) error {
 	invitations, err := w.operator.Invite(ctx, client.Owner, names...)
 	if err != nil {
 		invitations = w.madeAnyway(invitations)
+	} else {
+		err = w.tagNewcomers(ctx, invitations)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -60,6 +60,7 @@ const (
 	streamRollback
 	streamPieces
 	streamResults
+	streamTags
 )
 
 var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}

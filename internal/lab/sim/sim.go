@@ -76,6 +76,7 @@ type world struct {
 	// These belong to the operator, until it is done.
 	merges   []history.Merge
 	closures []check.Closure
+	untagged []check.Closure
 	// noting has the reads of transcripts that follow them.
 	noting sync.WaitGroup
 
@@ -125,6 +126,9 @@ func (w *world) run() {
 	var operator, customers sync.WaitGroup
 	if !w.plan.overload {
 		operator.Go(w.operate)
+	}
+	if !w.plan.readers().IsZero() {
+		operator.Go(w.retag)
 	}
 	for _, j := range w.jobs {
 		if !j.after || w.plan.ending != allRestored {

@@ -79,6 +79,8 @@ type Options struct {
 	Data client.Data
 	// NoSandbox has the built-in classifier make large results, in place of a module.
 	NoSandbox bool
+	// Readers say who may read the job.
+	Readers client.Readers
 }
 
 // Seal makes the job's documents, seals them, and computes the results that they should give.
@@ -87,7 +89,7 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	in := docs.input()
 	terms := client.JobOptions{
 		Name: plan.Name, Cap: client.Percent(100 * class.Cap), MergeMargin: class.MergeMargin, NoCombine: !class.Combine, Combine: class.Combine, Weight: class.Weight,
-		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true,
+		Checks: class.Checks, Function: plan.Terms.Function, DiscardIDs: true, Readers: options.Readers,
 		FreshBudget: true, // Generated texts may repeat from job to job without being the same documents.
 	}
 	var program function.Function = classifier
