@@ -13,11 +13,12 @@ import (
 // The first bytes of a shard's snapshot, and of an ended job's archive.
 const (
 	SnapshotHeader = "capline kernel "
-	ArchiveHeader  = "capline job 3\n"
+	ArchiveHeader  = "capline job "
 )
 
 // snapshotVersion ends the SnapshotHeader. Version 2 lacks the verdict on a rollback, and the tags.
-const snapshotVersion uint8 = 3
+// It has a job's accounts as an array, and so has version 3 of an archive.
+const snapshotVersion, archiveVersion uint8 = 3, 4
 
 // Snapshot captures the shard, and returns the function that writes it while later entries apply.
 func (k *Kernel) Snapshot() func(io.Writer) error { return image.Capture(SnapshotHeader, k.visit) }
@@ -33,13 +34,19 @@ func (k *Kernel) Restore(r io.Reader) error {
 }
 
 // Snapshot captures the job alone, as an archive, and returns the function that writes it.
-func (j *Job) Snapshot() func(io.Writer) error { return image.Capture(ArchiveHeader, j.visit) }
+func (j *Job) Snapshot() func(io.Writer) error { return image.Capture(ArchiveHeader, j.visitArchive) }
+
+func (j *Job) visitArchive(im *image.Image) {
+	format := archiveVersion
+	image.Version(im, &format, archiveVersion)
+	j.visit(im, im.Check(format >= 3) && format == 3)
+}
 
 // LoadArchive reads an ended job. merges is the directory's whole list, and the job applies those that it has not seen.
 func LoadArchive(r io.Reader, merges []roster.Merge, tags job.MergeTags) (*Job, error) {
 	j := &Job{shard: new(Kernel)}
 	err := image.Load(r, ArchiveHeader, func(im *image.Image) {
-		j.visit(im)
+		j.visitArchive(im)
 		im.Check(j.Ended() && j.transcript.Recall(&j.shard.roster, j.merges))
 	})
 	if err != nil {
@@ -69,11 +76,11 @@ func (k *Kernel) visit(im *image.Image) {
 	jobs := k.jobs
 	image.Slice(im, &jobs, func(im *image.Image, slot **Job) {
 		if !im.Loading() {
-			(*slot).visit(im)
+			(*slot).visit(im, false)
 			return
 		}
 		j := &Job{shard: k}
-		j.visit(im)
+		j.visit(im, format == 2)
 		j.refillDrums()
 		k.add(j)
 	})
@@ -96,7 +103,7 @@ func visitHeld(im *image.Image, held *Held) {
 	image.Int(im, &held.Task)
 }
 
-func (j *Job) visit(im *image.Image) {
+func (j *Job) visit(im *image.Image, accountsAsArray bool) {
 	if im.Loading() {
 		j.order = new(job.Order)
 	}
@@ -112,7 +119,11 @@ func (j *Job) visit(im *image.Image) {
 	image.JSON(im, &j.counts)
 	image.JSON(im, &j.overruns)
 	image.Table(im, &j.doubted, image.Int)
-	j.accounts.Visit(im)
+	if accountsAsArray {
+		j.accounts.LoadArray(im)
+	} else {
+		j.accounts.Visit(im)
+	}
 	j.groups.Visit(im, visitTask)
 	j.combines.Visit(im, visitTask)
 	image.Growing(im, &j.inputs, func(im *image.Image, groups *[]uint32) { image.Slice(im, groups, image.Int) })

@@ -81,23 +81,30 @@ func (t *Table[K]) All() iter.Seq2[K, uint32] {
 	}
 }
 
-// Visit saves the table, or loads an empty one, in the form of an image.Slice with a count for each number of its span.
+// Visit saves the table, or loads an empty one. It is stored as an array or as a map, by its counts alone and not by the order in which they came.
 func (t *Table[K]) Visit(im *image.Image) {
 	if im.Loading() {
-		t.load(im)
+		t.visit(im)
 		return
 	}
 	copied := Table[K]{slices.Clone(t.dense), maps.Clone(t.beyond), t.span}
 	im.Later(func(im *image.Image) {
-		whole := make([]uint32, copied.span)
+		stored := Table[K]{span: copied.span}
 		for key, count := range copied.All() {
-			whole[key] = count
+			stored.Set(key, count)
 		}
-		image.Slice(im, &whole, image.Int)
+		stored.visit(im)
 	})
 }
 
-func (t *Table[K]) load(im *image.Image) {
+func (t *Table[K]) visit(im *image.Image) {
+	image.Int(im, &t.span)
+	image.Slice(im, &t.dense, image.Int)
+	image.Map(im, &t.beyond, image.Int)
+}
+
+// LoadArray loads an empty table from the form that earlier releases saved: an image.Slice with a count for each number of its span.
+func (t *Table[K]) LoadArray(im *image.Image) {
 	var whole []uint32
 	image.Slice(im, &whole, image.Int)
 	t.span = len(whole)

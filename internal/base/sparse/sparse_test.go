@@ -2,6 +2,7 @@ package sparse
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,7 +18,7 @@ func saved(t *testing.T, visit func(*image.Image)) []byte {
 	return out.Bytes()
 }
 
-func TestATableActsAndIsStoredAsAnArrayWouldBe(t *testing.T) {
+func TestATableActsAsAnArrayWouldAndIsStoredByItsCounts(t *testing.T) {
 	for seed := range uint64(200) {
 		random, table, array := rand.New(rand.NewPCG(seed, 1)), new(Table[uint32]), []uint32(nil)
 		span, steps := 1+random.IntN(1<<random.IntN(17)), random.IntN(1<<random.IntN(13))
@@ -35,11 +36,14 @@ func TestATableActsAndIsStoredAsAnArrayWouldBe(t *testing.T) {
 		if len(table.dense) > steps*slotsForEntry {
 			t.Fatalf("seed %d: %d numbers have %d slots", seed, steps, len(table.dense))
 		}
-		want, loaded := saved(t, func(im *image.Image) { image.Table(im, &array, image.Int) }), new(Table[uint32])
-		if err := image.Load(bytes.NewReader(want), "", loaded.Visit); err != nil {
+		want, loaded, earlier := saved(t, table.Visit), new(Table[uint32]), new(Table[uint32])
+		asArray := saved(t, func(im *image.Image) { image.Table(im, &array, image.Int) })
+		if err := errors.Join(image.Load(bytes.NewReader(want), "", loaded.Visit), image.Load(bytes.NewReader(asArray), "", earlier.LoadArray)); err != nil {
 			t.Fatal(err)
+		} else if len(want) > 8+(slotsForEntry+4)*steps {
+			t.Fatalf("seed %d: %d numbers take %d bytes", seed, steps, len(want))
 		}
-		for _, table := range []*Table[uint32]{table, loaded} {
+		for _, table := range []*Table[uint32]{table, loaded, earlier} {
 			var keys, wantKeys []uint32
 			for key := range table.All() {
 				keys = append(keys, key)
@@ -51,8 +55,8 @@ func TestATableActsAndIsStoredAsAnArrayWouldBe(t *testing.T) {
 					wantKeys = append(wantKeys, uint32(key))
 				}
 			}
-			if !slices.Equal(keys, wantKeys) || !bytes.Equal(saved(t, table.Visit), want) {
-				t.Fatalf("seed %d: the table lists or stores other counts than the array", seed)
+			if !slices.Equal(keys, wantKeys) || table.Span() != len(array) {
+				t.Fatalf("seed %d: the table lists other numbers than the array", seed)
 			}
 		}
 	}
