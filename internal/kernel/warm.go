@@ -116,7 +116,7 @@ func (k *Kernel) warmHeld(held []Held) {
 
 // warmInputs skips a repeat, since a lot or a deal prices one combine several times in a row.
 func (j *Job) warmInputs(combine ident.Task) {
-	if j.warmedCombine == combine {
+	if j.warmedCombine == combine || len(j.Inputs(combine)) == 1 {
 		return
 	}
 	j.warmedCombine = combine

@@ -1,6 +1,8 @@
 package deck
 
 import (
+	"slices"
+
 	"capline/internal/base/image"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
@@ -73,20 +75,17 @@ func (d *Drum[E]) Refill(tickets []E) {
 // Name shuffles the tickets by the seed, anew for each lot, and returns the first n that may win.
 func (d *Drum[E]) Name(n int, may func(E) bool) (named []E) {
 	d.lots++
-	// This is Fisher and Yates's shuffle, taken only as far as it is needed. moved has where each ticket that it has displaced came from.
-	moved := map[int]int{}
-	origin := func(at int) int {
-		if from, found := moved[at]; found {
-			return from
+	// This is Fisher and Yates's shuffle, taken only as far as it is needed, and then undone.
+	t, swaps := d.tickets, make([]int, 0, 32)
+	for i := 0; i < len(t) && len(named) < n; i++ {
+		at := i + d.random(d.lots, i, len(t)-i)
+		t[i], t[at], swaps = t[at], t[i], append(swaps, at)
+		if may(t[i]) {
+			named = append(slices.Grow(named, n-len(named)), t[i])
 		}
-		return at
 	}
-	for i := 0; i < len(d.tickets) && len(named) < n; i++ {
-		at := i + d.random(d.lots, i, len(d.tickets)-i)
-		if e := d.tickets[origin(at)]; may(e) {
-			named = append(named, e)
-		}
-		moved[at] = origin(i)
+	for i, at := range slices.Backward(swaps) {
+		t[i], t[at] = t[at], t[i]
 	}
 	return named
 }
