@@ -33,6 +33,8 @@ const (
 type headers struct {
 	mu   sync.Mutex
 	jobs map[ident.Job]*header
+	// kept is how many were left when the stale ones were last dropped.
+	kept int
 }
 
 type header struct {
@@ -44,8 +46,12 @@ type header struct {
 
 func (h *headers) of(id ident.Job) *header {
 	now := time.Now()
-	maps.DeleteFunc(h.jobs, func(_ ident.Job, other *header) bool { return other.submits == 0 && now.After(other.staleAt) })
-	if h.jobs[id] == nil {
+	isStale := func(_ ident.Job, other *header) bool { return other.submits == 0 && now.After(other.staleAt) }
+	if len(h.jobs) > 2*h.kept {
+		maps.DeleteFunc(h.jobs, isStale)
+		h.kept = len(h.jobs)
+	}
+	if h.jobs[id] == nil || isStale(id, h.jobs[id]) {
 		h.jobs[id] = &header{allowed: map[string]int64{}}
 	}
 	return h.jobs[id]
