@@ -32,6 +32,10 @@ type budget struct {
 	// It is next weighed at countAt or, if hopeless, after this count of the owners.
 	countAt   Moment
 	weighedIn int
+	// So many of a sample had shown the memory sampledFor. The next is taken at sampleAt.
+	fit        int
+	sampledFor uint64
+	sampleAt   Moment
 	// The limit, or the room that is kept back under it, last changed at limitAt.
 	limitAt Moment
 }
@@ -109,15 +113,29 @@ func (b *budget) outlook() job.Outlook {
 	return o
 }
 
+// surelyFit is about how many reachable owners are known to have what the job needs. It goes by a sample, and is zero if that has too few.
+func (b *budget) surelyFit() int64 {
+	const doubt = 8
+	there := int64(b.job.unexcluded(b.job.pool().reachable))
+	if b.job.fitsAny() {
+		return there
+	} else if there <= ownersPerSurvey {
+		return 0
+	}
+	if b.fleet.now >= b.sampleAt || b.sampledFor != b.job.memoryMiB {
+		b.fit, b.sampleAt, b.sampledFor = count(b.someReachable(ownersPerSurvey), b.isLargeEnough), b.fleet.now+2*slack, b.job.memoryMiB
+	}
+	return there * int64(max(0, b.fit-doubt)) / ownersPerSurvey
+}
+
 // weigh holds the job's needs against the fleet.
 func (b *budget) weigh(stalled bool) {
 	j, f, limit := b.job, b.fleet, b.job.Limit()
 	reads, certain := b.needs(), b.certain()
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
-	first := j.terms.FirstLimit()
-	there := int64(j.unexcluded(j.pool().reachable))
+	first, there := min(max(1, j.terms.FirstLimit()), j.terms.HighestLimit()), b.surelyFit()
 	all, read := there*int64(first), int64(j.Counts().Reads)
-	if spare := all/2 - read - j.terms.KeptBack(first) - reads; cmp.Or(limit, first) == first && spare > reads && !stalled && j.fitsAny() {
+	if spare := all/2 - read - j.terms.KeptBack(first) - reads; cmp.Or(limit, first) == first && spare > reads && !stalled {
 		b.setLimit(first)
 		b.readers, b.room, b.spare, b.hopeless, b.lacking = there, all-read, spare, false, false
 		b.roomAt, b.unproven = j.Counts().Reads, false

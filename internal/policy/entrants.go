@@ -24,16 +24,36 @@ const (
 type entrants struct {
 	setting
 	listed []ident.Enrollment
-	// holding counts the holders of tickets by the room that they have, and relisted tells that the list has been looked over. Each survey clears them.
-	holding  map[int]int
-	relisted bool
-	// listedWith counts the listed owners who are there by the room that they have, as of when the list was last looked over.
-	listedWith map[int]int
+	// holding counts the holders of tickets, and listedWith the listed owners who are there.
+	holding, listedWith tallies
+	// The list is next looked over at relistAt. It had every owner with room as of wholeIn, which is a count of the owners and a limit.
+	relistAt Moment
+	wholeIn  [2]int
 	// shortUntil is set while the list has only some of the owners, to when it is made again. ofQuickest tells how they were chosen.
 	shortUntil Moment
 	ofQuickest bool
 	// Until tooFewUntil no short list is tried again.
 	tooFewUntil Moment
+}
+
+// tallies has the last counts of some owners, by the room that they must have.
+type tallies map[int]tally
+
+type tally struct {
+	owners, grants int
+	limit          uint32
+	at             Moment
+}
+
+// upTo is the lesser of wanted and a count. A grant leaves at most one more owner without the room,
+// so a count that is ample spares the lots that follow a pass over their entrants.
+func (n *entrants) upTo(wanted int, last tallies, room int, recount func() int) int {
+	t, grants, limit := last[room], int(n.job.Counts().Grants), n.job.JobView.Limit()
+	if age := n.fleet.now - t.at; t.limit != limit || age >= 2*slack || age >= surveyEvery && t.owners-(grants-t.grants) < wanted {
+		t = tally{recount(), grants, limit, n.fleet.now}
+		last[room] = t
+	}
+	return min(wanted, t.owners)
 }
 
 // enough is how many must be able to take a task for none to have a better chance of it than of a chosen fresh card,
@@ -58,10 +78,7 @@ func (n *entrants) holdersAreEnough(fanIn, room int) bool {
 	if held, _ := n.job.Tickets(); held < tickets/2 && n.mostLackTickets() {
 		return false
 	}
-	if _, counted := n.holding[room]; !counted {
-		n.holding[room] = n.job.Entrants(uint32(room))
-	}
-	return n.holding[room] >= n.enough(fanIn)
+	return n.upTo(n.enough(fanIn), n.holding, room, func() int { return n.job.Entrants(uint32(room)) }) == n.enough(fanIn)
 }
 
 // mostLackTickets reports whether further fresh cards could still make the holders many more.
@@ -72,22 +89,20 @@ func (n *entrants) mostLackTickets() bool {
 
 // fewAfford reports whether a smaller combine would have many more entrants, where it needs them.
 func (n *entrants) fewAfford(fanIn int) bool {
-	withRoom := n.countListed(1)
-	return n.countListed(fanIn) < min(n.enough(fanIn), withRoom-withRoom/unableOneIn)
+	enough := n.enough(fanIn)
+	if affording := n.countListed(enough, fanIn); affording < enough {
+		withRoom := n.countListed(2*enough, 1)
+		return affording < withRoom-withRoom/unableOneIn
+	}
+	return false
 }
 
-func (n *entrants) countListed(room int) int {
-	there, counted := n.listedWith[room]
-	if counted {
-		return there
-	}
-	for _, e := range n.listed {
-		if int(n.job.Room(e)) >= room && n.fleet.isThere(e) && (n.shortUntil == 0 || !n.fleet.hasLeft(e)) {
-			there++
-		}
-	}
-	n.listedWith[room] = there
-	return there
+func (n *entrants) countListed(wanted, room int) int {
+	return n.upTo(wanted, n.listedWith, room, func() int {
+		return count(slices.Values(n.listed), func(e ident.Enrollment) bool {
+			return int(n.job.Room(e)) >= room && n.fleet.isThere(e) && (n.shortUntil == 0 || !n.fleet.hasLeft(e))
+		})
+	})
 }
 
 // quickNames is how many a lot among the quickest names.
@@ -126,7 +141,7 @@ func (n *entrants) shortlist(id ident.Task) bool {
 	switch {
 	case f.isFaulty() || size >= len(j.pool().reachable) || f.now < n.tooFewUntil:
 		return false
-	case f.now < n.shortUntil && n.ofQuickest == haste && n.countListed(fanIn) >= least:
+	case f.now < n.shortUntil && n.ofQuickest == haste && n.countListed(least, fanIn) == least:
 		return true
 	}
 	var chosen []ident.Enrollment
@@ -142,11 +157,12 @@ func (n *entrants) shortlist(id ident.Task) bool {
 		choose(f.quickest(j)[i].owner)
 	}
 	slices.Sort(chosen)
-	const stride = 2_147_483_647 // a prime, so that the walk meets no owner twice
-	quick, at := len(chosen), f.random.IntN(len(j.pool().reachable))
-	for left := min(len(j.pool().reachable), 8*size); affording < size && left > 0; left, at = left-1, (at+stride%len(j.pool().reachable))%len(j.pool().reachable) {
-		if _, has := slices.BinarySearch(chosen[:quick], j.pool().reachable[at]); !has {
-			choose(j.pool().reachable[at])
+	quick := len(chosen)
+	for e := range n.someReachable(8 * size) {
+		if affording >= size {
+			break
+		} else if _, has := slices.BinarySearch(chosen[:quick], e); !has {
+			choose(e)
 		}
 	}
 	if affording < least+least/8 {
@@ -154,7 +170,7 @@ func (n *entrants) shortlist(id ident.Task) bool {
 		return false
 	}
 	slices.Sort(chosen)
-	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, map[int]int{}, f.now+max(silentAfter, j.long), haste
+	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, tallies{}, f.now+max(silentAfter, j.long), haste
 	*j.commands = j.commands.List(j.order.ID, chosen)
 	return true
 }
@@ -167,10 +183,11 @@ func (n *entrants) relist(id ident.Task, useless bool) {
 		return
 	}
 	useless, n.shortUntil = useless || n.shortUntil > 0, 0
-	if n.relisted && !useless {
+	news := [2]int{f.counts, int(j.JobView.Limit())}
+	if !useless && (f.now < n.relistAt || news == n.wholeIn) {
 		return
 	}
-	n.relisted, n.listedWith = true, map[int]int{}
+	n.relistAt, n.wholeIn, n.listedWith = f.now+surveyEvery, [2]int{}, tallies{}
 	// Those who may never fetch the job's data would only be named and passed over.
 	unable := func(e ident.Enrollment) bool {
 		return !n.hasRoom(e) || j.holdersSuffice && !n.willFit(e) && !j.HasTicket(e)
@@ -181,7 +198,11 @@ func (n *entrants) relist(id ident.Task, useless bool) {
 		_, listed := slices.BinarySearch(n.listed, e)
 		return !listed && j.HasTicket(e)
 	})
-	if len(owners) == 0 || !useless && !lacksHolder && 2*n.countListed(1) > max(len(n.listed), min(len(owners), tickets)) {
+	stands := len(owners) == 0 || !useless && !lacksHolder && 2*n.countListed(len(n.listed), 1) > max(len(n.listed), min(len(owners), tickets))
+	if j.terms.Function.Data.IsZero() && (slices.Equal(owners, n.listed) || !stands && len(owners) <= 2*tickets) {
+		n.wholeIn = news
+	}
+	if stands {
 		return
 	}
 	// To leave out a holder of a ticket is to pass over it.

@@ -19,7 +19,10 @@ func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 			replies = replies[1:]
 		}
 	}
-	for _, task := range append(p.touched, outcome.Changed...) {
+	// Each task is reviewed once, and a job's together, while its tables are in the processor's cache.
+	p.touched = append(p.touched, outcome.Changed...)
+	slices.SortFunc(p.touched, func(a, b kernel.Held) int { return cmp.Or(cmp.Compare(a.Job, b.Job), cmp.Compare(a.Task, b.Task)) })
+	for _, task := range slices.Compact(p.touched) {
 		if r := p.numbered[task.Job]; r != nil && !r.Ended() {
 			r.retries.review(task.Task)
 		}

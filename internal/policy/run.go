@@ -48,7 +48,7 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}, troubled: map[ident.Task]bool{}}, window{setting: s}, budget{setting: s}
 	r.copies = copies{job: j, budget: &r.budget, spent: j.note.Copies}
 	r.combiner = combiner{setting: s, tasks: &r.tasks}
-	r.lots = lots{entrants: entrants{setting: s}, budget: &r.budget, combiner: &r.combiner, byTask: map[ident.Task]*lot{}}
+	r.lots = lots{entrants: entrants{setting: s, holding: tallies{}, listedWith: tallies{}}, budget: &r.budget, combiner: &r.combiner, byTask: map[ident.Task]*lot{}}
 	r.retries = retries{
 		setting: s, tasks: &r.tasks, budget: &r.budget, combiner: &r.combiner, lots: &r.lots,
 		retrying: map[ident.Task]bool{}, parked: map[ident.Task]bool{}, recalls: map[ident.Task][]*call{},

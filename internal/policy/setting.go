@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"iter"
 	"slices"
 
 	"capline/internal/proto/ident"
@@ -58,3 +59,23 @@ func (s setting) anyCouldTake(among []ident.Enrollment, task ident.Task) bool {
 }
 
 func (s setting) hasRoom(owner ident.Enrollment) bool { return s.job.Room(owner) > 0 }
+
+// someReachable yields up to so many of the job's reachable owners, chosen by chance.
+func (s setting) someReachable(most int) iter.Seq[ident.Enrollment] {
+	const stride = 2_147_483_647 // a prime, so that the walk meets no owner twice
+	return func(yield func(ident.Enrollment) bool) {
+		all := s.job.pool().reachable
+		for left, at := min(len(all), most), s.fleet.random.IntN(max(1, len(all))); left > 0 && yield(all[at]); left-- {
+			at = (at + stride%len(all)) % len(all)
+		}
+	}
+}
+
+func count(owners iter.Seq[ident.Enrollment], test func(ident.Enrollment) bool) (n int) {
+	for e := range owners {
+		if test(e) {
+			n++
+		}
+	}
+	return n
+}

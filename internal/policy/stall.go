@@ -164,15 +164,15 @@ func (s *stall) isBusy(e ident.Enrollment) bool {
 
 // isFleetBusy reports whether the job only waits its turn: some who could help are busy, as are most of whom the shard has news.
 func (s *stall) isFleetBusy() bool {
-	lead, helps := 0, false
-	for _, e := range s.job.pool().reachable {
+	lead := 0
+	for e := range s.someReachable(4 * ownersPerSurvey) {
 		if s.isBusy(e) {
-			lead, helps = lead+1, helps || s.couldHelp(e)
+			lead++
 		} else if s.fleet.anyMachine(e, s.fleet.hasLatelyBid) {
 			lead--
 		}
 	}
-	return helps && lead > 0
+	return lead > 0 && slices.ContainsFunc(s.job.pool().reachable, func(e ident.Enrollment) bool { return s.isBusy(e) && s.couldHelp(e) })
 }
 
 // isCountedOn reports whether a stalled job can count on a reachable owner, which it cannot on one who could help and does not.
