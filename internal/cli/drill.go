@@ -15,6 +15,7 @@ import (
 	"capline/internal/lab/drill"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/api"
 )
 
 func (a *app) drillCommand() *cobra.Command {
@@ -82,6 +83,7 @@ func readDrill(path string) (*scenario.Cast, error) {
 
 func (a *app) completeDrill(options *drill.Options, attach bool) (err error) {
 	options.Log, options.Stage.Secret = terminalSafe{a.stderr}, os.Getenv(fleet.SecretVariable)
+	options.Stage.Patience = max(a.patience, api.DefaultPatience)
 	switch remote := options.Stage.Listen != ""; {
 	case options.Out == "":
 		return usageErrorf("name a folder for the output with --out")

@@ -4,10 +4,12 @@
 #   host.sh serve   INDEX DATA OUT               starts the host's ledger, placer or slice, and samples it
 #   host.sh drill   INDEX DATA OUT FILE SLICES   starts the drill, on the coordinator
 #   host.sh capline INDEX DATA OUT ARGS...       runs a command as the operator
+#   host.sh glance  INDEX DATA OUT               prints a line on the host's processors, memory, disks and connections
+#   host.sh profile INDEX DATA OUT NAME          saves 10 s of a server's processor profile, and its heap's
 # Servers keep their data in DATA, and all logs go to OUT. The store takes any caller, so the network must be private.
 set -u
 if (($# < 4)); then
-  sed -n '2,7s/^# //p' "$0" >&2
+  sed -n '2,9s/^# //p' "$0" >&2
   exit 2
 fi
 step=$1 me=$2 data=$3 out=$4
@@ -22,22 +24,29 @@ mkdir -p "$scratch/$run" "$data" "$out"
 
 within() { ((me >= $1 && me < $1 + $2)); }
 unpack() { tar xf "$here/build/run/cluster.tar" -C "$data" "$run/$1"; }
-as_operator() { CAPLINE_TOKEN=$(tar xOf "$here/build/run/cluster.tar" "$run/operator.token") "$capline" "$@"; }
+token() { tar xOf "$here/build/run/cluster.tar" "$run/operator.token"; }
 
 detach() {
   local log=$1
   shift
   "$@" >>"$out/$log.log" 2>&1 &
+  echo "/proc/$!/stat" >>"$scratch/processes"
 }
 
-# Once in 5 s: the time, the host's busy and total ticks, our processes' ticks and resident pages, and the counters at a port.
+port=
+within "$first_ledger" "$ledgers" && port=8400
+within "$first_placer" "$placers" && port=8443
+ask() { curl -fsm "$1" --noproxy '*' "127.0.0.1:$port/$2"; }
+ticks() { awk '/^cpu /{print $2+$3+$4+$7+$8+$9, $2+$3+$4+$5+$6+$7+$8+$9}' /proc/stat; }
+ours() { xargs cat <"$scratch/processes" 2>/dev/null | awk '{t+=$14+$15; r+=$24} END{print t+0, r+0, NR}'; }
+
+# Once in 5 s: the time, the host's busy and total ticks, our processes' ticks and resident pages, and the server's counters.
 sample() {
   flock -n 9 || return # a server that is started again has its sampler already
   while sleep 5; do
     {
-      echo "@ $(date +%s.%N) $(awk '/^cpu /{print $2+$3+$4+$7+$8+$9, $2+$3+$4+$5+$6+$7+$8+$9}' /proc/stat)" \
-        "$(cat /proc/[0-9]*/stat 2>/dev/null | awk '$2=="(capline)"||$2=="(weed)"{t+=$14+$15; r+=$24} END{print t+0, r+0}')"
-      [[ -n ${1:-} ]] && curl -sm 2 --noproxy '*' "127.0.0.1:$1/metrics" | grep '^capline_' | grep -v '_bucket{'
+      echo "@ $(date +%s.%N) $(ticks) $(ours)"
+      [[ -n $port ]] && ask 2 metrics | grep '^capline_' | grep -v '_bucket{'
     } | gzip >>"$out/samples.gz"
   done
 } 9>"$scratch/sampler" >/dev/null 2>&1
@@ -63,37 +72,41 @@ store)
 serve)
   if within "$first_ledger" "$ledgers"; then
     folder=ledger-$((me - first_ledger + 1))
-    [[ -d $data/$run ]] || { unpack $folder && sync; }
+    [[ -d $data/$run ]] || { unpack $folder && sync -f "$data"; }
     detach ledger "$capline" ledger --config "$data/$run/$folder"
-    sample 8400 &
   elif within "$first_placer" "$placers"; then
     folder=placer-$((me - first_placer + 1))
-    unpack $folder
     # The first gateway is left to the ledgers.
-    sed -i "s/$prefix$first_store:5334/$prefix$((first_store + 1 + me % (stores - 1))):5334/" "$data/$run/$folder/config.json"
+    gateway=$prefix$((first_store + 1 + me % (stores - 1))):5334
+    [[ -d $data/$run ]] || { unpack $folder && sed -i "s/$prefix$first_store:5334/$gateway/" "$data/$run/$folder/config.json" && sync -f "$data"; }
     detach placer "$capline" placer --config "$data/$run/$folder"
-    sample 8443 &
   elif ((me >= first_slice)); then
-    detach slice "$capline" drill slice --join "$prefix$coordinator:7700" --patience 120s
-    if within "$first_slice" 60; then # which is enough to tell how busy slices are
-      sample &
-    fi
-  else
-    sample &
+    detach slice "$capline" drill slice --join "$prefix$coordinator:7700"
   fi
+  sample &
   ;;
 drill)
   {
-    as_operator drill "$1" --out "$scratch/out" --attach --listen 0.0.0.0:7700 --slices "$2" --patience 120s "${@:3}"
+    CAPLINE_TOKEN=$(token) "$capline" drill "$1" --out "$scratch/out" --attach --listen 0.0.0.0:7700 --slices "$2" --patience 5m "${@:3}" &
+    echo "/proc/$!/stat" >>"$scratch/processes"
+    wait $!
     echo "exit $?"
-    cp "$scratch/out/summary.json" "$out"
+    gzip <"$scratch/out/summary.json" >"$out/summary.json.gz"
   } 2>&1 | while IFS= read -r line; do echo "$(date +%s) $line"; done >"$out/drill.log" 2>&1 &
   ;;
 capline)
-  as_operator "$@"
+  CAPLINE_TOKEN=$(token) "$capline" "$@"
+  ;;
+glance)
+  echo "$(ticks) $(ours) $(sleep 2 && ticks) $(ours)" \
+    "$(df -m --output=avail "$data" "$scratch" | tail -2 | xargs) $(awk '/^TCP:/{print $3}' /proc/net/sockstat)" |
+    awk '{printf "%d%% busy, %d up: %.1f cores %d MiB, %d conns, disks %d+%d MiB free\n", 100*($6-$1)/($7-$2), $10, ($8-$3)/200, $9/256, $13, $11, $12}'
+  ;;
+profile)
+  ask 30 "debug/pprof/profile?seconds=10" >"$out/$1-cpu.prof" && ask 30 debug/pprof/heap >"$out/$1-heap.prof"
   ;;
 *)
-  echo "host.sh: the step is $step, but must be store, serve, drill or capline" >&2
+  echo "host.sh: the step is $step, but must be store, serve, drill, capline, glance or profile" >&2
   exit 2
   ;;
 esac

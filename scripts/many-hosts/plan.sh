@@ -2,6 +2,7 @@
 # Founds a cluster for host.sh, in build/run:
 #   plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS [FLAGS OF INIT]
 # Hosts are named PREFIX and a number. From host FIRST on come the coordinator, the stores, the ledgers, the placers and then slices.
+# The first third of the ledgers and the first third of the placers are zone a, the second thirds zone b, and the last zone c.
 set -euo pipefail
 if (($# < 7)) || (($5 < 2)); then
   echo "usage: plan.sh CAPLINE PREFIX RUN FIRST STORES LEDGERS PLACERS [FLAGS OF INIT], with at least 2 stores" >&2
@@ -14,7 +15,12 @@ first_placer=$((first_ledger + ledgers))
 first_slice=$((first_placer + placers))
 secret=$(od -An -N16 -tx1 /dev/urandom | tr -d ' \n')
 
-addresses() { seq -s, -f "$prefix%g:$3" "$1" $(($1 + $2 - 1)); }
+addresses() { # FIRST COUNT PORT
+  local zones=(a b c) n
+  for ((n = 0; n < $2; n++)); do
+    echo "${zones[n * 3 / $2]}=$prefix$(($1 + n)):$3"
+  done | paste -sd,
+}
 
 mkdir -p build/run
 cd build/run

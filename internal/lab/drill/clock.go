@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	tick = 5 * time.Millisecond
+	// Each tick passes over the jobs, so thousands of them make it longer.
+	tick, tickPerJob = 5 * time.Millisecond, 20 * time.Microsecond
 	// heldLongEnough is how long a job must stay held for that to count as its end.
 	heldLongEnough = 10 * time.Second
 )
@@ -50,7 +51,7 @@ func (r *run) play(ctx context.Context) error {
 	r.mu.Unlock()
 	r.notef("the clock starts")
 
-	for ; ctx.Err() == nil; sleep.For(ctx, tick) {
+	for ; ctx.Err() == nil; sleep.For(ctx, max(tick, tickPerJob*time.Duration(len(r.jobs)))) {
 		elapsed, standing := time.Since(r.start), r.standing()
 		for _, c := range cues {
 			if !c.begun && c.due(elapsed, standing.percent()) {

@@ -122,11 +122,7 @@ func (r *run) perform(ctx context.Context) (err error) {
 		helpers.Go(func() { r.injector.FollowLeaders(background) })
 		helpers.Go(func() { r.abortOn(background, r.injector.KeepCopies(background)) })
 	}
-	if err := r.seal(ctx); err != nil {
-		return err
-	}
-	err = r.stage.EnrollFirst(ctx, func(ready, total int64) { r.progressf("enrolling: %d of %d machines online", ready, total) })
-	if err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return err
 	}
 	if err := r.play(ctx); err != nil {
@@ -134,6 +130,21 @@ func (r *run) perform(ctx context.Context) (err error) {
 	}
 	stopBackground()
 	return r.judge(ctx)
+}
+
+// prepare seals the jobs and enrolls the fleet. With the fleet on other hosts neither slows the other, so both go at once.
+func (r *run) prepare(ctx context.Context) error {
+	var sealing sync.WaitGroup
+	sealing.Go(func() { r.abortOn(ctx, r.seal(ctx)) })
+	if r.options.Stage.Listen == "" {
+		sealing.Wait()
+	}
+	if ctx.Err() == nil {
+		r.abortOn(ctx, r.stage.EnrollFirst(ctx, func(ready, total int64) { r.progressf("enrolling: %d of %d machines online", ready, total) }))
+		r.notef("%d machines have been online", r.stage.Fleet.Tally().Ready)
+	}
+	sealing.Wait()
+	return context.Cause(ctx)
 }
 
 // seal prepares every job, off the clock.
@@ -160,7 +171,9 @@ func (r *run) seal(ctx context.Context) error {
 	sealing, ctx := errgroup.WithContext(ctx)
 	sealing.SetLimit(jobsAtOnce())
 	var sealed atomic.Int64
-	defer r.keepSaying(func() string { return fmt.Sprintf("sealing: %d of %d jobs done", sealed.Load(), len(ids)) })()
+	defer r.keepSaying(func() string {
+		return fmt.Sprintf("sealing: %d of %d jobs done, with %d machines online", sealed.Load(), len(ids), r.stage.Fleet.Tally().Ready)
+	})()
 	for i := range r.cast.Work {
 		sealing.Go(func() (err error) {
 			defer sealed.Add(1)

@@ -56,10 +56,14 @@ func (j *Job) firstLimit(owners int) uint32 {
 func secondsFor(loads []load, ascendingSpeeds []float64) (seconds float64) {
 	// This is a flow from jobs to owners. Its tightest cut is some number of the jobs that need the most owners.
 	slices.SortFunc(loads, func(a, b load) int { return cmp.Compare(a.perOwner/a.total, b.perOwner/b.total) })
+	var speed float64
+	for _, s := range ascendingSpeeds {
+		speed += s
+	}
 	var cut load
 	for _, next := range loads {
 		cut = load{cut.total + next.total, cut.perOwner + next.perOwner}
-		seconds = max(seconds, cut.seconds(ascendingSpeeds))
+		seconds = max(seconds, cut.seconds(ascendingSpeeds, speed))
 	}
 	return seconds
 }
@@ -72,11 +76,8 @@ func (j *Job) secondsOfWork() (sum float64) {
 }
 
 // seconds lets the fastest owners fill up one by one, until those that remain would finish the rest under their caps.
-func (l load) seconds(ascendingSpeeds []float64) (seconds float64) {
-	var speed float64
-	for _, s := range ascendingSpeeds {
-		speed += s
-	}
+// speed is the sum of all.
+func (l load) seconds(ascendingSpeeds []float64, speed float64) (seconds float64) {
 	for _, fastest := range slices.Backward(ascendingSpeeds) {
 		if seconds = l.total / speed; fastest*seconds <= l.perOwner {
 			break

@@ -4,6 +4,7 @@ package stage
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http/httptest"
@@ -43,6 +44,8 @@ type Options struct {
 	Blobs string
 	// Attach, if set, is the operator's token of a running cluster to use in place of a local one.
 	Attach string
+	// Patience is that of the operator's and the customers' clients.
+	Patience time.Duration
 	// Listen, if set, is where Slices slices from other hosts join, showing the Secret.
 	Listen, Secret string
 	Slices         int
@@ -124,7 +127,7 @@ func Open(ctx context.Context, cast *scenario.Cast, options Options) (_ *Stage, 
 	} else if token, err = s.startCluster(ctx); err != nil {
 		return nil, err
 	}
-	if s.Operator, err = client.New(token, client.Options{}); err != nil {
+	if s.Operator, err = client.New(token, client.Options{Patience: options.Patience}); err != nil {
 		return nil, err
 	}
 	if err := s.invite(ctx); err != nil {
@@ -222,7 +225,9 @@ func (s *Stage) Customer(ctx context.Context, name string) (*client.Client, erro
 	if err != nil {
 		return nil, fmt.Errorf("inviting the customer %s: %w", name, err)
 	}
-	return client.New(invited[0].Token.Encode(), client.Options{})
+	// Each has its own record of what it has sent, as on its own machine. A submit reads all of that.
+	sent := filepath.Join(s.options.Dir, "jobs", "sent", hex.EncodeToString([]byte(name)))
+	return client.New(invited[0].Token.Encode(), client.Options{Patience: s.options.Patience, SentDir: sent})
 }
 
 // Enroll starts a class's machines, and does not wait for them.
