@@ -4,11 +4,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/drill/s3front"
+	"capline/internal/lab/drill/stage"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/worker/agent"
 )
 
 // concurrently makes b.N calls, numbered from zero, from so many callers.
@@ -57,15 +61,39 @@ func BenchmarkCalls(b *testing.B) {
 	})
 }
 
-// BenchmarkEnrolling times the machines of half a million owners. Each placer has only so many enrollments on their way, so it takes ten.
+// BenchmarkEnrolling times the machines of up to half a million owners, each as a worker does it, over a connection of its own.
 func BenchmarkEnrolling(b *testing.B) {
-	s := &site{t: b, ctx: b.Context(), Cluster: clustertest.Start(b, localcluster.Options{Binary: clustertest.Binary(b), Placers: 10})}
+	b.Run("folder", func(b *testing.B) { enrolling(b, localcluster.Options{}) })
+	b.Run("s3", func(b *testing.B) {
+		store, err := s3front.Start(s3front.Options{Dir: b.TempDir(), Delay: 20 * time.Millisecond, Counted: func(string) bool { return false }})
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.Cleanup(store.Close)
+		enrolling(b, localcluster.Options{Blobs: store.URL(), Env: func(string) []string { return s3front.Env }})
+	})
+}
+
+func enrolling(b *testing.B, options localcluster.Options) {
+	options.Binary, options.Placers = clustertest.Binary(b), 10
+	s := &site{t: b, ctx: b.Context(), Cluster: clustertest.Start(b, options)}
 	s.operator = s.connect(s.OperatorToken)
-	invitations := s.invite(api.Owner, ownerNames(500_000)...)
+	var invitations []string
+	for _, invited := range s.invite(api.Owner, ownerNames(500_000)...) {
+		invitations = append(invitations, invited.Token.Encode())
+	}
 	b.Run("enroll", func(b *testing.B) {
-		concurrently(b, 1024, func(i int) error {
-			owner := api.NewCallerWith(invitations[i%len(invitations)].Token, s.operator.Caller().HTTP())
-			return errOf(owner.Enroll(s.ctx, api.NewSecret()))
+		servers := stage.Stage{Cluster: s.Cluster}
+		before := servers.Usage()
+		concurrently(b, 4096, func(i int) error {
+			identity, err := agent.NewIdentity(invitations[i%len(invitations)])
+			if err != nil {
+				return err
+			}
+			return errOf(agent.Enroll(s.ctx, identity))
 		})
+		after := servers.Usage()
+		b.ReportMetric(float64((after.Ledgers.CPU-before.Ledgers.CPU).Microseconds())/float64(b.N), "ledger-µs/op")
+		b.ReportMetric(float64((after.Placers.CPU-before.Placers.CPU).Microseconds())/float64(b.N), "placer-µs/op")
 	})
 }
