@@ -34,17 +34,16 @@ type musterQuery struct {
 	Cold bool
 }
 
+const afterColdStart, whileWarm = true, false
+
 var musteredRPC = rpc.Path[musterQuery, struct{}]("/v1/control/mustered")
 
 // endMusters ends each muster of a shard that this node leads, once every shard's has heard enough.
 func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 	var warnedOf uint64
-	for sleep.For(ctx, rpc.RetryPause) {
-		call := sh.Muster().Call() // It is read first, so that no answer ends a later one.
-		if call == 0 || !sh.Muster().HeardEnough() {
-			continue
-		}
-		switch err := f.awaitMusters(ctx, musterQuery{Cold: true}); {
+	// The call is read before any shard is asked, so that no answer ends a later one.
+	for call := sh.Muster().AwaitHeard(ctx); call != 0; call = sh.Muster().AwaitHeard(ctx) {
+		switch err := f.awaitMusters(ctx, afterColdStart); {
 		case err == nil:
 			sh.Muster().End(call)
 		case ctx.Err() != nil:
@@ -59,13 +58,13 @@ func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 
 // awaitMusters fails unless every shard soon says that its muster has heard enough, and found nothing.
 // A muster speaks only for its own shard's history, while the runs of one upload go to any shard.
-func (f *Feed) awaitMusters(ctx context.Context, query musterQuery) error {
+func (f *Feed) awaitMusters(ctx context.Context, cold bool) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	var asking errgroup.Group
 	for _, id := range f.Mesh.Layout().ReadyShards() {
 		asking.Go(func() error {
-			if _, err := musteredRPC.Call(ctx, f.Mesh, id, musterQuery{id, query.Cold}); err != nil {
+			if _, err := musteredRPC.Call(ctx, f.Mesh, id, musterQuery{id, cold}); err != nil {
 				return fmt.Errorf("shard %d has not shown that it lost no run: %w", id, err)
 			}
 			return nil

@@ -8,6 +8,7 @@
 package muster
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"sync"
@@ -40,6 +41,8 @@ type Muster struct {
 	mu      sync.Mutex
 	present map[ident.Enrollment]bool
 	waited  time.Duration
+	// heard, if anybody waits on it, is closed when a call has next been heard by enough.
+	heard chan struct{}
 }
 
 // Begin holds the shard back, under a new call.
@@ -59,6 +62,26 @@ func (m *Muster) Call() uint64 { return m.call.Load() }
 
 // HeardEnough reports whether the shard waits for no more machines. It may still wait for other shards.
 func (m *Muster) HeardEnough() bool { return !m.short.Load() }
+
+// AwaitHeard returns the call once the shard waits only for other shards, or zero once ctx ends.
+func (m *Muster) AwaitHeard(ctx context.Context) uint64 {
+	for ctx.Err() == nil {
+		m.mu.Lock()
+		if m.heard == nil {
+			m.heard = make(chan struct{})
+		}
+		call, enough, heard := m.Call(), m.HeardEnough(), m.heard
+		m.mu.Unlock()
+		if call != 0 && enough {
+			return call
+		}
+		select {
+		case <-heard:
+		case <-ctx.Done():
+		}
+	}
+	return 0
+}
 
 // Hear notes that a machine has answered a call. Its stamp must have been judged.
 func (m *Muster) Hear(call uint64, from ident.Enrollment) {
@@ -108,6 +131,10 @@ func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	count := Count{len(owners), needed, m.waited}
 	if count.Over() {
 		m.short.Store(false)
+		if m.heard != nil {
+			close(m.heard)
+			m.heard = nil
+		}
 	}
 	if known == 0 {
 		m.call.Store(0) // No other shard waits for a machine either.
