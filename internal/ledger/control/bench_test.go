@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,7 +66,7 @@ func BenchmarkCalls(b *testing.B) {
 func BenchmarkEnrolling(b *testing.B) {
 	b.Run("folder", func(b *testing.B) { enrolling(b, localcluster.Options{}) })
 	b.Run("s3", func(b *testing.B) {
-		store, err := s3front.Start(s3front.Options{Dir: b.TempDir(), Delay: 20 * time.Millisecond, Counted: func(string) bool { return false }})
+		store, err := s3front.Start(s3front.Options{Dir: filepath.Join(b.TempDir(), "blobs"), Delay: 20 * time.Millisecond, Counted: func(string) bool { return false }})
 		if err != nil {
 			b.Fatal(err)
 		}
