@@ -1,7 +1,9 @@
 package muster_test
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"capline/internal/ledger/muster"
@@ -53,4 +55,28 @@ func TestNoCheatOrPlacerCutsTheMinuteShort(t *testing.T) {
 	if count := m.Advance(time.Second, census(4)); !m.HeardEnough() {
 		t.Errorf("it goes on at %+v", count)
 	}
+}
+
+func TestAwaitHeardGivesOnlyACallThatEnoughHaveAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m muster.Muster
+		calls := make(chan uint64, 1)
+		go func() { calls <- m.AwaitHeard(t.Context()) }()
+		for _, step := range []func(){m.Begin, func() { m.End(m.Call()) }, m.Begin, func() { m.Advance(time.Second, census(4)) }} {
+			step()
+			if synctest.Wait(); len(calls) > 0 {
+				t.Fatal("it did not wait")
+			}
+		}
+		m.Advance(muster.Patience, census(4))
+		if call := <-calls; call == 0 || call != m.Call() {
+			t.Errorf("it gave call %d for %d", call, m.Call())
+		}
+		m.End(m.Call())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if call := m.AwaitHeard(ctx); call != 0 {
+			t.Errorf("it gave call %d after the end", call)
+		}
+	})
 }
