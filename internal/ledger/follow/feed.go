@@ -42,9 +42,15 @@ type poll struct {
 	Overgrown  map[ident.Job]capacity.Overgrowth `json:",omitempty"`
 }
 
-var pollRPC = rpc.Path[poll, feed.Update]("/v1/control/poll")
+// pollRPC has a path that no earlier release knows, since one would overlook the attached standings.
+var pollRPC = rpc.Path[poll, reply]("/v1/control/updates")
 
-func (f *Feed) servePoll(ctx context.Context, poll poll) (update feed.Update, err error) {
+func (f *Feed) servePoll(ctx context.Context, poll poll) (reply, error) {
+	update, err := f.updateFor(ctx, poll)
+	return replyOf(update), err
+}
+
+func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, err error) {
 	d, err := f.Directory.Leading()
 	if err != nil {
 		return update, err
@@ -139,7 +145,11 @@ func signalIf(due bool, to chan<- struct{}) {
 func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func(*kernel.Kernel, *policy.Policy)) error {
 	polling, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	update, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
+	answer, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
+	if err != nil {
+		return err
+	}
+	update, err := answer.update()
 	if err == nil {
 		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
 	}
