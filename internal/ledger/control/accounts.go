@@ -10,6 +10,7 @@ import (
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/presence"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
@@ -100,9 +101,14 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 	return list, nil
 }
 
-func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list api.MachineList, err error) {
-	sightings := c.Presence.Sightings()
+func (c *caller) inspectFleet(read func(*directory.State, presence.Sightings)) {
 	c.directory.Inspect(func(state *directory.State) {
+		c.Presence.Look(func(sightings presence.Sightings) { read(state, sightings) })
+	})
+}
+
+func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list api.MachineList, err error) {
+	c.inspectFleet(func(state *directory.State, sightings presence.Sightings) {
 		var only []uint32
 		if request.Owner != "" {
 			if only, err = state.Find(directory.Owner, []string{request.Owner}, c.seen); err != nil {
@@ -134,9 +140,8 @@ func (c *caller) hints(context.Context, api.None) (api.HintList, error) {
 
 func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummary, _ error) {
 	c.directory.AwaitFirstSave(ctx)
-	sightings := c.Presence.Sightings()
 	summary.MachinesOutdated = c.Presence.Outdated()
-	c.directory.Inspect(func(state *directory.State) {
+	c.inspectFleet(func(state *directory.State, sightings presence.Sightings) {
 		summary.Owners, summary.OwnersSeen, summary.OwnersReachable = state.Census()
 		summary.Enrollments, summary.Customers = state.Enrollments(), len(state.Accounts(directory.Customer))
 		for _, owner := range state.Accounts(directory.Owner) {

@@ -30,6 +30,9 @@ const (
 	// tokenLife is how long a placer could sit on a heartbeat and still have it count.
 	tokenLife = exchange.BeatEvery * 7 / 6
 	scanEvery = 500 * time.Millisecond
+	// A pass over the owners is followed by restPerOwner for each of them, which exceeds scanEvery from 50,000 on.
+	// In such a fleet every pass finds a change, on which every shard counts all owners again.
+	restPerOwner = 10 * time.Microsecond
 	// maxPresenceChanges bounds one command.
 	maxPresenceChanges = 100_000
 )
@@ -52,6 +55,8 @@ type presence struct {
 	// firstMs is the date of its first scan, and recorded is set once the directory has one from this leader.
 	firstMs  uint64
 	recorded bool
+	// passAt is when the owners are next passed over.
+	passAt time.Time
 	// The bars are a copy of the directory's as of version barred, so that a heartbeat never waits for it.
 	barred         uint64
 	enrollmentBars map[ident.Enrollment]exchange.Bar
@@ -169,6 +174,9 @@ func (p *presence) changes(state *directory.State, at time.Time, date clock.Span
 	c.NowMs, c.Attends = uint64(date.Latest.UnixMilli()), true
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if at.Before(p.passAt) {
+		return c, false
+	}
 	p.enrollments = roster.Grow(p.enrollments, uint32(len(owners)))
 	c.Excused, due = p.judgeTime(state, c.NowMs)
 	for i := 0; i < len(owners) && count < maxPresenceChanges; i++ {
@@ -184,6 +192,9 @@ func (p *presence) changes(state *directory.State, at time.Time, date clock.Span
 			continue
 		}
 		count++
+	}
+	if rest := restPerOwner * time.Duration(len(owners)); rest > scanEvery && count < maxPresenceChanges {
+		p.passAt = at.Add(rest)
 	}
 	return c, due || count > 0
 }

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -218,5 +219,28 @@ func TestTheAddedPlacersAreSentOnlyToAMachineThatLacksThem(t *testing.T) {
 				t.Errorf("with %q added, a machine that has %q is told %+v", now, has, reply)
 			}
 		}
+	}
+}
+
+func TestALargeFleetsChangesAreGatheredForSomeSecondsUnlessACommandIsFull(t *testing.T) {
+	const owners = maxPresenceChanges + 20_000
+	w, invite := newWatch(), directory.Invite{}
+	for i := range owners - 2 {
+		invite.Invitees = append(invite.Invitees, directory.Invitee{Name: fmt.Sprint("owner-", i), Hash: api.NewSecret().Hash()})
+	}
+	for batch := range slices.Chunk(invite.Invitees, api.MaxBatch) {
+		w.state.Do(directory.Command{Invite: &directory.Invite{Invitees: batch}})
+	}
+	for e := range ident.Enrollment(owners) {
+		w.state.Do(directory.Command{Enroll: &directory.Enroll{Enrollment: e + 1}})
+	}
+	w.pass(time.Hour)
+	w.pass(scanEvery)
+	if _, seen, reachable := w.state.Census(); seen != owners || reachable != 0 {
+		t.Fatalf("after two scans of a silent fleet %d are seen and %d reachable", seen, reachable)
+	}
+	w.hello(1, 7, "")
+	if first, later := w.pass(scanEvery), w.pass(owners*restPerOwner); first != roster.Seen || later != roster.Reachable {
+		t.Errorf("an owner who is back is %v, and then %v", first, later)
 	}
 }

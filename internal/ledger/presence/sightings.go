@@ -14,15 +14,22 @@ type Sightings struct {
 	now      tick
 }
 
-// Sightings returns a copy of what this leader has heard.
-func (t *Tracker) Sightings() Sightings {
+// Look shows read what this leader has heard. Heartbeats wait meanwhile, and read must keep nothing.
+func (t *Tracker) Look(read func(Sightings)) {
 	p := t.heard.Load()
 	if p == nil {
-		return Sightings{}
+		read(Sightings{})
+		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return Sightings{slices.Clone(p.machines), p.tickAt(time.Now())}
+	read(Sightings{p.machines, p.tickAt(time.Now())})
+}
+
+// Sightings returns a copy of what this leader has heard.
+func (t *Tracker) Sightings() (copied Sightings) {
+	t.Look(func(s Sightings) { copied = Sightings{slices.Clone(s.machines), s.now} })
+	return copied
 }
 
 // Online reports whether a machine's heartbeats are arriving.
