@@ -43,27 +43,30 @@ func (k *Kernel) tagsOf(e ident.Enrollment) (tags job.Tags) {
 	return tags
 }
 
-// Knows reports whether an enrollment's tags are no news.
-func (k *Kernel) Knows(news feed.Tagged) bool { return k.tagsOf(news.ID) == news.Tags }
-
 // retag takes the directory's word on tags. An owner that loses one had it when it read, so that alone is no finding.
 func (k *Kernel) retag(news []feed.Tagged) {
 	if len(news) == 0 {
 		return
 	}
 	jobs := slices.DeleteFunc(slices.Clone(k.jobs), func(j *Job) bool { return j.Ended() || len(j.terms().Readers.Require) == 0 })
-	for _, e := range news {
-		before := k.tagsOf(e.ID)
-		k.tags = roster.Grow(k.tags, e.ID)
-		k.tags[e.ID] = e.Tags
-		for _, j := range jobs {
-			if required := j.terms().Readers.Require; j.Exposure(e.ID) > 0 && before.HasAll(required) != e.Tags.HasAll(required) {
-				j.recordTags(e.ID)
-			}
+	for _, alike := range news {
+		for _, e := range alike.IDs {
+			k.setTags(e, alike.Tags, jobs)
 		}
 	}
 	for _, j := range jobs {
 		j.weedList()
+	}
+}
+
+func (k *Kernel) setTags(e ident.Enrollment, tags job.Tags, concerned []*Job) {
+	k.tags = roster.Grow(k.tags, e)
+	before := k.tags[e]
+	k.tags[e] = tags
+	for _, j := range concerned {
+		if required := j.terms().Readers.Require; j.Exposure(e) > 0 && before.HasAll(required) != tags.HasAll(required) {
+			j.recordTags(e)
+		}
 	}
 }
 

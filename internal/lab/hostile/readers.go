@@ -29,7 +29,7 @@ func (r *Rig) narrow(terms *job.Terms) {
 }
 
 func (r *Rig) tag(e ident.Enrollment, has bool) {
-	news := feed.Tagged{ID: e, Tags: "nda-draft other"}
+	news := feed.Tagged{IDs: []ident.Enrollment{e}, Tags: "nda-draft other"}
 	if r.record.tagged[e] = has; has {
 		news.Tags = news.Tags.With(Tag)
 	}

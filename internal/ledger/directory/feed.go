@@ -16,13 +16,14 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	// An inherited standing keeps the version that set it, which the shard may have passed without hearing of it.
 	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
 	barred := s.Barring > from
+	var retagged []ident.Enrollment
 	for i := range s.AccountsAfter(Owner, from) {
 		a := &s.accounts[Owner][i]
 		if barred && news(a.Changed) || a.Attended > from {
 			update.Enrollments = append(update.Enrollments, s.standingAt(i))
 		}
 		if a.Tagged > 0 && news(a.Tagged) {
-			update.Tags = append(update.Tags, feed.Tagged{ID: ident.Enrollment(i + 1), Tags: a.Tags})
+			retagged = append(retagged, ident.Enrollment(i+1))
 		}
 	}
 	for i := range s.MachinesAfter(from) {
@@ -32,7 +33,7 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	}
 	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
 	update.Merges = s.Merges()[update.FirstMerge:]
-	update.MergeTags = s.TagsOfMerges(update.Merges)
+	update.Tags, update.MergeTags = s.byTags(retagged), s.TagsOfMerges(update.Merges)
 	if s.Pressing <= from {
 		return update
 	}

@@ -168,7 +168,7 @@ func (s *State) indexAccounts() {
 // index builds the derived part of the state.
 func (s *State) index() {
 	s.indexAccounts()
-	s.byTag = map[string]map[ident.Enrollment]bool{}
+	s.byTag = map[string]*holders{}
 	for i := range s.accounts[Owner] {
 		s.indexTags(ident.Enrollment(i+1), s.accounts[Owner][i].Tags)
 	}

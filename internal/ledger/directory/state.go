@@ -27,7 +27,7 @@ type State struct {
 	folded [roleCount]map[string]bool
 	byKey  map[machineKey]ident.Machine
 	byList map[ident.Job]int
-	byTag  map[string]map[ident.Enrollment]bool
+	byTag  map[string]*holders
 	owners roster.Roster
 	recent recent
 	jobIndex

@@ -2,9 +2,11 @@ package directory
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -55,11 +57,19 @@ func (s *State) setTags(c *SetTags) Outcome {
 	return Outcome{Version: version}
 }
 
+// holders has a bit for each enrollment with some tag.
+type holders struct {
+	bits  []uint64
+	count int
+}
+
 func (s *State) putTags(id uint32, tags job.Tags, version uint64) {
 	a, e := s.account(Owner, id), ident.Enrollment(id)
 	for _, tag := range a.Tags.List() {
-		delete(s.byTag[tag], e)
-		if len(s.byTag[tag]) == 0 {
+		h := s.byTag[tag]
+		h.bits[e/64] &^= 1 << (e % 64)
+		h.count--
+		if h.count == 0 {
 			delete(s.byTag, tag)
 		}
 	}
@@ -71,9 +81,12 @@ func (s *State) putTags(id uint32, tags job.Tags, version uint64) {
 func (s *State) indexTags(e ident.Enrollment, tags job.Tags) {
 	for _, tag := range tags.List() {
 		if s.byTag[tag] == nil {
-			s.byTag[tag] = map[ident.Enrollment]bool{}
+			s.byTag[tag] = new(holders)
 		}
-		s.byTag[tag][e] = true
+		h := s.byTag[tag]
+		h.bits = roster.Grow(h.bits, e/64)
+		h.bits[e/64] |= 1 << (e % 64)
+		h.count++
 	}
 }
 
@@ -94,6 +107,23 @@ func (s *State) CommonTags(enrollments []ident.Enrollment) job.Tags {
 		}
 	}
 	return common
+}
+
+// mostAlike keeps a feed.Tagged under 3 KB, so that a thousand fit in a log entry.
+const mostAlike = 200
+
+// byTags groups enrollments for the feed.
+func (s *State) byTags(enrollments []ident.Enrollment) (groups []feed.Tagged) {
+	latest := map[job.Tags]int{}
+	for _, e := range enrollments {
+		tags := s.accounts[Owner][e-1].Tags
+		at, found := latest[tags]
+		if !found || len(groups[at].IDs) == mostAlike {
+			at, latest[tags], groups = len(groups), len(groups), append(groups, feed.Tagged{Tags: tags})
+		}
+		groups[at].IDs = append(groups[at].IDs, e)
+	}
+	return groups
 }
 
 // TagsOfMerges returns a copy of what some merges left their owners.
@@ -150,12 +180,20 @@ func (s *State) CheckReaders(readers job.Readers) error {
 	return s.CheckTags(readers.Require)
 }
 
-// Holders yields, in no order, each owner that has all of some tags. It goes through the enrollments with the rarest of them.
+// Holders yields, in order, each owner that has all of some tags. It goes through the enrollments with the rarest of them.
 func (s *State) Holders(tags job.Tags, yield func(owner ident.Enrollment)) {
-	rarest := slices.MinFunc(tags.List(), func(a, b string) int { return len(s.byTag[a]) - len(s.byTag[b]) })
-	for e := range s.byTag[rarest] {
-		if s.owners.Owner(e) == e && s.CommonTags(s.owners.Members(e)).HasAll(tags) {
-			yield(e)
+	rarest := slices.MinFunc(tags.List(), func(a, b string) int { return s.byTag[a].count - s.byTag[b].count })
+	enough := tags // the last set that had them all, which neighbours mostly share
+	for at, word := range s.byTag[rarest].bits {
+		for ; word != 0; word &= word - 1 {
+			e := ident.Enrollment(64*at + bits.TrailingZeros64(word))
+			if s.owners.Owner(e) != e {
+				continue
+			}
+			if own := s.CommonTags(s.owners.Members(e)); own == enough || own.HasAll(tags) {
+				enough = own
+				yield(e)
+			}
 		}
 	}
 }

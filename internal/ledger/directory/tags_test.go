@@ -2,10 +2,12 @@ package directory
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
 
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -24,7 +26,7 @@ func TestAReplayCannotGiveBackATagThatWasTaken(t *testing.T) {
 	refused(t, s, ErrConflict, give)
 	refused(t, s, ErrNotFound, tagging(s, "nda", "", "owner-2", "nobody"))
 	refused(t, s, ErrInvalid, tagging(s, "a b c d e f g h i j k l m n o p", "", "owner-2", "owner-1"))
-	if got := fmt.Sprint(s.Update(1, from).Tags, s.Update(1, 0).Tags); got != "[{2 }] [{1 nda} {2 }]" {
+	if got := fmt.Sprint(s.Update(1, from).Tags, s.Update(1, 0).Tags); got != "[{[2] }] [{[1] nda} {[2] }]" {
 		t.Errorf("shards are told %s", got)
 	}
 }
@@ -62,4 +64,32 @@ func TestNoClientCanWidenARerun(t *testing.T) {
 	refused(t, s, ErrRefused, second)
 	order.Terms.Readers.Exclude = job.EnrollmentsOf(2, 1)
 	do(t, s, second)
+}
+
+func BenchmarkHalfAMillionTaggedOwners(b *testing.B) {
+	s := founded(b, 0)
+	for batch := range 100 {
+		names := make([]string, 5000)
+		for i := range names {
+			names[i] = ownerName(batch*len(names) + i)
+		}
+		do(b, s, invitation(Owner, names...))
+		do(b, s, tagging(s, job.Tags(fmt.Sprint("country:", batch, " nda")), "", names...))
+	}
+	for _, tag := range []job.Tags{"nda", "country:7"} {
+		b.Run("holders of "+string(tag), func(b *testing.B) {
+			for b.Loop() {
+				s.Holders(tag, func(owner ident.Enrollment) { s.Reachable(owner) })
+			}
+		})
+	}
+	b.Run("telling a new shard", func(b *testing.B) {
+		for b.Loop() {
+			sent, _ := json.Marshal(s.Update(1, 0))
+			if err := json.Unmarshal(sent, new(feed.Update)); err != nil {
+				b.Fatal(err)
+			}
+			b.ReportMetric(float64(len(sent)), "bytes")
+		}
+	})
 }

@@ -32,10 +32,9 @@ func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 	for _, m := range update.Machines {
 		machines = append(machines, feed.Machine{ID: m.ID, Barred: m.Barred})
 	}
-	tags := slices.DeleteFunc(slices.Clone(update.Tags), k.Knows)
-	if update.To > k.Version() || len(bars)+len(tags)+len(update.Machines) > 0 {
+	if update.To > k.Version() || len(bars)+len(update.Tags)+len(update.Machines) > 0 {
 		news = news.Follow(&feed.Update{
-			From: update.From, To: update.To, Enrollments: bars, Machines: machines, Tags: tags,
+			From: update.From, To: update.To, Enrollments: bars, Machines: machines, Tags: update.Tags,
 			FirstMerge: update.FirstMerge, Merges: update.Merges, MergeTags: update.MergeTags, Open: update.Open, Drop: update.Drop,
 		})
 	}

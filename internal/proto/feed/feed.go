@@ -69,10 +69,10 @@ type Enrollment struct {
 	Suspended bool `json:"suspended,omitempty"`
 }
 
-// Tagged is all the tags of one enrollment.
+// Tagged lists some enrollments that have just these tags. Most share theirs with many, so a whole fleet's take little room.
 type Tagged struct {
-	ID   ident.Enrollment `json:"id"`
-	Tags job.Tags         `json:"tags,omitempty"`
+	IDs  []ident.Enrollment `json:"ids"`
+	Tags job.Tags           `json:"tags,omitempty"`
 }
 
 // A Machine is the standing of a machine that has been suspended or revoked at some time.
