@@ -24,6 +24,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [one-writer.md](one-writer.md) | Every grant goes through one log. Escrow at placers waits less, but would put keys there. |
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. Its holds are now [the policy's](policy.md). |
 | [reruns.md](reruns.md) | An upload's charges outlive its runs, so that all of them share one cap. |
+| [who-may-read.md](who-may-read.md) | Tags count at each key, a merge carries the tags of its moment, and the transcript says only what the audit needs of them. |
 | [sent-documents.md](sent-documents.md) | A document that was sent is known by a keyed digest of its text. |
 | [known-documents.md](known-documents.md) | A document is known by its letters, their forms, or its ID with a sketch. What is kept goes only by a flag that names it. |
 | [one-submit-engine.md](one-submit-engine.md) | One pure function decides whether a submit is a repeat. The code grew, where it was meant to shrink. Lists of `73d01d6` are searched behind prompts and encodings. |
