@@ -101,7 +101,7 @@ func (b *budget) outlook() job.Outlook {
 	j, f := b.job, b.fleet
 	o := job.Outlook{
 		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
-		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough), Outage: f.hasOutage(),
+		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough), Outage: f.hasOutage() || j.pool().hasOutage(),
 	}
 	o.Outage = o.Outage || o.Started && f.areMostUnheard()
 	if o.Active = o.Known; len(j.pool().suspended) > 0 {

@@ -151,5 +151,5 @@ func (c *census) isSuspended(owner ident.Enrollment) bool {
 	return c.anyEnrollment(owner, c.isBarred) && !c.isThere(owner)
 }
 
-// hasOutage reports whether most of the fleet is unreachable.
-func (c *census) hasOutage() bool { return 2*len(c.reachable) < len(c.known) }
+// hasOutage reports whether most of the owners are unreachable.
+func (p *pool) hasOutage() bool { return 2*len(p.reachable) < len(p.known) }

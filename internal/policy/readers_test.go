@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -94,4 +95,19 @@ func TestTheTasksOfAnOwnerWhoLosesItsTagGoToOthers(t *testing.T) {
 	f.runUntil(time.Minute, func() bool { return j.Exposure(ms[0].enrollment) > 0 })
 	f.tag(ms[:1], "")
 	f.finish(j, 20*time.Minute)
+}
+
+func TestAnOutageOfMostOwnersWithTheTagDoesNotMoveTheLimit(t *testing.T) {
+	t.Parallel()
+	f, asked := newFleet(t, 1), terms(400, 40)
+	f.enroll(300, 1)
+	ms := f.enroll(140, 1)
+	f.step, asked.Readers.Require = time.Second, "nda"
+	f.tag(ms, "nda")
+	cutOff(ms[:90])
+	f.setPresence(ms[:90], roster.Seen)
+	j := f.submit(asked)
+	if f.runFor(75 * time.Minute); j.Limit() != asked.FirstLimit() || j.Ended() {
+		t.Errorf("the job is %+v", f.status(j))
+	}
 }

@@ -102,6 +102,9 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	case r.stall.stands && r.holds.inherited == "": // A new leader has yet to go through the lots.
 		effort = ownersPerSurvey
 	}
+	if len(r.lots.all) > 0 && r.terms.Readers.Require != "" { // The kernel takes off the list whoever loses a tag, if only for a moment.
+		r.lots.listed = r.Listed()
+	}
 	for _, task := range r.lots.tend(effort, r.ending() || len(r.retries.waiting) > 0) {
 		r.retries.review(task)
 	}

@@ -57,7 +57,7 @@ func (s *stall) check(quiet bool) {
 	}
 	s.stands, j.starved = nobodyMay || s.idleFor >= LostAfter, !nobodyMay && s.idleFor >= silentAfter
 	switch {
-	case f.hasOutage():
+	case f.hasOutage(), j.pool().hasOutage():
 		s.countMinute(false)
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
 	case f.areMostUnheard():
