@@ -53,14 +53,17 @@ func grade(left time.Duration) int {
 // That for abandoned attempts has what one machine may hold on top, or a few copies that were kept too would use up a small job's.
 // That for slow ones ends when it has taken as many as are still spare, so that later losses do not raise the limit.
 func (c *copies) shareLeft(kind evidence) int {
-	groups := int(c.job.terms.Groups)
+	groups, forLast := int(c.job.terms.Groups), c.few()
+	if c.job.unfinishedGroups() <= forLast {
+		forLast = 0
+	}
 	switch kind {
 	case delayed:
-		return min(1+groups/100-c.spent[kind], int(c.budget.spare)-c.last.reserved)
+		return min(1+groups/100-c.spent[kind], int(c.budget.spare)-c.last.reserved) - min(forLast, groups/200)
 	case abandoned:
 		return 1 + groups/100 + firstHold - c.spent[kind]
 	case slow:
-		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], (int(c.budget.spare)-c.spent[kind])/2-c.last.reserved)
+		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], (int(c.budget.spare)-c.spent[kind])/2-c.last.reserved) - forLast
 	default:
 		return int(c.budget.spare)
 	}
@@ -94,6 +97,18 @@ func (c *copies) coversTheWorst(kind evidence) bool {
 		}
 	}
 	return c.covers(kind, 1)
+}
+
+// few is how many groups count as a job's last. The whole job waits for each of those, and all their copies cost little.
+func (c *copies) few() int { return min(int(c.job.terms.Groups)/8, int(c.budget.readers)/8, 128) }
+
+// isLast counts combines by their reads.
+func (c *copies) isLast(id ident.Task) bool {
+	left := c.job.unfinishedGroups()
+	if id.IsCombine() {
+		left = int(c.job.Counts().Unsettled) * c.job.FanIn(id) / 2
+	}
+	return c.job.FreshLeft() == 0 && left < c.few()
 }
 
 // isWorthDoubling reports whether one of a job's last groups should have an attempt to spare. That is so where machines often leave,

@@ -18,10 +18,15 @@ func (h *holding) hear(p *exchange.Progress, now Moment) {
 	}
 }
 
-// estimate returns how long an attempt has left, and its task's size. It decides when the attempt is copied, and never who gets the copy.
-// It goes by the machine's word or, without that, by its pace and the size. What is late will take as long again, or half if the machine says otherwise.
-func (f *fleet) estimate(r *run, m *machine, h *holding) (left, size time.Duration) {
-	size, pace := r.meanSize(h.task), r.paceFor(m, h.task)
+// An estimate is how long an attempt has left, and its task's size. It decides when the attempt is copied, and never who gets the copy.
+type estimate struct {
+	left, size time.Duration
+	overdue    bool
+}
+
+// estimate goes by the machine's word or, without that, by its pace and the size. What is late will take as long again, or half if the machine says otherwise.
+func (f *fleet) estimate(r *run, m *machine, h *holding) estimate {
+	left, size, pace := time.Duration(0), r.meanSize(h.task), r.paceFor(m, h.task)
 	if v := &r.tasks.state(h.task).firstVote; v.isBelieved(f) {
 		size = min(v.size(f), scale(v.worked(), farOff/r.quickPace)) // or a boast would make any copy seem too long
 	} else {
@@ -31,9 +36,9 @@ func (f *fleet) estimate(r *run, m *machine, h *holding) (left, size time.Durati
 	dueAt := h.awayFor + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
 	late := f.now - dueAt - f.graceFor(m, r.liveJob)
 	if h.saidDueAt > 0 {
-		return max(h.saidDueAt-f.now, late/2), size
+		return estimate{max(h.saidDueAt-f.now, late/2), size, late > 0}
 	}
-	return max(dueAt-f.now, late, left), size
+	return estimate{max(dueAt-f.now, late, left), size, late > 0}
 }
 
 // graceFor is how long a machine's result may take to arrive.

@@ -131,6 +131,45 @@ func TestAPlacerThatIsAlwaysALittleLateExcusesNoMachineThatHasGone(t *testing.T)
 	f.finish(j, 90*time.Second)
 }
 
+// Among many placers one is always late. The job's share for guesses is one copy.
+func TestOneLatePlacerOfManyExcusesNoMachineOfTheOthers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * ms
+	f.takes(5*time.Second, 6*time.Second)
+	machines := f.enroll(90, 1)
+	for _, m := range machines {
+		m.insistent = true
+	}
+	machines[40].onlyLots, machines[40].inputDelay = true, 5*time.Second
+	asked := terms(40, 40)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runFor(2 * time.Second)
+	machines[40].onlyLots = false
+	f.runFor(time.Second)
+	for _, m := range machines[70:] {
+		f.drop(m, time.Hour)
+	}
+	f.finish(j, 25*time.Second)
+}
+
+// Nobody tells a new leader of the machines that left while it was elected.
+func TestAJobsLastGroupsDoNotWaitForMachinesThatLeftDuringAnElection(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * ms
+	f.takes(2*time.Second, 3*time.Second)
+	machines := f.enroll(1000, 1)
+	asked := terms(2000, 100)
+	asked.Combine = false
+	j := f.submit(asked)
+	f.runUntil(time.Minute, func() bool { return j.FreshLeft() == 0 })
+	cutOff(machines[:100])
+	f.failOver()
+	f.ends(j, 22*time.Second)
+}
+
 func TestAShortRestartCostsASmallJobsLongTaskNoRead(t *testing.T) {
 	t.Parallel()
 	restartMidway(t, 10*time.Minute, true)

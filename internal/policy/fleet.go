@@ -30,11 +30,11 @@ type fleet struct {
 	// left is set, by enrollment, from when a placer sees one of its machines go until any is heard of.
 	left []bool
 
-	// Until crowdedUntil some placer has lately said that input waits, so silence and time prove nothing. That holds for all machines,
-	// since the word of the placer that is worst off waits in the same queue as their letters.
-	crowdedUntil Moment
-	// worstDelay is the most that any has said, until it lapses at worstUntil.
-	worstDelay, worstUntil Moment
+	// Until crowdedUntil some placer has lately said that input waits. delay is the mean of what they said in the seconds before delayAt.
+	// It holds for all machines, since the word of the placer that is worst off waits in the same queue as their letters.
+	crowdedUntil, delay, delayAt Moment
+	// lag is that of Conditions.
+	lag Moment
 	// expectedUntil is the latest of any holding's.
 	expectedUntil Moment
 	// mostUnheard is the answer of areMostUnheard until heardUntil.
@@ -53,8 +53,10 @@ type fleet struct {
 func (f *fleet) isCrowded() bool { return f.now < f.crowdedUntil }
 
 func (f *fleet) noteDelay(delay Moment) {
-	if f.crowdedUntil = f.now + silentAfter; delay >= f.worstDelay || f.now >= f.worstUntil {
-		f.worstDelay, f.worstUntil = delay, f.crowdedUntil
+	f.delay += scale(delay-f.delay, float32(min(f.now-f.delayAt, beat))/float32(exchange.ResultsWait))
+	f.delayAt = f.now
+	if delay > slack {
+		f.crowdedUntil = f.now + silentAfter
 	}
 }
 

@@ -97,7 +97,7 @@ func TestACallBackHandsNoTaskToAStuckMachineOfTheSameOwner(t *testing.T) {
 		cutOff(pair[:1])
 		f.failOver()
 		// Half of the time its hand empties during the call, as when it learns that its task is decided. It is no quicker for that.
-		freeAt := f.now + 25800*time.Millisecond
+		freeAt := f.now + 13800*time.Millisecond
 		f.eachStep = func() {
 			if seed%2 == 1 && f.now == freeAt {
 				stuck.running[0].ends = f.now

@@ -63,5 +63,5 @@ func (f *fleet) timeOn(m *machine, j *liveJob, id ident.Task, idle bool) time.Du
 	if idle {
 		return takes
 	}
-	return takes + j.usualTask(j.paceOf(m))/time.Duration(m.cores) + exchange.ResultsWait // for a core, and half of a batch
+	return takes + j.usualTask(j.paceOf(m))/time.Duration(m.cores)
 }

@@ -1,8 +1,9 @@
 package policy
 
 import (
+	"math"
+
 	"capline/internal/kernel"
-	"capline/internal/proto/exchange"
 )
 
 // An attempt is copied if it has copyGain times as long left as its copy would take, since both are rough.
@@ -24,34 +25,36 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 		task.doubled = true
 		r.retries.review(h.task)
 	}
-	kind := w.evidence(r, m, h, late)
+	e := w.fleet.estimate(r, m, h)
+	kind := w.evidence(r, m, h, late, e)
 	switch away = away && kind != delayed; {
 	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
 	case w.fleet.now < h.relayedUntil:
-	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked): // it holds nothing up yet
-	case away && (h.calledUntil == 0 && w.relay(r, m, h) || w.callBack(r, m, h)):
-	case r.copies.shareLeft(kind) > 0 && w.isWorthCopy(r, m, h, kind) && r.copies.pay(kind, h.task):
+	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked) && !r.copies.isLast(h.task): // it holds nothing up yet
+	case away && (w.callBack(r, m, h) || h.calledUntil == 0 && w.relay(r, m, h)):
+	case r.copies.shareLeft(kind) > 0 && w.isWorthCopy(r, m, h, kind, e) && r.retries.canSpareReader(h.task) && r.copies.pay(kind, h.task):
 		w.copy(r, m, h, kind)
 	case away: // a call back can make a stuck sibling seem ready, so after one a copy comes first
 		w.relay(r, m, h)
 	}
 }
 
-func (w *watch) evidence(r *run, m *machine, h *holding, late int) evidence {
+func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) evidence {
 	f, task, away := w.fleet, r.tasks.state(h.task), w.isAway(m, h)
 	for i := uint8(0); i < task.copies && !task.firstVote.isBelieved(f); i++ {
 		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
-	missed := !h.mayBeForgotten() && f.now-max(m.heardAt, h.dealtAt) > missedAfter+h.inputDelay
+	// Input that waits, with no word from its placer, makes attempts overdue. It makes no machine silent, and none seem slow beforehand.
+	known := h.arrived || r.copies.isLast(h.task) && (away || !e.overdue)
 	switch {
-	case w.isExcused(m, h) && (away || missed || h.saidDueAt < f.now+exchange.ResultsWait): // no overload explains a word that the task will take long
+	case w.isExcused(m, h):
 		return delayed
 	case away && (m.gone || h.neglected):
 		return disowned
-	case away, missed:
-		return abandoned
-	case h.arrived && r.copies.shareLeft(slow) > 0 && late < farOff:
+	case known && r.copies.shareLeft(slow) > 0 && (away || late < farOff):
 		return slow
+	case away:
+		return abandoned
 	// One that is far later waits for the estimate only if another has sized its task, and its turn can come.
 	case h.arrived && task.firstVote.isBelieved(f) && r.copies.coversTheWorst(slow):
 		return slow
@@ -62,27 +65,29 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int) evidence {
 }
 
 // isWorthCopy reports whether an attempt would end well after its copy, and after all else that the job has to do.
-func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence) bool {
-	if kind == abandoned && !w.isAway(m, h) {
-		return r.retries.canSpareReader(h.task)
-	}
-	if w.isAway(m, h) {
+func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e estimate) bool {
+	f, takes := w.fleet, scale(e.size, r.quickPace)
+	long, timed := r.knownLongTask()
+	switch {
+	case w.isAway(m, h):
 		// A machine that restarts keeps its work. So it has as long as it has worked, up to a quarter of a copy's time, if anyone can tell that.
 		wait := min(h.spent, m.heardAt-h.dealtAt)
-		if _, size := w.fleet.estimate(r, m, h); h.saidDueAt > 0 || r.results.Total > 0 {
-			wait = min(wait, scale(size, r.quickPace/4))
+		if h.saidDueAt > 0 || r.results.Total > 0 {
+			wait = min(wait, takes/4)
 		}
-		if long, known := r.knownLongTask(); known { // Both are its own word, which it could give again and again.
-			wait = min(wait, scale(long, farOff*w.fleet.stranger.pace))
+		if timed { // Both are its own word, which it could give again and again.
+			wait = min(wait, scale(long, farOff*f.stranger.pace))
 		}
-		return (h.neglected || h.awayFor >= wait) && r.retries.canSpareReader(h.task)
-	}
-	if _, known := r.knownLongTask(); !known || w.fleet.now < h.dealtAt+h.inputDelay {
+		return h.neglected || h.awayFor >= wait
+	case kind == abandoned:
+		return true
+	case !timed || f.now < h.dealtAt+h.inputDelay:
 		return false
+	case r.copies.isLast(h.task): // Half of the gain will do. Each copy doubles that, so that they do not use up a task's readers.
+		return e.left > scale(takes, float32(math.Ldexp(copyGain/2.0, int(r.tasks.state(h.task).copies))))+slack+h.inputDelay
 	}
-	left, size := w.fleet.estimate(r, m, h)
-	return scale(left, r.copies.plenty(kind)) > max(r.lastsFor(w.fleet.now), scale(size, copyGain*r.quickPace)+slack)+h.inputDelay &&
-		r.retries.canSpareReader(h.task) && r.copies.isDue(kind, left, r.lots.leastShort(1, true)*5/8)
+	return scale(e.left, r.copies.plenty(kind)) > max(r.lastsFor(f.now), copyGain*takes+slack)+h.inputDelay &&
+		r.retries.canSpareReader(h.task) && r.copies.isDue(kind, e.left, r.lots.leastShort(1, true)*5/4)
 }
 
 // copy has a task dealt again.
@@ -91,10 +96,10 @@ func (w *watch) copy(r *run, m *machine, h *holding, kind evidence) {
 	if kind == abandoned {
 		task.farCopies++
 	}
-	if !w.isAway(m, h) && kind != slow {
+	if !w.isAway(m, h) && (kind != slow || r.copies.isLast(h.task)) {
 		task.copies++
 	}
-	if w.isAway(m, h) && kind != delayed || w.fleet.now-m.heardAt > missedAfter && kind == abandoned {
+	if w.isAway(m, h) && kind != delayed {
 		r.copies.departures++
 	}
 	r.retries.endNeedlessRecalls(h.task)

@@ -18,6 +18,7 @@ type task struct {
 	// waiting has the times of the pieces that no core has, the longest last.
 	waiting              []time.Duration
 	running, bytes       int
+	prompt               bool
 	total, longest, done time.Duration
 }
 
@@ -40,7 +41,7 @@ type piece struct {
 	takes, ends time.Duration
 }
 
-// cores run a machine's tasks in order, each one's longest piece first. A combine takes the next core.
+// cores run a machine's tasks in order, each one's longest piece first. A combine takes the next core, and a task of a job that is ending the next turn.
 type cores struct {
 	count  int
 	tasks  []*task
@@ -53,11 +54,14 @@ type cores struct {
 }
 
 func (c *cores) take(t *task) {
-	if t.id.IsCombine() {
-		c.tasks = slices.Insert(c.tasks, 0, t)
-	} else {
-		c.tasks, c.width = append(c.tasks, t), len(t.waiting)
+	at := 0
+	if !t.id.IsCombine() {
+		at, c.width = len(c.tasks), len(t.waiting)
 	}
+	for at > 0 && t.prompt && !c.tasks[at-1].prompt && c.tasks[at-1].running == 0 {
+		at--
+	}
+	c.tasks = slices.Insert(c.tasks, at, t)
 }
 
 func (c *cores) drop(test func(*task) bool) {

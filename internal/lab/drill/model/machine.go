@@ -193,7 +193,9 @@ func (m *machine) receive(s *shard, advice exchange.Advice, grants []kernel.Gran
 	})
 	for i := range grants {
 		j := s.jobOf(grants[i].Order().ID)
-		m.take(newTask(j, grants[i].Held(), m.Speed))
+		t := newTask(j, grants[i].Held(), m.Speed)
+		t.prompt = advice.Prompt
+		m.take(t)
 	}
 	m.seen += uint32(len(grants))
 	m.left.want, m.left.idle = max(0, m.left.want-len(grants)), max(0, m.left.idle-len(grants))

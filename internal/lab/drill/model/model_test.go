@@ -62,6 +62,7 @@ func BenchmarkDrill(b *testing.B) {
 		b.ReportMetric(float64(outcome.HandedBack)/float64(outcome.Grants), "unfilled/grant")
 		if slices.Sort(late); len(late) > 0 {
 			b.ReportMetric(late[len(late)/2].Seconds(), "late-median-s")
+			b.ReportMetric(late[len(late)*9/10].Seconds(), "late-p90-s")
 			b.ReportMetric(late[len(late)-1].Seconds(), "late-most-s")
 		}
 	}
