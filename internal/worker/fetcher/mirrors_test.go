@@ -183,3 +183,26 @@ func TestDataThatJobsCanDoWithoutIsFetchedOnlyIfItWouldComeInTime(t *testing.T) 
 		})
 	}
 }
+
+// A largerStore makes its data seem a model of 5 GB.
+type largerStore struct{ Store }
+
+func (s largerStore) Lacks(data spec.Data) int64 { return 100 * s.Store.Lacks(data) }
+
+// The whole fleet turns to the mirror at the same moment.
+func TestASlowStartPutsADownloadOffOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		crowdedUntil := time.Now().Add(5 * time.Second)
+		r := newRig(t, 0, func(ctx context.Context, blob []byte) (int, io.Reader) {
+			if time.Now().Before(crowdedUntil) {
+				return servingAt(512<<10)(ctx, blob)
+			}
+			return servingAt(1<<30)(ctx, blob)
+		})
+		r.config.Store = largerStore{r.config.Store}
+		need := wire.Need{Optional: true, Minutes: 8}
+		if r.tell(t, need, time.Minute) || !r.tell(t, need, time.Minute) {
+			t.Errorf("it fetched %v", r.fetched)
+		}
+	})
+}

@@ -20,7 +20,8 @@ const (
 	// hopedSpeed, a gigabit, is that of a link until it has been timed for timedAfter.
 	hopedSpeed = 125e6
 	timedAfter = 5 * time.Second
-	// speedLasts is how long a timing is believed.
+	// A timing is believed for restsPerWait times as long as it took, and at most for speedLasts. So a mirror that the
+	// whole fleet crowds for some seconds is soon tried again, and a slow link spends little of its time on tries.
 	speedLasts = 15 * time.Minute
 )
 
@@ -49,12 +50,16 @@ func (f *Fetcher) awaitWorth(ctx context.Context, file *dataFile, data spec.Data
 	for !worth && ctx.Err() == nil {
 		lacking := f.config.Store.Lacks(data)
 		hurried, hurry := context.WithCancel(ctx)
+		wait := speedLasts
 		f.loop.Change(func() {
+			if believed := f.speed.until - f.loop.Now(); believed > 0 {
+				wait = believed
+			}
 			worth = f.isWorth(file, lacking)
 			file.hurry, file.putOff = hurry, !worth
 		})
 		if !worth {
-			sleep.For(hurried, speedLasts)
+			sleep.For(hurried, wait)
 		}
 		hurry()
 	}
@@ -92,7 +97,7 @@ func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]
 		t.arrived += int64(len(part))
 		if took := now - t.since; took >= timedAfter {
 			const onTheWay = (datacache.PartsAtOnce - 1) * spec.DataPartBytes // These may be all but there.
-			f.speed = speed{float64(t.arrived+onTheWay) / took.Seconds(), now + speedLasts}
+			f.speed = speed{float64(t.arrived+onTheWay) / took.Seconds(), now + min(restsPerWait*took, speedLasts)}
 		}
 	})
 	return part, nil
