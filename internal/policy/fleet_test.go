@@ -115,7 +115,7 @@ type machine struct {
 	queue, running                []task
 	reports                       []exchange.Report
 	hoarded                       []task
-	asking, prompt                bool
+	asking, prompt, halted        bool
 	restarted, forgot, relisting  bool
 	askedAt, offeredAt, restUntil time.Duration
 	spentIn                       uint64
@@ -479,7 +479,7 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 		}
 	}
 	if m.restarted || m.relisting {
-		a.Request.Seq = 0
+		a.Request.Seq, a.Request.Halted = 0, m.halted
 	}
 	if !f.coy {
 		a.InputDelay = max(f.inputDelay, m.inputDelay)

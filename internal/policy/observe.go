@@ -47,7 +47,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 	}
 	if !reply.Again {
 		p.observeGrants(a, m, reply.Grants)
-	} else if !reply.Barred {
+	} else if !reply.Barred && !a.Request.Halted {
 		p.observeList(m)
 	}
 	for _, offer := range a.Offers {
