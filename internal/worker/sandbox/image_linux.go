@@ -19,11 +19,13 @@ type mappedImage struct {
 	data  placedData
 	// file holds the first size bytes of the space. Those that are not zero take filled bytes of memory.
 	file, size, filled int
+	// written marks the module's pages of which the file holds more than zeros.
+	written []bool
 }
 
 // newImage maps the image if it can. Some containers forbid files in memory.
 func newImage(space []byte, size int, data placedData) image {
-	m := &mappedImage{space: space, data: data, size: size}
+	m := &mappedImage{space: space, data: data, size: size, written: make([]bool, (size+wasmPage-1)/wasmPage)}
 	if size == 0 || m.open() != nil {
 		return newCopiedImage(space, size, data)
 	}
@@ -58,6 +60,7 @@ func (m *mappedImage) move(start int, window []byte) error {
 	for at := 0; at < len(part); at += pageBytes {
 		if page := part[at : at+pageBytes]; !bytes.Equal(page, zeros) {
 			filled += copy(window[at:], page)
+			m.written[(start+at)/wasmPage] = true
 		}
 	}
 	// Linux before 6.1 refuses, and is only slower.
@@ -73,14 +76,21 @@ func (m *mappedImage) sharedBytes() int { return m.filled }
 // restore replaces every mapping, and asks nothing about which pages were written. The system's word on that, and its
 // advice to drop pages, depend on whether they are huge, locked or swapped. A new mapping's content depends on nothing.
 //
-// A warm page is instead read from the file again, whole, which depends on as little. That spares the next call a fault.
+// A warm page is instead cleared or read from the file again, whole, which depends on as little. That spares the next call a fault.
 func (m *mappedImage) restore(_ int, warm []bool) error {
-	isWarm := func(at int) bool { return at/wasmPage < len(warm) && warm[at/wasmPage] }
+	wayAt := func(at int) way {
+		if page := at / wasmPage; page >= len(warm) || !warm[page] {
+			return byMapping
+		} else if m.written[page] {
+			return byReading
+		}
+		return byClearing
+	}
 	for start, end := 0, 0; start < m.size; start = end {
-		for end < m.size && isWarm(end) == isWarm(start) {
+		for end < m.size && wayAt(end) == wayAt(start) {
 			end = min(end+wasmPage, m.size)
 		}
-		if err := m.restorePart(m.space[start:end], start, isWarm(start)); err != nil {
+		if err := m.restorePart(m.space[start:end], start, wayAt(start)); err != nil {
 			return err
 		}
 	}
@@ -90,8 +100,21 @@ func (m *mappedImage) restore(_ int, warm []bool) error {
 	return mapZeros(m.space[m.size:])
 }
 
-func (m *mappedImage) restorePart(part []byte, offset int, warm bool) error {
-	if warm {
+// A way is how a page is restored.
+type way int
+
+const (
+	byMapping way = iota
+	byReading
+	byClearing
+)
+
+func (m *mappedImage) restorePart(part []byte, offset int, how way) error {
+	if how == byClearing {
+		clear(part)
+		return nil
+	}
+	if how == byReading {
 		if n, _ := unix.Pread(m.file, part, int64(offset)); n == len(part) {
 			return nil
 		}

@@ -29,11 +29,12 @@ func TestAnImageUndoesWritesHoweverTheSystemKeepsItsPages(t *testing.T) {
 			}
 			for used := size; used <= limit; used += wasmPage {
 				copy(space[1:], "a document")
+				copy(space[size-4:], "a document")
 				if err := keep(space); err != nil {
 					t.Skip("this system refuses:", err)
 				}
 				copy(space[used-wasmPage:], "a document")
-				if err := kept.restore(used, []bool{used/wasmPage%3 == 0}); err != nil || !bytes.Equal(space, want) {
+				if err := kept.restore(used, []bool{used/wasmPage%3 == 0, used/wasmPage%2 == 0}); err != nil || !bytes.Equal(space, want) {
 					t.Fatalf("a call that used %d bytes left its document at %d (%v)", used, bytes.Index(space, []byte("a document")), err)
 				}
 			}
