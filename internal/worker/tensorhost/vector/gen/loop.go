@@ -1,6 +1,9 @@
 package main
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A value is one register's worth of floats. The zero value is none.
 type value int
@@ -32,6 +35,8 @@ type loop struct {
 	// hoists says that constants are loaded once, which takes a register for each.
 	hoists    bool
 	constants map[uint32]value
+	// weave is how many parts of a line take their steps in turn. One part's long chain would fill the processor's queue with steps that wait.
+	weave int
 
 	parameters               []*parameter
 	argumentBytes, addresses int
@@ -133,8 +138,17 @@ func (l *loop) repeat(body func()) {
 // each is repeat for a body in which the parts of a line have nothing to do with each other.
 func (l *loop) each(body func(part int)) {
 	l.repeat(func() {
+		var parts [][]step
 		for part := range l.lanes / l.width {
 			body(part)
+			parts, l.body = append(parts, l.body), nil
+		}
+		for woven := range slices.Chunk(parts, l.weave) {
+			for i := range woven[0] {
+				for _, part := range woven {
+					l.body = append(l.body, part[i])
+				}
+			}
 		}
 	})
 }

@@ -24,9 +24,12 @@ func (o *output) writeRows(suffix string, t target) {
 	for _, row := range rows {
 		name := "row" + row.name + suffix
 		table += row.name + ": " + name + ",\n"
-		l, fits := build(row.describe, t, true)
+		l, fits := build(row.describe, t, true, 4)
+		for weave := 2; weave > 0 && !fits; weave /= 2 {
+			l, fits = build(row.describe, t, true, weave)
+		}
 		if !fits {
-			l, fits = build(row.describe, t, false)
+			l, fits = build(row.describe, t, false, 1)
 		}
 		if !fits {
 			panic(name + " needs too many registers")
@@ -36,9 +39,9 @@ func (o *output) writeRows(suffix string, t target) {
 	o.declarations.WriteString(table + "}\n")
 }
 
-func build(describe func(*loop), t target, hoists bool) (_ *loop, fits bool) {
+func build(describe func(*loop), t target, hoists bool, weave int) (_ *loop, fits bool) {
 	width, registers := t.shape()
-	l := &loop{lanes: lanes, width: width, hoists: hoists, constants: map[uint32]value{}}
+	l := &loop{lanes: lanes, width: width, hoists: hoists, weave: weave, constants: map[uint32]value{}}
 	l.current = &l.before
 	describe(l)
 	return l, l.allocate(registers)
