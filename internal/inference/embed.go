@@ -1,6 +1,9 @@
 package inference
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const embeddingField = "embedding"
 
@@ -9,9 +12,13 @@ type embedder struct{ model *contents }
 
 func (embedder) labels() []string { return []string{"embedded"} }
 
+func (e embedder) width() int {
+	return min(e.model.Encoder.outputs(), cmp.Or(e.model.Kept, math.MaxInt))
+}
+
 func (e embedder) columns() []column {
 	const vectorOverhead = len(`,""`) + 8
-	return []column{{embeddingField, vectorOverhead + 4*e.model.Encoder.outputs(), func(a answer) any { return littleEndian(a.embedding) }}}
+	return []column{{embeddingField, vectorOverhead + 4*e.width(), func(a answer) any { return littleEndian(a.embedding) }}}
 }
 
 func (e embedder) run(text string) (a answer) {
@@ -24,6 +31,7 @@ func (e embedder) run(text string) (a answer) {
 		}
 		divide(a.embedding, max(math.Sqrt(squares), 1e-12))
 	}
+	a.embedding = a.embedding[:e.width()]
 	return a
 }
 

@@ -58,9 +58,11 @@ type contents struct {
 	Labels    []string
 	// Independent gives each label a score of its own, by the logistic function, and Raw leaves scores as they come.
 	Independent, Raw bool
-	UnitLength       bool
-	Decoder          decoder
-	Chat             chat
+	// UnitLength scales an embedding, of which only the first Kept numbers are then given, if that is set.
+	UnitLength bool
+	Kept       int
+	Decoder    decoder
+	Chat       chat
 }
 
 // Open reads the model in the host's data. The parameters are JSON, or empty.
@@ -158,6 +160,14 @@ func (m *Model) Run(w io.Writer, document []byte) error {
 		row = append(row, c.value(a))
 	}
 	return writeJSON(w, row)
+}
+
+// Warm fills the caches of the allocator and of JSON's encoder, which every call would otherwise fill again.
+// That is nothing beside a decoder's work on a document, so one is left cold.
+func (m *Model) Warm() {
+	if _, decodes := m.task.(*prompter); !decodes {
+		_ = m.Run(io.Discard, []byte("A few words.")) // What fails here fails in the calls too.
+	}
 }
 
 // decodeText reads UTF-8, or UTF-16 after a byte order mark. What is invalid becomes U+FFFD.

@@ -64,6 +64,6 @@ def convert(
             print(f"With {width} bits, on {len(SAMPLES)} sample texts, {verdict.words}.", file=sys.stderr)
             if verdict.matches:
                 draft.replace(output)
-                print(f"Wrote {output}, of {output.stat().st_size / 1e6:,.0f} MB.", file=sys.stderr)
+                print(f"Wrote {output}, of {output.stat().st_size / 1e6:,.1f} MB.", file=sys.stderr)
                 return
     raise Refusal("the converted model does not match the original, so nothing was written" + (": try --bits 16" if bits == 8 else ""))

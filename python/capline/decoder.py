@@ -12,6 +12,13 @@ KINDS = ("llama", "mistral", "qwen2", "qwen3", "smollm3")
 MOST_AT_ONCE = 256
 
 
+def most_tokens(config: Any) -> int:
+    """Within a sliding window, attention is the ordinary kind. Within LongRoPE's first length, positions do not depend on a text's length."""
+    rope = config.rope_parameters
+    first = rope["original_max_position_embeddings"] if rope["rope_type"] == "longrope" else None
+    return int(min(filter(None, [config.max_position_embeddings, getattr(config, "sliding_window", None), first])))
+
+
 def decoder_needs(model: Any, tokens: int) -> tuple[int, int]:
     layers, config = model.model.layers, model.config
     queries, keys = layers[0].self_attn.q_proj.out_features, layers[0].self_attn.k_proj.out_features

@@ -38,6 +38,8 @@ class Embedder:
         self.dense = parts[2 : len(parts) - self.unit_length]
         if names != ["Transformer", "Pooling"] + ["Dense"] * len(self.dense) + ["Normalize"] * self.unit_length:
             raise Refusal(f"its modules are {', '.join(names)}, and Capline has only Transformer, Pooling, any of Dense, and Normalize, in that order")
+        if any(part.use_residual or {part.module_input_name, part.module_output_name} != {"sentence_embedding"} for part in self.dense):
+            raise Refusal("one of its dense layers has a residual, or is not for the whole text, which Capline's lack")
         check_kind(parts[0].auto_model.config, "embed", KINDS)
         check_nothing_is_made_up(parts[0].auto_model.name_or_path)  # That is the full name, if the source was a short one.
         if self.model.tokenizer.chat_template:
@@ -57,7 +59,7 @@ class Embedder:
 
     def write(self, weights: Weights) -> Json:
         head = [(part.linear, type(part.activation_function).__name__.lower()) for part in self.dense]
-        return self.encoder.write(weights, self.pooling, head) | {"UnitLength": self.unit_length}
+        return self.encoder.write(weights, self.pooling, head) | {"UnitLength": self.unit_length, "Kept": self.model.truncate_dim or 0}
 
     def expect(self, text: str) -> Expected:
         return Expected(*self.encoder.tokenize(text), self.model.encode(text, prompt=self.encoder.prefix).astype(float))

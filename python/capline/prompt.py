@@ -9,7 +9,7 @@ from torch import Tensor, nn
 from torch.nn.utils import parametrize
 
 from .chat import Chat
-from .decoder import KINDS, decoder_needs, write_decoder
+from .decoder import KINDS, decoder_needs, most_tokens, write_decoder
 from .modelfile import Json
 from .smoothing import PUBLIC_TEXT, Smoothing
 from .source import Expected, check_tokenizer, choose_tokens, read_model
@@ -38,10 +38,9 @@ class Prompter:
         for module in list(self.model.modules()):
             for name, _ in list(module.named_parameters(recurse=False)):
                 parametrize.register_parametrization(module, name, Widened(), unsafe=True)
-        self.chat, most = Chat(self.tokenizer), self.model.config.max_position_embeddings
+        self.chat = Chat(self.tokenizer)
         self.space = self.chat.space_before_answer()
-        # Within a sliding window, attention is the ordinary kind.
-        self.tokens = choose_tokens(max_tokens, USUAL_TOKENS, min(most, getattr(self.model.config, "sliding_window", None) or most))
+        self.tokens = choose_tokens(max_tokens, USUAL_TOKENS, most_tokens(self.model.config))
 
     def needs(self) -> tuple[int, int]:
         return decoder_needs(self.model, self.tokens)

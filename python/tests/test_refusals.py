@@ -4,6 +4,8 @@ import transformers
 from capline import convert, weights
 from capline.__main__ import main
 from safetensors.torch import load_file, save_file
+from sentence_transformers import SentenceTransformer
+from sentence_transformers.sentence_transformer import modules
 from tokenizers import Regex, pre_tokenizers
 
 
@@ -69,6 +71,12 @@ def test_an_embedder_that_names_no_pooling(tmp_path, refused):
     source = tiny.save(tmp_path, "bert", "embed")
     (tmp_path / "modules.json").unlink()
     assert "names no pooling" in refused(source, "embed")
+
+
+def test_a_dense_layer_with_a_residual(tmp_path, refused):
+    parts = [*SentenceTransformer(tiny.save(tmp_path / "body", "bert", "embed")), modules.Dense(48, 48, use_residual=True)]
+    SentenceTransformer(modules=parts).save(str(tmp_path / "whole"), create_model_card=False)
+    assert "has a residual" in refused(str(tmp_path / "whole"), "embed")
 
 
 def test_weights_that_are_cut_short(tmp_path, refused):

@@ -27,6 +27,9 @@ func init() {
 	check(err)
 	model, refusal = inference.Open(tensor.Open(), params)
 	runtime.GC() // Or every call might begin just before one.
+	if refusal == nil {
+		model.Warm()
+	}
 }
 
 func main() {}
