@@ -26,9 +26,9 @@ type entrants struct {
 	listed []ident.Enrollment
 	// holding counts the holders of tickets, and listedWith the listed owners who are there.
 	holding, listedWith tallies
-	// The list is next looked over at relistAt. It had every owner with room as of wholeIn, which is a count of the owners and a limit.
+	// The list is next looked over at relistAt. It had every owner with room as of wholeIn, which is a census and a limit.
 	relistAt Moment
-	wholeIn  [2]int
+	wholeIn  [3]int
 	// shortUntil is set while the list has only some of the owners, to when it is made again. ofQuickest tells how they were chosen.
 	shortUntil Moment
 	ofQuickest bool
@@ -183,11 +183,11 @@ func (n *entrants) relist(id ident.Task, useless bool) {
 		return
 	}
 	useless, n.shortUntil = useless || n.shortUntil > 0, 0
-	news := [2]int{f.counts, int(j.JobView.Limit())}
+	news := [3]int{int(f.version), len(j.pool().reachable), int(j.JobView.Limit())}
 	if !useless && (f.now < n.relistAt || news == n.wholeIn) {
 		return
 	}
-	n.relistAt, n.wholeIn, n.listedWith = f.now+surveyEvery, [2]int{}, tallies{}
+	n.relistAt, n.wholeIn, n.listedWith = f.now+surveyEvery, [3]int{}, tallies{}
 	// Those who may never fetch the job's data would only be named and passed over.
 	unable := func(e ident.Enrollment) bool {
 		return !n.hasRoom(e) || j.holdersSuffice && !n.willFit(e) && !j.HasTicket(e)
