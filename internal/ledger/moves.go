@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -119,7 +120,15 @@ func (n *node) verifyMove(ctx context.Context) error {
 	if err := cmp.Or(unseating.Wait(), health.CheckMove(n.config.Node, nil)); err != nil {
 		return err
 	}
-	return n.mesh.Survey(ctx).CheckMove(n.config.Node, marked)
+	health = n.mesh.Survey(ctx)
+	health.Nodes = slices.Clone(health.Nodes)
+	// Two moves must not each count on the other's old host. Each looks after its own claim, so at least one sees the other's.
+	for i, peer := range health.Nodes {
+		if len(peer.Replicas) > 0 && n.config.CheckUnclaimed(ctx, n.store, peer.ID, peer.Generation) != nil {
+			health.Nodes[i].Replicas = nil
+		}
+	}
+	return health.CheckMove(n.config.Node, marked)
 }
 
 // followMoves gives the replicas every move that this ledger has heard of.

@@ -18,6 +18,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/ledger"
+	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
 )
 
@@ -108,6 +109,39 @@ func TestOldHostsThatConfirmSomethingDuringAMoveAreNotShutOut(t *testing.T) {
 	}
 	check(t, r.Ledgers[1].Start())
 	r.checkServes(token, r.Ledgers[1])
+}
+
+// Two moves that each counted on the other's old host would shut out both copies.
+func TestAMoveDoesNotCountOnAHostWhoseOwnNumberIsClaimed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each move first waits for an election")
+	}
+	r := newRig(t, localcluster.Options{})
+	r.commitEverywhere()
+	r.leaveOnly(r.Ledgers[0])
+	other := must.Get(setup.LoadLedger(r.join("replace", "3").Config))
+	log := r.takeOverWhile(r.join("replace", "2").Config, func() {
+		token := r.confirmWithoutTheFirst()
+		check(t, errors.Join(r.Ledgers[1].Start(), r.Ledgers[2].Start()))
+		r.checkServes(token, r.Ledgers[2])
+		r.leaveOnly(r.Ledgers[2])
+		store := must.Get(other.OpenStore())
+		r.await("the third to have seen every mark", func() bool {
+			points := must.Get(setup.ReadMarks(t.Context(), restore.Marks(store, other.Vault()), other.Layout))
+			var marked []uint64
+			for _, group := range other.Layout.Groups {
+				marked = append(marked, points[group.ID].Index)
+			}
+			return r.Health(t.Context()).CheckMove(2, marked) == nil
+		})
+		unfinished := errors.New("it has yet to give its verdict")
+		if _, err := other.MakeMove(t.Context(), store, func(context.Context) error { return unfinished }); !errors.Is(err, unfinished) {
+			t.Fatal(err)
+		}
+	})
+	if !strings.Contains(log, "cannot take over yet") {
+		t.Fatalf("the number has moved:\n%s", log)
+	}
 }
 
 func TestOldLedgersThatConfirmSomethingDuringAResumptionAreNotShutOut(t *testing.T) {

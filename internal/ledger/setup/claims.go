@@ -147,8 +147,13 @@ func (c claims) read(ctx context.Context, key string, into any) (found bool, _ e
 
 // CheckUnmoved returns replica.ErrMoved if the store has a later generation than this host's, and another error while one is claimed.
 func (c LedgerConfig) CheckUnmoved(ctx context.Context, s *Store) error {
+	return c.CheckUnclaimed(ctx, s, c.Node, c.Generation())
+}
+
+// CheckUnclaimed is CheckUnmoved for any host of the cluster.
+func (c LedgerConfig) CheckUnclaimed(ctx context.Context, s *Store, node layout.NodeID, generation uint32) error {
 	for claims := c.claims(s); ; {
-		switch next, err := claims.look(ctx, seat{c.Node, c.Generation() + 1}); {
+		switch next, err := claims.look(ctx, seat{node, generation + 1}); {
 		case err != nil || next.ID == "":
 			return err
 		case next.made:
