@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"capline/internal/base/codec"
+	"capline/internal/base/jsonrows"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -32,12 +33,25 @@ func (s *State) Snapshot() func(io.Writer) error {
 	return frozen.write
 }
 
+// appendHeader puts the tables that grow with every job after the rest. Before version 6 they were part of it.
+func (s *State) appendHeader(data []byte) ([]byte, error) {
+	rest := s.header
+	rest.Bindings, rest.Lists = nil, nil
+	text, err := json.Marshal(rest)
+	if err == nil {
+		data, err = jsonrows.Append(codec.AppendBytes(data, text), s.Bindings)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return jsonrows.Append(data, s.Lists)
+}
+
 func (s *State) write(w io.Writer) error {
-	header, err := json.Marshal(s.header)
+	data, err := s.appendHeader(append([]byte(snapshotMagic), newestVersion))
 	if err != nil {
 		return err
 	}
-	data := codec.AppendBytes(append([]byte(snapshotMagic), newestVersion), header)
 	for _, accounts := range s.accounts {
 		data = codec.AppendLen(data, len(accounts))
 		for _, a := range accounts {
@@ -81,6 +95,9 @@ func (s *State) Restore(from io.Reader) error {
 	var read State
 	if err := json.Unmarshal(r.Bytes(len(data)), &read.header); err != nil {
 		return errSnapshot
+	}
+	if version >= 6 {
+		read.Bindings, read.Lists = jsonrows.Read[Job](&r), jsonrows.Read[List](&r)
 	}
 	for role := range roleCount {
 		if role == Placer && version < 6 {
