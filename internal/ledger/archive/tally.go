@@ -1,23 +1,23 @@
 package archive
 
 import (
-	"capline/internal/kernel/roster"
+	"capline/internal/base/sparse"
 	"capline/internal/ledger/directory"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
 
 // TallyResults counts each enrollment's results in a job's transcript, which spares the kernel a counter.
 func TallyResults(records [][]byte) directory.Tally {
-	var counts []uint64
+	var counts sparse.Table[ident.Enrollment]
 	for _, record := range records {
 		// The kernel wrote the record, and a count that fell short would be no reason to keep the job from its archive.
 		_ = transcript.Read(record, func(event transcript.Event) error {
 			if event.Kind == transcript.Report {
-				counts = roster.Grow(counts, event.Enrollment)
-				counts[event.Enrollment]++
+				counts.Add(event.Enrollment, 1)
 			}
 			return nil
 		})
 	}
-	return directory.TallyOf(counts)
+	return directory.PackTally(counts.All())
 }

@@ -14,11 +14,11 @@ import (
 type Tally []byte
 
 // TallyOf packs counts that are indexed by enrollment.
-func TallyOf(counts []uint64) Tally { return pack(slices.All(counts)) }
+func TallyOf(counts []uint64) Tally { return PackTally(slices.All(counts)) }
 
-// pack takes enrollments in order.
-func pack(counts iter.Seq2[int, uint64]) (tally Tally) {
-	last := 0
+// PackTally takes enrollments in order.
+func PackTally[E ~int | ~uint32, C uint32 | uint64](counts iter.Seq2[E, C]) (tally Tally) {
+	var last E
 	for e, count := range counts {
 		if count > 0 {
 			tally, last = codec.AppendUint(codec.AppendUint(tally, uint32(e-last)), count), e
@@ -102,7 +102,7 @@ func (s *State) resultsAfter(version uint64) Tally {
 	if version > 0 && s.Tallied <= version {
 		return nil
 	}
-	return pack(func(yield func(int, uint64) bool) {
+	return PackTally(func(yield func(int, uint64) bool) {
 		s.recent.results.after(version, len(s.Results))(func(e int) bool { return yield(e, s.Results[e]) })
 	})
 }
