@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/kernel/roster"
@@ -41,15 +42,25 @@ func (u Unfit) Has(owner ident.Enrollment) bool { return u.Outdated[owner] || u.
 // LeftOf returns how many are left of all who were seen.
 func (u Unfit) LeftOf(seen int) int { return max(0, seen-len(u.Outdated)-len(u.Small)) }
 
-// UnfitFor returns the owners whom the plan of a job leaves out.
-func (t *Tracker) UnfitFor(d *dirlog.Log, terms job.Terms, inputBytes uint64) (u Unfit) {
-	_, u.Outdated = t.outdated(d)
-	// What a job needs lies between these, according to how well its groups compress.
-	leastMiB, mostMiB := terms.MemoryMiB(inputBytes, 1), terms.MemoryMiB(inputBytes, 0)
-	if p := t.heard.Load(); p != nil && mostMiB > spec.LeastMemory>>20 {
-		d.Inspect(func(state *directory.State) { p.findSmall(&u, state, terms.Readers, leastMiB, mostMiB, time.Now()) })
-	}
-	return u
+// A memoryNeed lies between two sizes, according to how well a job's groups compress.
+type memoryNeed struct {
+	readers           job.Readers
+	leastMiB, mostMiB uint64
+}
+
+// UnfitFor returns the owners whom the plan of a job leaves out. The caller must not change its sets.
+func (t *Tracker) UnfitFor(d *dirlog.Log, terms job.Terms, inputBytes uint64) Unfit {
+	need := memoryNeed{terms.Readers, terms.MemoryMiB(inputBytes, 1), terms.MemoryMiB(inputBytes, 0)}
+	return t.unfit.answer(need, time.Now(), func() (u Unfit, machines int) {
+		_, u.Outdated = t.outdated(d)
+		d.Inspect(func(state *directory.State) {
+			machines = len(state.Machines())
+			if p := t.heard.Load(); p != nil && need.mostMiB > spec.LeastMemory>>20 {
+				p.findSmall(&u, state, need.readers, need.leastMiB, need.mostMiB, time.Now())
+			}
+		})
+		return u, machines
+	})
 }
 
 // findSmall goes by each owner's machines that are in good standing and may have beaten in the last day, if only under an earlier leader.
@@ -79,24 +90,37 @@ func (p *presence) findSmall(u *Unfit, state *directory.State, readers job.Reade
 	}
 }
 
-// CoresFor returns how many calls of a job's module each owner could make at once, on its machines that are online.
-func (t *Tracker) CoresFor(d *dirlog.Log, terms job.Terms) (byOwner []float64) {
+// A callNeed is the bytes that a module's calls share, and those that each takes.
+type callNeed struct {
+	readers       job.Readers
+	data, perCall int64
+}
+
+// CoresFor returns, in ascending order, how many calls of a job's module each owner could make at once, on its machines that are online.
+// The caller must not change the list.
+func (t *Tracker) CoresFor(d *dirlog.Log, terms job.Terms) []float64 {
 	p := t.heard.Load()
 	if p == nil || terms.Function.IsBuiltIn() {
 		return nil
 	}
-	now, data := p.tickAt(time.Now()), int64(terms.Function.Data.Bytes)
-	perCall := terms.Function.ModuleMemory() - data
-	d.Inspect(func(state *directory.State) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		byOwner = make([]float64, len(state.Accounts(directory.Owner))+1)
-		p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
-		for i, machine := range state.Machines() {
-			if m := &p.machines[i+1]; m.heard.within(policy.LostAfter, now) && state.MayRead(terms.Readers, machine.Enrollment) {
-				byOwner[state.OwnerOf(machine.Enrollment)] += float64(max(0, min(int64(max(1, m.cores)), (int64(m.memoryMiB)<<20-data)/perCall)))
-			}
-		}
+	data := int64(terms.Function.Data.Bytes)
+	need := callNeed{terms.Readers, data, terms.Function.ModuleMemory() - data}
+	return t.cores.answer(need, time.Now(), func() (byOwner []float64, machines int) {
+		d.Inspect(func(state *directory.State) { byOwner, machines = p.countCalls(state, need), len(state.Machines()) })
+		slices.Sort(byOwner)
+		return byOwner, machines
 	})
+}
+
+func (p *presence) countCalls(state *directory.State, need callNeed) []float64 {
+	now, byOwner := p.tickAt(time.Now()), make([]float64, len(state.Accounts(directory.Owner))+1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
+	for i, machine := range state.Machines() {
+		if m := &p.machines[i+1]; m.heard.within(policy.LostAfter, now) && state.MayRead(need.readers, machine.Enrollment) {
+			byOwner[state.OwnerOf(machine.Enrollment)] += float64(max(0, min(int64(max(1, m.cores)), (int64(m.memoryMiB)<<20-need.data)/need.perCall)))
+		}
+	}
 	return byOwner
 }

@@ -20,6 +20,8 @@ type Tracker struct {
 	heard     atomic.Pointer[presence]
 	census    atomic.Pointer[Census]
 	tagged    atomic.Pointer[map[job.Tags]Census]
+	unfit     sharedPasses[memoryNeed, Unfit]
+	cores     sharedPasses[callNeed, []float64]
 }
 
 // New returns a Tracker that has heard nothing.

@@ -39,7 +39,10 @@ func (t Terms) BusyCores(byOwner []float64, limit uint32) int {
 	}
 	// Each owner who would pass that share is held to it, the largest first. The others do the rest.
 	rest := 1.0
-	for _, own := range slices.Backward(slices.Sorted(slices.Values(byOwner))) {
+	if !slices.IsSorted(byOwner) {
+		byOwner = slices.Sorted(slices.Values(byOwner))
+	}
+	for _, own := range slices.Backward(byOwner) {
 		if own*rest <= share*cores*(1+1e-9) {
 			break
 		}
