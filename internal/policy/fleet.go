@@ -25,6 +25,8 @@ type fleet struct {
 	jobs int
 
 	machines []machine
+	// mayHold is set for every machine that holds a task, so that the watch need not load the others, which in a large fleet are most.
+	mayHold []bool
 	// enrolled lists, by enrollment, the machines that have come to this shard.
 	enrolled [][]ident.Machine
 	// left is set, by enrollment, from when a placer sees one of its machines go until any is heard of.
@@ -61,7 +63,7 @@ func (f *fleet) noteDelay(delay Moment) {
 }
 
 func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
-	f.machines = roster.Grow(f.machines, id)
+	f.machines, f.mayHold = roster.Grow(f.machines, id), roster.Grow(f.mayHold, id)
 	m := &f.machines[id]
 	if int(e) < len(f.left) {
 		f.left[e] = false

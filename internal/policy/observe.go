@@ -175,7 +175,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 				return false
 			})
 		}
-		h := p.hold(m, r, held.Task)
+		h := p.hold(a.Machine, r, held.Task)
 		work = max(work, r.workInHand(m, idle))
 		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(idle, work), firstRelayAt
 		if h.won = grants[i].From() == kernel.Won; held.Task.IsCombine() { // It takes the next core.
