@@ -26,13 +26,18 @@ class Verdict:
     words: str
 
 
+def try_command(program: str, model: Path, params: Json, texts: Sequence[str], folder: Path) -> list[str]:
+    """Writes the files that the command reads."""
+    documents, parameters = folder / "texts.jsonl", folder / "params.json"
+    documents.write_text("".join(json.dumps({"id": f"text{i}", "text": text}) + "\n" for i, text in enumerate(texts)))
+    parameters.write_text(json.dumps(params))
+    return [program, "try", str(documents), "--model", str(model), "--params", str(parameters), "--format", "jsonl"]
+
+
 def run_model(program: str, model: Path, params: Json, texts: Sequence[str]) -> list[Json]:
     """Returns the rows that capline try gives."""
     with TemporaryDirectory() as folder:
-        documents, parameters = Path(folder, "texts.jsonl"), Path(folder, "params.json")
-        documents.write_text("".join(json.dumps({"id": f"text{i}", "text": text}) + "\n" for i, text in enumerate(texts)))
-        parameters.write_text(json.dumps(params | {"token_checksum": True}))
-        command = [program, "try", str(documents), "--model", str(model), "--params", str(parameters), "--format", "jsonl"]
+        command = try_command(program, model, params | {"token_checksum": True}, texts, Path(folder))
         done = subprocess.run(command, capture_output=True, check=False)
     if done.returncode:
         raise Refusal(f"the converted model does not run: {done.stderr.decode(errors='replace').strip()}")
