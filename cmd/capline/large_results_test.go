@@ -85,6 +85,35 @@ func TestLargeResultsGoThroughAMergeARerunARestoreAnAuditAndADeletion(t *testing
 	}
 }
 
+func TestEmbeddingsThatAMergePutsInDoubtAreMendedAfterARestore(t *testing.T) {
+	t.Parallel()
+	e, folder, module := newEstate(t), folderOf(t, numbered(0, 40)), fileOf(t, "f.wasm", string(embedder.Module(1536, 200_000)))
+	want, twins := e.ok("try", folder, "--function", module), e.addWorkers("twin", 2)
+	first := e.ok("submit", folder, "--function", module, "--cap", "100%", "--no-combine", "--merge-margin", "1")
+	e.awaitJob(first, func(s jobStatus) bool { return s.Accepted > 0 })
+	backup := e.backup()
+	early, news := e.rowsSince(first, client.Start)
+	e.awaitJob(first, archived)
+	e.ok("owners", "merge", twins[0].name, twins[1].name)
+	doubted := e.exits(7, "in doubt", "results", first).stdout
+
+	e.restoreAndWait(backup)
+	if e.exits(7, "in doubt", "results", first).stdout != doubted || strings.Count(doubted, "unchecked") != 40 {
+		t.Error("the restore changed the rows, or some are not in doubt")
+	}
+	if rest := e.run("results", first, "--since", string(news.Cursor)).stdout; len(early)+strings.Count(rest, "unchecked") != 40 {
+		t.Errorf("a cursor from before the restore gives %d rows after %d", strings.Count(rest, "unchecked"), len(early))
+	}
+	e.addWorkers("late", 2)
+	second := e.ok("rerun", first, "--failed", "--wait")
+	if e.ok("results", second) != want || e.ok("finish", first, folder) != want || e.ok("results", first) != want {
+		t.Error("the rerun or finish gave other rows than a local run")
+	}
+	e.checkSinceGivesAll(second)
+	e.ok("audit", first)
+	e.ok("audit", second)
+}
+
 func TestSinceGivesEachRowOnceAsItComes(t *testing.T) {
 	t.Parallel()
 	p, module := newCluster(t), fileOf(t, "f.wasm", string(functiontest.Reactor(t, functiontest.Alone)))

@@ -57,16 +57,13 @@ func AppendJSON(line, compact []byte) []byte {
 	var escaped bytes.Buffer
 	json.HTMLEscape(&escaped, compact)
 	data := escaped.Bytes()
-	for len(data) > 0 {
-		r, size := utf8.DecodeRune(data)
+	copied := 0
+	for at, r := range string(data) {
 		if r >= unicode.MaxASCII && Steers(r) {
-			line = fmt.Appendf(line, `\u%04x`, r)
-		} else {
-			line = append(line, data[:size]...)
+			line, copied = fmt.Appendf(append(line, data[copied:at]...), `\u%04x`, r), at+utf8.RuneLen(r)
 		}
-		data = data[size:]
 	}
-	return line
+	return append(line, data[copied:]...)
 }
 
 // Is reports whether a stream is a person's terminal.

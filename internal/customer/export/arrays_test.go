@@ -11,7 +11,7 @@ import (
 func TestAStringInAnArrayIsGuardedAndAVectorIsNeverChanged(t *testing.T) {
 	row := results.Label{ID: "a", Label: "ok", State: results.Accepted, Fields: []function.Field{
 		{Name: "tags", Value: []byte("[\"x;=cmd()\",\"\u009b\"]")},
-		{Name: "embedding", Value: []byte("[-1,-2e-08]"), Vector: []float32{-1, -2e-8}},
+		{Name: "embedding", Vector: []float32{-1, -2e-8}},
 	}}
 	source := Source{Fields: []string{"tags", "embedding"}, Each: func(_ *Report, write func(results.Label) error) error { return write(row) }}
 	for format, want := range map[Format]string{

@@ -130,22 +130,24 @@ func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) 
 	}
 	r.Summary.Counts = map[string]uint64{}
 	buffer := bufio.NewWriterSize(w, writeBytes)
-	cells := Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}
-	write, err := columns.start(buffer, chosen, &cells)
+	printer := rowPrinter{columns, chosen, Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}}
+	header, err := printer.header()
 	if err != nil {
 		return err
 	}
-	if flags.SummaryOnly {
-		write = func(results.Label) error { return nil }
-	}
-	err = source.Each(r, func(label results.Label) error {
-		r.count(label)
-		return write(label)
+	_, _ = buffer.Write(header) // An error recurs.
+	guarded, err := printer.writeRows(buffer, func(write func(results.Label) error) error {
+		return source.Each(r, func(label results.Label) error {
+			if r.count(label); flags.SummaryOnly {
+				return nil
+			}
+			return write(label)
+		})
 	})
 	if err != nil {
 		return err
 	}
-	r.Guarded = cells.guarded
+	r.Guarded = printer.sheet.guarded + guarded
 	return buffer.Flush()
 }
 

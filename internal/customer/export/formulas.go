@@ -3,6 +3,7 @@ package export
 import (
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"capline/internal/base/terminal"
 	"capline/internal/proto/api"
@@ -68,27 +69,24 @@ const (
 	listMarks = `[\s,;|\[\](){}]`
 )
 
-var (
-	// Apostrophes are skipped, so that adding one never makes two different cells equal.
-	formulaStart = regexp.MustCompile(`^['" ]*[-=+@＝＋－＠]`)
-	onlyNumbers  = regexp.MustCompile(`(?i)^ *` + numberPattern + `(` + listMarks + `+` + numberPattern + `)*` + listMarks + `*$`)
-)
+var onlyNumbers = regexp.MustCompile(`(?i)^ *` + numberPattern + `(` + listMarks + `+` + numberPattern + `)*` + listMarks + `*$`)
+
+// startsFormula skips apostrophes, so that adding one never makes two different cells equal.
+func startsFormula(text string) bool {
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeft(text, `'" `))
+	return strings.ContainsRune("-=+@＝＋－＠", first)
+}
 
 // spreadsheetText puts an apostrophe before each part of a cell that a spreadsheet could run as a formula, unless it is only numbers.
 func spreadsheetText(cell string) string {
-	if !strings.ContainsAny(cell, "-=+@＝＋－＠") {
-		return cell
-	}
 	var safe strings.Builder
 	copied := 0
-	for start := range len(cell) {
-		if start > 0 && strings.IndexByte(separators+lineBreaks, cell[start-1]) < 0 {
-			continue
-		}
-		if formulaStart.MatchString(cell[start:]) && !onlyNumbers.MatchString(partAt(cell, start)) {
+	for start, length := 0, 0; length >= 0; start += length + 1 {
+		if startsFormula(cell[start:]) && !onlyNumbers.MatchString(partAt(cell, start)) {
 			safe.WriteString(cell[copied:start] + "'")
 			copied = start
 		}
+		length = strings.IndexAny(cell[start:], separators+lineBreaks)
 	}
 	return safe.String() + cell[copied:]
 }

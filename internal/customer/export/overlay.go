@@ -27,7 +27,7 @@ const (
 // and JSON Lines, whose names stay the same for every input.
 func (f Options) layoutOf(source Source, chosen Format) (rowLayout, error) {
 	l := rowLayout{idName: "id", fields: source.Fields}
-	if (chosen == DAT || chosen == TSV) && f.IDHeading == "" {
+	if f.takesInputsHeading(chosen) {
 		names := strings.Split(source.IDColumn, jobdir.IDColumnSeparator)
 		for _, name := range names {
 			if !intake.IsSameName(cmp.Or(name, l.idName), cmp.Or(names[0], l.idName)) {
@@ -49,6 +49,16 @@ func (f Options) layoutOf(source Source, chosen Format) (rowLayout, error) {
 		}
 	}
 	return l, nil
+}
+
+func (f Options) takesInputsHeading(chosen Format) bool {
+	return (chosen == DAT || chosen == TSV) && f.IDHeading == ""
+}
+
+// needsOrigin spares a read of a few new rows a file that grows with the whole job.
+func (f Options) needsOrigin() bool {
+	chosen, err := f.FormatFor(false)
+	return err != nil || f.takesInputsHeading(chosen) || f.Wants(WithFamily)
 }
 
 // Wants reports whether a further column was asked for.
@@ -88,8 +98,10 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 			return source, err
 		}
 		fields := program.Fields()
-		if origins[i], err = local.LoadOrigin(flags.Wants(WithFamily)); err != nil {
-			return source, err
+		if flags.needsOrigin() {
+			if origins[i], err = local.LoadOrigin(flags.Wants(WithFamily)); err != nil {
+				return source, err
+			}
 		}
 		switch {
 		case i > 0 && !slices.Equal(fields, source.Fields):

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"bufio"
 	"io"
 	"strings"
 	"testing"
@@ -27,10 +26,8 @@ func TestARowThatWouldNotReadBackIsRefusedByItsID(t *testing.T) {
 		{JSONLines, "a", "K\xf6ln", true},
 	} {
 		l := rowLayout{idName: "id", extras: []extra{{WithFamily, func(results.Label) string { return test.family }}}}
-		write, err := l.start(bufio.NewWriter(io.Discard), test.f, &Sheet{})
-		if err == nil {
-			err = write(results.Label{ID: test.id, Label: "x"})
-		}
+		printer := rowPrinter{rowLayout: l, format: test.f}
+		_, err := printer.writeRows(io.Discard, func(write func(results.Label) error) error { return write(results.Label{ID: test.id, Label: "x"}) })
 		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "the row of document") {
 			t.Errorf("%+v gave %v", test, err)
 		}

@@ -2,6 +2,7 @@ package jobdir
 
 import (
 	"iter"
+	"slices"
 
 	"capline/internal/base/codec"
 	"capline/internal/customer/intake"
@@ -41,10 +42,15 @@ func nextIDs(dst []string, r *codec.Reader) []string {
 
 // eachIDs shows visit what appendIDs wrote for each group that has been sealed, under the cluster's numbers and in their order.
 func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
+	return j.eachIDsNear(everyGroup, visit)
+}
+
+// eachIDsNear is eachIDs for the parts that have a wanted group.
+func (j *Job) eachIDsNear(wants groupFilter, visit func(number uint32, encoded []byte) error) error {
 	if j.record.DiscardIDs {
 		return api.Errorf(api.Invalid, "the job was sealed without its documents' IDs: read its results by group")
 	}
-	for p, err := range j.Input().parts() {
+	for p, err := range j.Input().partsWith(wants) {
 		if err != nil {
 			return err
 		}
@@ -110,8 +116,12 @@ func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
 		}
 		found[number] = nil
 	}
-	missing := len(found)
-	err := j.eachIDs(func(number uint32, encoded []byte) error {
+	missing, sorted := len(found), slices.Sorted(slices.Values(groups))
+	wants := func(first, count uint32) bool {
+		at, _ := slices.BinarySearch(sorted, first)
+		return at < len(sorted) && sorted[at]-first < count
+	}
+	err := j.eachIDsNear(wants, func(number uint32, encoded []byte) error {
 		if _, wanted := found[number]; wanted {
 			found[number], missing = readIDs(nil, encoded), missing-1
 		}

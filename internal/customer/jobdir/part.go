@@ -96,7 +96,15 @@ func (j *Job) LoadPart(number int) (*Part, error) {
 }
 
 // parts yields the parts that have been sealed. Only a job whose upload is unfinished may lack some.
-func (j *Job) parts() iter.Seq2[*Part, error] {
+func (j *Job) parts() iter.Seq2[*Part, error] { return j.partsWith(everyGroup) }
+
+// A groupFilter reports whether any of so many groups, from the first on, is wanted.
+type groupFilter func(first, groups uint32) bool
+
+func everyGroup(_, _ uint32) bool { return true }
+
+// partsWith is parts, but need not read those that have no wanted group.
+func (j *Job) partsWith(wants groupFilter) iter.Seq2[*Part, error] {
 	return func(yield func(*Part, error) bool) {
 		o, err := j.Outline()
 		if err != nil {
@@ -104,6 +112,10 @@ func (j *Job) parts() iter.Seq2[*Part, error] {
 			return
 		}
 		for number, first := 0, uint32(0); first < j.record.Terms.Groups; number++ {
+			if number < len(o.Packs) && !wants(first, o.Packs[number].Groups) {
+				first += o.Packs[number].Groups
+				continue
+			}
 			p, err := j.LoadPart(number)
 			switch {
 			case err != nil:

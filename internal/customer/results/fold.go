@@ -30,7 +30,7 @@ func foldOfRecords(program function.Program) *fold[function.Record] {
 	return &fold[function.Record]{sum: program.SumUp, size: func(r function.Record) int {
 		size := valueBytes + len(r.Label)
 		for _, field := range r.Fields {
-			size += valueBytes + len(field.Value)
+			size += valueBytes + field.Size()
 		}
 		return size
 	}}

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"capline/internal/base/codec"
+	"capline/internal/base/inorder"
 	"capline/internal/base/sleep"
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// slabBytes is about how many bytes of records are fetched at a time, by callsAtOnce calls.
-	slabBytes, callsAtOnce = 24 << 20, 12
-	// openingBytes bounds the records that are being opened. Their rows take several times as much.
+	// A slab has about slabBytes of records, which up to callsAtOnce calls fetch. fetchingBytes bounds the slabs that are under way.
+	slabBytes, callsAtOnce, fetchingBytes = 4 * api.PageBytes, 12, 32 << 20
+	// openingBytes bounds the records that are being opened. Their rows take as much again.
 	openingBytes = 16 << 20
 	// mendTries is how often records that do not match their digests are asked for again, at mendWait's distance.
 	mendTries, mendWait = 5, time.Second
@@ -126,37 +126,35 @@ func (p *readPlan) add(result *SealedResult) {
 	}
 }
 
-// cut divides results into stretches with about so many bytes, and yields each with its own count.
-func cut(results []SealedResult, most int) iter.Seq2[[]SealedResult, int] {
-	return func(yield func([]SealedResult, int) bool) {
-		for len(results) > 0 {
-			end, size := 0, 0
-			for ; end < len(results) && size < most; end++ {
-				size += len(results[end].Sealed) + recordsLength(&results[end])
+// A pageSource yields pages of results until its context ends.
+type pageSource func(context.Context) iter.Seq2[[]SealedResult, error]
+
+// inStretches cuts pages into stretches of about so many bytes, and works on as many side by side as room has bytes for.
+func inStretches[T any](ctx context.Context, pages pageSource, bytes, room int, work func(context.Context, []SealedResult) (T, error)) iter.Seq2[T, error] {
+	return inorder.Run(ctx, room, func(ctx context.Context, add func(int, inorder.Work[T]) error) error {
+		for rest, err := range pages(ctx) {
+			for len(rest) > 0 && err == nil {
+				end, size := 0, 0
+				for ; end < len(rest) && size < bytes; end++ {
+					size += len(rest[end].Sealed) + recordsLength(&rest[end])
+				}
+				stretch := slices.Clone(rest[:end]) // The page must not keep each stretch's records in memory.
+				rest, err = rest[end:], add(size, func(ctx context.Context) (T, error) { return work(ctx, stretch) })
 			}
-			if !yield(slices.Clone(results[:end]), size) { // The whole must not keep each stretch's records in memory.
-				return
+			if err != nil {
+				return err
 			}
-			results = results[end:]
 		}
-	}
+		return nil
+	})
 }
 
-// withRecords yields the pages' results in slabs, whose records it fetches while the caller works on the one before.
-func (rd *Reader) withRecords(ctx context.Context, id ident.Job, pages iter.Seq2[[]SealedResult, error]) iter.Seq2[[]SealedResult, error] {
-	return ahead(ctx, func(ctx context.Context, yield func([]SealedResult, error) bool) {
-		for page, err := range pages {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for slab := range cut(page, slabBytes) {
-				if err := rd.FetchRecords(ctx, id, slab); !yield(slab, err) || err != nil {
-					return
-				}
-			}
-		}
-	})
+// withRecords yields the pages' results in slabs, whose records it fetches side by side, and ahead of the caller.
+func (rd *Reader) withRecords(ctx context.Context, id ident.Job, pages pageSource) iter.Seq2[[]SealedResult, error] {
+	return inStretches(ctx, pages, slabBytes, fetchingBytes,
+		func(ctx context.Context, slab []SealedResult) ([]SealedResult, error) {
+			return slab, rd.FetchRecords(ctx, id, slab)
+		})
 }
 
 // largeGroupPages is groupPages for large results. It fetches them in the order in which they were accepted,
@@ -165,7 +163,10 @@ func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint3
 	return func(yield func([]SealedResult, error) bool) {
 		ordered, err := j.InInputOrder(func(put func(uint32, []byte) error) error {
 			var stub, entry []byte
-			for result, err := range flatten(ctx, rd.withRecords(ctx, j.ID(), rd.settledPages(ctx, j, new(api.Position)))) {
+			settled := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
+				return rd.settledPages(ctx, j, new(api.Position))
+			}
+			for result, err := range flatten(ctx, rd.withRecords(ctx, j.ID(), settled)) {
 				if err == nil {
 					stub = result.Append(stub[:0])
 					entry = append(codec.AppendBytes(entry[:0], stub), result.Records...)
@@ -202,48 +203,9 @@ func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint3
 }
 
 // openLarge opens pages side by side and yields them in order, so that no core waits for the slowest at the end of each.
-func openLarge(ctx context.Context, j *jobdir.Job, pages func(context.Context) iter.Seq2[[]SealedResult, error], program function.Program) iter.Seq2[[]Result, error] {
-	type opening struct {
-		results func() []Result
-		weight  int64
-		err     error
-	}
-	return func(yield func([]Result, error) bool) {
-		feeding, stop := context.WithCancel(ctx)
-		room, queue := semaphore.NewWeighted(openingBytes), make(chan opening, openingBytes/reorderedPage)
-		feed := func() error {
-			for slab, err := range pages(feeding) {
-				if err != nil {
-					return err
-				}
-				for page, size := range cut(slab, reorderedPage) {
-					next := opening{results: sync.OnceValue(func() []Result { return openAll(j, page, program) }), weight: int64(min(size, openingBytes))}
-					if err := room.Acquire(feeding, next.weight); err != nil {
-						return err
-					}
-					go next.results()
-					queue <- next
-				}
-			}
-			return nil
-		}
-		go func() {
-			defer close(queue)
-			queue <- opening{results: func() []Result { return nil }, err: feed()}
-		}()
-		defer func() {
-			stop()
-			for next := range queue {
-				next.results()
-			}
-		}()
-		for next := range queue {
-			if !yield(next.results(), next.err) {
-				return
-			}
-			room.Release(next.weight)
-		}
-	}
+func openLarge(ctx context.Context, j *jobdir.Job, pages pageSource, program function.Program) iter.Seq2[[]Result, error] {
+	return inStretches(ctx, pages, reorderedPage, openingBytes,
+		func(_ context.Context, page []SealedResult) ([]Result, error) { return openAll(j, page, program), nil })
 }
 
 // onAllCores runs work on shares of some items, of which each has at least so many.

@@ -108,7 +108,7 @@ func (r *rowOrder) keep(g *waitingGroup) (err error) {
 // longBytes is the memory of some fields, or zero if that is little more than any row takes.
 func longBytes(fields []function.Field) (size int) {
 	for _, field := range fields {
-		size += len(field.Value) + 4*len(field.Vector)
+		size += field.Size()
 	}
 	if size <= spec.MaxLabelBytes {
 		return 0
@@ -172,7 +172,7 @@ func (f *fieldFile) read(at span) ([]function.Field, error) {
 		for k := range vector {
 			vector[k] = math.Float32frombits(codec.Uint[uint32](&r))
 		}
-		fields[i] = function.VectorField(name, vector)
+		fields[i] = function.Field{Name: name, Vector: vector}
 	}
 	return fields, r.Done()
 }

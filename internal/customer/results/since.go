@@ -117,7 +117,9 @@ func (rd *Reader) showRows(ctx context.Context, j *jobdir.Job, batch []SealedRes
 	if err != nil {
 		return err
 	}
-	own, whole := makerOf(j), func(yield func([]SealedResult, error) bool) { yield(batch, nil) }
+	own, whole := makerOf(j), func(context.Context) iter.Seq2[[]SealedResult, error] {
+		return func(yield func([]SealedResult, error) bool) { yield(batch, nil) }
+	}
 	slabs := func(ctx context.Context) iter.Seq2[[]SealedResult, error] { return rd.withRecords(ctx, j.ID(), whole) }
 	for result, err := range flatten(ctx, openLarge(ctx, j, slabs, program)) {
 		if err != nil {

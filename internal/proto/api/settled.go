@@ -73,8 +73,8 @@ type SegmentBytes struct{ Bytes []byte }
 // MarshalBinary spares them the cost of JSON.
 func (s SegmentBytes) MarshalBinary() ([]byte, error) { return s.Bytes, nil }
 
-// UnmarshalBinary reads what MarshalBinary wrote.
+// UnmarshalBinary keeps data, which [ReplyKey.Open] makes for each reply.
 func (s *SegmentBytes) UnmarshalBinary(data []byte) error {
-	s.Bytes = append([]byte(nil), data...)
+	s.Bytes = data
 	return nil
 }

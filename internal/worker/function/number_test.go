@@ -15,12 +15,12 @@ func TestNumbersArePrintedAsStrconvDoes(t *testing.T) {
 	t.Parallel()
 	var got, want []byte
 	check := func(x float32) {
-		got, want = threeDigits().appendNumber(got[:0], x), strconv.AppendFloat(want[:0], float64(x), 'g', -1, 32)
+		got, want = appendNumbers(got[:0], []float32{x}), strconv.AppendFloat(want[:0], float64(x), 'g', -1, 32)
 		if !bytes.Equal(got, want) {
 			t.Fatalf("%s is printed as %s", want, got)
 		}
 	}
-	for bits := math.Float32bits(leastQuick); bits <= math.Float32bits(pastQuick); bits += uint32(*numberStep) {
+	for bits := math.Float32bits(1.0 / (1 << -leastQuick)); bits <= math.Float32bits(1<<pastQuick); bits += uint32(*numberStep) {
 		check(math.Float32frombits(bits))
 	}
 	for i := range uint32(1 << 18) { // These have few bits, or few decimals.
@@ -34,15 +34,17 @@ func BenchmarkPrintingAnEmbedding(b *testing.B) {
 	for i := range numbers {
 		numbers[i] = float32(dice.NormFloat64() / math.Sqrt(384))
 	}
-	for name, appendNumber := range map[string]func([]byte, float32) []byte{
-		"strconv": func(text []byte, x float32) []byte { return strconv.AppendFloat(text, float64(x), 'g', -1, 32) },
-		"own":     threeDigits().appendNumber,
-	} {
-		b.Run(name, func(b *testing.B) {
-			var text []byte
-			for i := 0; b.Loop(); i++ {
-				text = appendNumber(text[:0], numbers[i%(1<<18)])
+	var text []byte
+	b.Run("strconv", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			for _, x := range numbers[i%600*384:][:384] {
+				text = strconv.AppendFloat(text[:0], float64(x), 'g', -1, 32)
 			}
-		})
-	}
+		}
+	})
+	b.Run("own", func(b *testing.B) {
+		for i := 0; b.Loop(); i++ {
+			text = appendNumbers(text[:0], numbers[i%600*384:][:384])
+		}
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 )
@@ -23,19 +25,34 @@ type Record struct {
 
 // A Field is one named value of a record: a JSON string, number, boolean, array or null.
 type Field struct {
-	Name  string
+	Name string
+	// Value is the field as JSON, unless it has a Vector.
 	Value json.RawMessage
-	// Vector has the numbers of a field that the module declares as one, unless that is null. Value is then their array.
+	// Vector has the numbers of a field that the module declares as one, unless that is null.
 	Vector []float32
+}
+
+// Size is the bytes of memory that the value takes.
+func (f Field) Size() int { return len(f.Value) + numberBytes*len(f.Vector) }
+
+// AppendJSON appends the value. It gives each number of a vector the fewest digits that read back as the same float32.
+func (f Field) AppendJSON(text []byte) []byte {
+	if f.Vector == nil {
+		return append(text, f.Value...)
+	}
+	return append(appendNumbers(append(text, '['), f.Vector), ']')
 }
 
 // Text returns the value as a table shows it: a string without its quotes, and nothing for null.
 func (f Field) Text() string {
-	var text string
-	if bytes.HasPrefix(f.Value, []byte("[")) || json.Unmarshal(f.Value, &text) != nil {
-		return string(f.Value)
+	switch {
+	case bytes.HasPrefix(f.Value, []byte(`"`)):
+		text, _ := jsontext.AppendUnquote(nil, f.Value) // Half a surrogate pair becomes U+FFFD.
+		return string(text)
+	case f.Vector == nil && string(f.Value) == "null":
+		return ""
 	}
-	return text
+	return string(f.AppendJSON(nil))
 }
 
 // Labels splits a result of Run into one label for each document, which is empty if the document failed.

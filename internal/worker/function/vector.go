@@ -64,7 +64,7 @@ func (d description) read(stored string) (Record, error) {
 		if numbers = numbers[count*numberBytes:]; vector == nil {
 			return Record{}, errBadResult
 		}
-		record.Fields[i] = VectorField(field.Name, vector)
+		record.Fields[i] = Field{Name: field.Name, Vector: vector}
 	}
 	return record, err
 }
@@ -80,30 +80,14 @@ func readVector(raw string) []float32 {
 		return nil
 	}
 	vector := make([]float32, len(raw)/numberBytes)
-	for i := range vector {
-		bits := binary.LittleEndian.Uint32([]byte(raw[i*numberBytes:][:numberBytes]))
+	for i := 0; i < len(vector) && len(raw) >= numberBytes; i, raw = i+1, raw[numberBytes:] {
+		bits := uint32(raw[0]) | uint32(raw[1])<<8 | uint32(raw[2])<<16 | uint32(raw[3])<<24
 		if bits&exponent == exponent {
 			return nil
 		}
 		vector[i] = math.Float32frombits(bits)
 	}
 	return vector
-}
-
-// VectorField returns the field that has these numbers.
-func VectorField(name string, vector []float32) Field { return Field{name, vectorJSON(vector), vector} }
-
-// vectorJSON gives each number the fewest digits that read back as the same float32.
-func vectorJSON(vector []float32) json.RawMessage {
-	const usualWidth = len("-0.012345678,")
-	text, digits := append(make([]byte, 0, (2+len(vector))*usualWidth), '['), threeDigits()
-	for i, number := range vector {
-		if i > 0 {
-			text = append(text, ',')
-		}
-		text = digits.appendNumber(text, number)
-	}
-	return append(text, ']')
 }
 
 // printed returns a field's value as a module prints it.

@@ -1,6 +1,7 @@
 package function
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -23,7 +24,7 @@ func TestAVectorIsStoredAsItsBytesAndShownAsNumbers(t *testing.T) {
 		t.Errorf("summarize would be given %s", got)
 	}
 	for value, want := range map[string]string{`null`: "null", `""`: "[]"} {
-		if got := must(tagger.read(must(tagger.store(`["ok",1,` + value + `]`)))).Fields[1].Value; string(got) != want {
+		if got := must(tagger.read(must(tagger.store(`["ok",1,` + value + `]`)))).Fields[1].AppendJSON(nil); string(got) != want {
 			t.Errorf("%s is shown as %s", value, got)
 		}
 	}
@@ -38,6 +39,17 @@ func TestABadVectorIsRefused(t *testing.T) {
 	for _, stored := range []string{"[\"ok\",1,2]\n1234", "[\"ok\",1,-1]\n", "[\"ok\",1,\"x\"]\n", "[\"ok\",1,1]\n\x00\x00\xc0\x7f"} {
 		if _, err := tagger.read(stored); err == nil {
 			t.Errorf("%q was read", stored)
+		}
+	}
+}
+
+func TestAStringsTextIsWhatEncodingJSONReads(t *testing.T) {
+	parts := []string{``, `a`, `é`, `\n`, `\"`, `\\`, `\/`, `\u0041`, `\ud83d`, `\ude00`}
+	for n := range 10_000 {
+		var want string
+		value := []byte(`"` + parts[n%10] + parts[n/10%10] + parts[n/100%10] + parts[n/1000] + `"`)
+		if err := json.Unmarshal(value, &want); err != nil || (Field{Value: value}).Text() != want {
+			t.Fatalf("%s is shown as %q, and not %q: %v", value, Field{Value: value}.Text(), want, err)
 		}
 	}
 }
