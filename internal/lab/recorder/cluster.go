@@ -177,7 +177,7 @@ func (s *server) start() {
 		}
 		started <- err
 		err = c.Wait()
-		if left := s.removed.Load() && (err == nil || s.moved.Load()); !left && !s.told.Load() {
+		if left := s.removed.Load() && (err == nil || s.moved.Load() && saidItMoved(c.ProcessState, log.Name())); !left && !s.told.Load() {
 			say("UNEXPECTED EXIT of %s: %v", s.name(), err)
 			bad("no server exits unasked", fmt.Sprint(s.name(), " exited: ", err))
 		}
@@ -185,6 +185,14 @@ func (s *server) start() {
 		close(done)
 	}()
 	must(<-started)
+}
+
+// saidItMoved reports whether a ledger ended by itself, and with that reason as its last words.
+func saidItMoved(ended *os.ProcessState, logPath string) bool {
+	log, err := os.ReadFile(logPath)
+	must(err)
+	text := strings.TrimSpace(string(log))
+	return ended.ExitCode() == 1 && strings.Contains(text[strings.LastIndex(text, "\n")+1:], "number has moved to another host")
 }
 
 func (s *server) signal(sig syscall.Signal) {
@@ -219,9 +227,18 @@ func each(list []*server, do func(*server)) {
 	}
 }
 
+// copyDir links a ledger's copies of blobs, which are large and never change. A disk that was never copied comes back empty.
 func copyDir(from, to string) {
 	os.RemoveAll(to)
-	_ = exec.Command("cp", "-a", from, to).Run() // A disk that was never copied comes back empty.
+	entries, _ := os.ReadDir(from)
+	for _, entry := range entries {
+		how := "-a"
+		if entry.Name() == "copies" {
+			how = "-al"
+		}
+		must(os.MkdirAll(to, 0o700))
+		_ = exec.Command("cp", how, filepath.Join(from, entry.Name()), to).Run()
+	}
 }
 
 func found(ledgers, placers int) (operatorToken string) {

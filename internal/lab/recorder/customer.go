@@ -38,6 +38,8 @@ type run struct {
 	id        string
 	docs      documents
 	bookmarks bookmarks
+	// restsUntil is when a bulk run may next be looked at.
+	restsUntil atomic.Int64
 	// closed is set once the customer has done with these documents.
 	opened, live, closed, deleting, deleted atomic.Bool
 }
@@ -55,6 +57,8 @@ type documents struct {
 	seed         uint64
 	groups, size int
 	delay        time.Duration
+	// bulk ones are too many to give up on a whim, or to read often.
+	bulk bool
 }
 
 func (x documents) doc(g, d int) []byte {
@@ -260,6 +264,9 @@ func (r *run) audit() {
 }
 
 func (r *run) look() {
+	if r.docs.bulk && !r.takeTurn() {
+		return
+	}
 	switch x := dice.IntN(24); {
 	case x < 4:
 		r.read()
@@ -300,7 +307,7 @@ func (r *run) follow(uploading *atomic.Bool) (s client.JobStatus) {
 	r.live.Store(true)
 	defer r.live.Store(false)
 	moved, mark, quit := time.Now(), "", time.Now().Add(time.Hour)
-	if dice.IntN(map[bool]int{true: 7, false: 3}[r.job.Input() == r.job]) == 0 {
+	if !r.docs.bulk && dice.IntN(map[bool]int{true: 7, false: 3}[r.job.Input() == r.job]) == 0 {
 		quit = time.Now().Add(upTo(pick([]time.Duration{1, time.Second, 6 * time.Second})))
 	}
 	for resubmitted := false; ; nap(0.05, 0.8) {

@@ -35,6 +35,7 @@ var (
 	scale       = flag.Float64("scale", 1, "multiplies the size of a job")
 	caps        = flag.Int("caps", 6, "1 to 6: fewer leaves only the tightest caps")
 	largeShare  = flag.Float64("large", 0.4, "the share of jobs with large results")
+	bulk        = flag.Float64("bulk", 0, "also carry this share of the drill large-results, with faults until that is done")
 	moduleShare = flag.Float64("modules", 0.25, "the share of jobs with a module and data")
 	zoned       = flag.Bool("zones", false, "put the servers in three zones")
 	liars       = flag.Bool("liars", true, "have owners in league lie")
@@ -63,6 +64,9 @@ func main() {
 
 	var busy sync.WaitGroup
 	startLoad(&busy)
+	if *bulk > 0 {
+		carryBulk()
+	}
 	for _, kind := range planFaults() {
 		nap(0, 2**gap)
 		fault(kind)

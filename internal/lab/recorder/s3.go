@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/md5"
 	"encoding/xml"
 	"fmt"
@@ -27,10 +28,12 @@ type S3 struct {
 	contents
 	// removed has the time of the last request to delete each key.
 	removed map[string]int64
-	// late has the keys whose last write was carried out after its sender had had an error, or had gone.
-	late  map[string]bool
-	parts map[string]map[int][]byte
-	fault [20]atomic.Pointer[Fault]
+	// late has, if a key's last write was carried out after its sender had had an error or had gone, when that was sent.
+	late map[string]int64
+	// listed has the time of the last listing of each prefix.
+	listed map[string]int64
+	parts  map[string]map[int][]byte
+	fault  [20]atomic.Pointer[Fault]
 }
 
 // contents are a bucket's blobs, with their tags and the times of their writes.
@@ -48,7 +51,7 @@ type Fault struct {
 }
 
 func newS3(base, n int) *S3 {
-	s := &S3{contents: contents{map[string][]byte{}, map[string]string{}, map[string]int64{}}, removed: map[string]int64{}, late: map[string]bool{}, parts: map[string]map[int][]byte{}}
+	s := &S3{contents: contents{map[string][]byte{}, map[string]string{}, map[string]int64{}}, removed: map[string]int64{}, late: map[string]int64{}, listed: map[string]int64{}, parts: map[string]map[int][]byte{}}
 	for i := range n {
 		l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", base+i))
 		must(err)
@@ -79,13 +82,21 @@ func (s *S3) keys(sub string) (out []string) {
 	return
 }
 
-// written describes the last write of each key that keys gives.
+// written describes the last write of each key that keys gives. It is late only if it had been given up,
+// and was on its way during the last look into a folder of sub's own.
 func (s *S3) written(sub string) M {
 	keys, writes := s.keys(sub), M{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, key := range keys {
-		writes[key] = M{"at": s.at[key], "late": s.late[key]}
+		var looked int64
+		for prefix, at := range s.listed {
+			if strings.HasPrefix(key, prefix) && strings.Contains(prefix, sub) {
+				looked = max(looked, at)
+			}
+		}
+		sent, givenUp := s.late[key]
+		writes[key] = M{"at": s.at[key], "sent": sent, "looked": looked, "late": givenUp && sent <= looked && looked <= s.at[key]}
 	}
 	return writes
 }
@@ -161,7 +172,11 @@ func (s sink) Write(b []byte) (int, error) { return len(b), nil }
 
 func (s sink) WriteHeader(int) {}
 
+// sentKey is where a request's context has the time at which it came.
+type sentKey struct{}
+
 func (s *S3) serve(who int, w http.ResponseWriter, r *http.Request) {
+	r = r.WithContext(context.WithValue(r.Context(), sentKey{}, now()))
 	body, err := readBody(r)
 	if err != nil {
 		s3err(w, 400, "IncompleteBody")
@@ -228,6 +243,13 @@ func (s *S3) apply(w http.ResponseWriter, r *http.Request, key string, body []by
 	_, _ = w.Write(out)
 }
 
+func (s *S3) write(r *http.Request, key string, body []byte, tag string) {
+	s.objs[key], s.tags[key], s.at[key] = body, tag, now()
+	if delete(s.late, key); r.Context().Err() != nil {
+		s.late[key] = r.Context().Value(sentKey{}).(int64)
+	}
+}
+
 func (s *S3) do(h http.Header, r *http.Request, key string, body []byte) (int, []byte, string) {
 	q := r.URL.Query()
 	tag := fmt.Sprintf(`"%x"`, md5.Sum(body))
@@ -252,6 +274,7 @@ func (s *S3) do(h http.Header, r *http.Request, key string, body []byte) (int, [
 		if q.Has("versions") { // A bucket that keeps none lists each blob as its one version.
 			root, item, more = "ListVersionsResult", "Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>"
 		}
+		s.listed[q.Get("prefix")] = now()
 		var ks []string
 		for k := range s.objs {
 			if strings.HasPrefix(k, q.Get("prefix")) {
@@ -291,7 +314,7 @@ func (s *S3) do(h http.Header, r *http.Request, key string, body []byte) (int, [
 			all = append(all, p[i]...)
 		}
 		delete(s.parts, q.Get("uploadId"))
-		s.objs[key], s.tags[key], s.at[key] = all, fmt.Sprintf(`"%x"`, md5.Sum(all)), now()
+		s.write(r, key, all, fmt.Sprintf(`"%x"`, md5.Sum(all)))
 		return 200, fmt.Appendf(nil, "<CompleteMultipartUploadResult><Bucket>bkt</Bucket><Key>%s</Key><ETag>%s</ETag></CompleteMultipartUploadResult>", key, s.tags[key]), ""
 	case r.Method == "PUT":
 		if r.Header.Get("If-None-Match") != "" && exists {
@@ -304,8 +327,7 @@ func (s *S3) do(h http.Header, r *http.Request, key string, body []byte) (int, [
 				return 412, nil, "PreconditionFailed"
 			}
 		}
-		s.objs[key], s.tags[key], s.at[key] = body, tag, now()
-		s.late[key] = r.Context().Err() != nil
+		s.write(r, key, body, tag)
 		h.Set("ETag", tag)
 		return 200, nil, ""
 	case r.Method == "DELETE":

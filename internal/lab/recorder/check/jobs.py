@@ -174,9 +174,9 @@ def check_deletions(h: History) -> None:
     for e in h.of["status"] + h.of["read"]:
         h.check("a deleted job is gone", e["t0"] < h.deleted.get(e["j"], NEVER), e)
     for e in filter(succeeded, h.of["delete"]):
-        # No wait rules out a write that the store carries out late. It must have gone by the end.
-        late = {key for key, write in e["left"].items() if write["late"] and write["at"] >= h.delete_asked.get(e["j"], NEVER)}
-        left = [(key, write["at"]) for key, write in e["left"].items() if goes_with(key, e["j"]) and key not in late and not undone(h, key, e["t"])]
+        # No wait rules out a write that was sent before the deletion's last look, given up, and carried out after it. It must have gone by the end.
+        late = {key for key, write in e["left"].items() if write["late"] and write["looked"] >= h.delete_asked.get(e["j"], NEVER)}
+        left = [(key, write) for key, write in e["left"].items() if goes_with(key, e["j"]) and key not in late and not undone(h, key, e["t"])]
         h.check("nothing is left of a deleted job", not left, e, left)
     for e in h.of["end"]:
         for key in e["blobs"]:
