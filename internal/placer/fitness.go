@@ -78,10 +78,10 @@ func (w *worstDelay) note(delay time.Duration) {
 	}
 }
 
-func (w *worstDelay) fade() { w.nanos.Add(-w.nanos.Load() / fadeTicks) }
+// fade is given a tick's length as it should be, so a placer that is behind forgets more slowly.
+func (w *worstDelay) fade(tick time.Duration) { w.nanos.Add(-w.nanos.Load() / int64(fadesIn/tick)) }
 
-// fadeTicks is about two seconds' worth.
-const fadeTicks = 200
+const fadesIn = 2 * time.Second
 
 // A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.
 type watchedSupply struct {
