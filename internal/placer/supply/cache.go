@@ -18,6 +18,8 @@ const (
 	idleMapping, idleCopy = idleJob / 2, 5 * idleJob
 	// A pack that was read within inDemand makes way for no other: the two would only displace each other.
 	inDemand = int64(2 * time.Second / tendEvery)
+	// A cache that holds no more than this keeps its packs whole, since a retry's record would cost a request to the store.
+	spareParts, mostSpare = 32, 96 << 20
 	// maxHeld keeps well under Linux's default of 65,530 mappings a process. A mapping holds no file open.
 	maxHeld = 30_000
 )
@@ -127,7 +129,7 @@ func (s *Supply) tend() {
 		s.data.dropUnused()
 		now := s.cache.tendings.Add(1)
 		for _, f := range s.cache.shelves() {
-			freed, empty, err := f.thin()
+			freed, empty, err := f.thin(s.folder == nil && s.cache.bytes.Load() < min(s.cache.limit/spareParts, mostSpare))
 			if s.cache.bytes.Add(-int64(freed)); empty || err != nil || now-f.usedAt.Load() > idlePack {
 				s.cache.drop(f)
 			}

@@ -187,11 +187,11 @@ func (f *shelf) recount() {
 
 // thin keeps only the entries that have readers to come, once half have none. A pack's last cards stay in the window
 // several times as long as its average one, so whole packs would take several times the memory.
-func (f *shelf) thin() (freed int, empty bool, err error) {
+func (f *shelf) thin(keepWhole bool) (freed int, empty bool, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer faultsAreDamage(debug.SetPanicOnFault(true), &err)
-	if f.data == nil || 2*f.spent < f.Groups {
+	if f.data == nil || keepWhole || 2*f.spent < f.Groups {
 		return 0, f.data == nil && len(f.rest) == 0, nil
 	}
 	rest, kept := make(map[uint32][]byte, f.Groups-f.spent), 0

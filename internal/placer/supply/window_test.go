@@ -100,6 +100,18 @@ func TestAPackThatIsDealtSlowlyIsReadOnce(t *testing.T) {
 	})
 }
 
+func TestACacheWithLittleInItServesRetriesWithoutTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, false, 0)
+		j := f.storeJob(1, 40, 100, 2000)
+		dealWindow(j, 16, func(group uint32) { f.deliver(j, group) })
+		time.Sleep(10 * time.Second)
+		if f.deliver(j, 0, j.Groups-1); f.Stats().RangedReads != 0 {
+			t.Errorf("retries were read from the store: %+v", f.Stats())
+		}
+	})
+}
+
 func TestPacksAreReadAheadOfTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, false, 0)
@@ -136,7 +148,7 @@ func TestAPackThatWasNotThereToReadAheadIsLoadedWhenItsGroupsAreDealt(t *testing
 
 func TestAStragglerIsReadByRangeAndAWaveOfThemLoadsThePackAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, false, 0)
+		f := newFixture(t, false, 64<<20) // of which the pack is too much to keep whole
 		j := f.storeJob(1, 80, 50<<10, pack.TargetBytes)
 		dealWindow(j, 100, func(group uint32) { f.deliver(j, group) })
 		time.Sleep(2 * tendEvery)
