@@ -26,12 +26,12 @@ func (n *counters) countOffer(verdict *wire.Verdict) {
 	}
 }
 
-// collector reads the placer's state at each scrape, so that the hot path pays only for its counters.
-type collector struct{ placer *placer }
+// exporter reads the placer's state at each scrape, so that the hot path pays only for its counters.
+type exporter struct{ placer *placer }
 
-func (c collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+func (c exporter) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
 
-func (c collector) Collect(out chan<- prometheus.Metric) {
+func (c exporter) Collect(out chan<- prometheus.Metric) {
 	emit := func(kind prometheus.ValueType, name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("capline_placer_"+name, help, nil, nil), kind, value)
 	}
