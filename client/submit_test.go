@@ -448,7 +448,7 @@ func TestADamagedFolderIsNamed(t *testing.T) {
 		want  Code
 	}{
 		{func(r *jobdir.Record) { r.Secret = api.NewSecret() }, Damaged},
-		{func(r *jobdir.Record) { r.Version = jobdir.RecordVersion + 1 }, Invalid},
+		{func(r *jobdir.Record) { r.Version = jobdir.ReadersVersion + 1 }, Invalid},
 	} {
 		c.spoil(j.folder().Record())
 		if err := j.folder().Save(j.folder().Course()); err != nil {

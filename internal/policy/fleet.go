@@ -39,9 +39,6 @@ type fleet struct {
 	lag Moment
 	// expectedUntil is the latest of any holding's.
 	expectedUntil Moment
-	// mostUnheard is the answer of areMostUnheard until heardUntil.
-	mostUnheard bool
-	heardUntil  Moment
 	// unsureAt is when the directory last could not have told of an outage: it was silent, or its leader was new.
 	unsureAt Moment
 
@@ -135,17 +132,20 @@ func (f *fleet) isUnheard(e ident.Enrollment) bool {
 
 // areMostUnheard reports whether it would be an outage if those who are unheard were unreachable, as they are when they reach only the directory.
 // Whoever waits for that to end must call the roll.
-func (f *fleet) areMostUnheard() bool {
-	if f.now >= f.heardUntil {
+func (f *fleet) areMostUnheard() bool { return f.areMostUnheardOf(&f.pool) }
+
+// areMostUnheardOf is for a job, which calls the roll only of its own pool.
+func (f *fleet) areMostUnheardOf(among *pool) bool {
+	if f.now >= among.heardUntil {
 		heard := 0
-		for _, e := range f.reachable {
+		for _, e := range among.reachable {
 			if !f.isUnheard(e) {
 				heard++
 			}
 		}
-		f.mostUnheard, f.heardUntil = heard < len(f.reachable) && 2*heard <= len(f.known), f.now+f.passEvery()
+		among.mostUnheard, among.heardUntil = heard < len(among.reachable) && 2*heard <= len(among.known), f.now+f.passEvery()
 	}
-	return f.mostUnheard
+	return among.mostUnheard
 }
 
 // isReady reports whether, for all that the shard knows, a machine would take up a task of a job now.

@@ -34,7 +34,12 @@ type census struct {
 
 // A pool has in known the owners who were seen in the last day and are not revoked. Of those, reachable are there now, and suspended may not be.
 // All are in order.
-type pool struct{ known, reachable, suspended []ident.Enrollment }
+type pool struct {
+	known, reachable, suspended []ident.Enrollment
+	// mostUnheard is the answer of areMostUnheard until heardUntil.
+	mostUnheard bool
+	heardUntil  Moment
+}
 
 // pool has the owners with the job's tags, and is shared by all jobs that require those. The few whom it excludes are in it, and have no room.
 func (j *liveJob) pool() *pool {
@@ -46,7 +51,7 @@ func (j *liveJob) pool() *pool {
 		holders := func(owners []ident.Enrollment) []ident.Enrollment {
 			return slices.DeleteFunc(slices.Clone(owners), func(e ident.Enrollment) bool { return !c.kernel.HasTags(e, tags) })
 		}
-		c.tagged[tags] = &pool{holders(c.known), holders(c.reachable), holders(c.suspended)}
+		c.tagged[tags] = &pool{known: holders(c.known), reachable: holders(c.reachable), suspended: holders(c.suspended)}
 	}
 	return c.tagged[tags]
 }

@@ -97,17 +97,19 @@ func TestTheTasksOfAnOwnerWhoLosesItsTagGoToOthers(t *testing.T) {
 	f.finish(j, 20*time.Minute)
 }
 
-func TestAnOutageOfMostOwnersWithTheTagDoesNotMoveTheLimit(t *testing.T) {
+func TestTheLimitRisesAfterAnHourUnlessMostOwnersWithTheTagAreAway(t *testing.T) {
 	t.Parallel()
-	f, asked := newFleet(t, 1), terms(400, 40)
-	f.enroll(300, 1)
-	ms := f.enroll(140, 1)
-	f.step, asked.Readers.Require = time.Second, "nda"
-	f.tag(ms, "nda")
-	cutOff(ms[:90])
-	f.setPresence(ms[:90], roster.Seen)
-	j := f.submit(asked)
-	if f.runFor(75 * time.Minute); j.Limit() != asked.FirstLimit() || j.Ended() {
-		t.Errorf("the job is %+v", f.status(j))
+	for away, rises := range map[int]bool{45: true, 90: false} {
+		f, asked := newFleet(t, 1), terms(400, 40)
+		f.enroll(300, 1)
+		ms := f.enroll(away+50, 1)
+		f.step, asked.Readers.Require = time.Second, "nda"
+		f.tag(ms, "nda")
+		cutOff(ms[:away])
+		f.setPresence(ms[:away], roster.Seen)
+		j := f.submit(asked)
+		if f.runFor(75 * time.Minute); (j.Limit() > asked.FirstLimit()) != rises {
+			t.Errorf("with %d away the job is %+v", away, f.status(j))
+		}
 	}
 }

@@ -60,7 +60,7 @@ func (s *stall) check(quiet bool) {
 	case f.hasOutage(), j.pool().hasOutage():
 		s.countMinute(false)
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
-	case f.areMostUnheard():
+	case f.areMostUnheardOf(j.pool()):
 		s.countMinute(false)
 	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
 		s.raiseLimit() // The hour is there for the margin, which this job has not got.

@@ -38,8 +38,8 @@ const (
 
 	recordFormat  = "capline-job"
 	RecordVersion = 3
-	// readersVersion is that of a job which says who may read it. Earlier releases refuse it, since they would pass over that.
-	readersVersion = 4
+	// ReadersVersion is that of a job which says who may read it. Earlier releases refuse it, since they would pass over that.
+	ReadersVersion = 4
 	// UncheckedVersion is the last whose record may have no checksum, and whose course does not say what the folder should hold.
 	UncheckedVersion = 2
 	// UnshuffledVersion is that of a folder whose groups have the same numbers in the input and at the cluster.
@@ -133,7 +133,7 @@ func newJob(root string, record Record, course Course, module []byte, data funct
 	secret := keys.NewJobSecret()
 	record.Format, record.Version = recordFormat, RecordVersion
 	if !record.Terms.Readers.IsZero() {
-		record.Version = readersVersion
+		record.Version = ReadersVersion
 	}
 	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
 	j := &Job{dir: filepath.Join(root, record.ID.String()), id: record.ID, record: record}
@@ -163,8 +163,8 @@ func OpenJob(dir string) (*Job, error) {
 	}
 	var stored storedJob
 	err = json.Unmarshal(data, &stored)
-	if stored.Format == recordFormat && (stored.Version > readersVersion || stored.Version < UnshuffledVersion) {
-		return nil, api.Errorf(api.Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, readersVersion)
+	if stored.Format == recordFormat && (stored.Version > ReadersVersion || stored.Version < UnshuffledVersion) {
+		return nil, api.Errorf(api.Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, ReadersVersion)
 	}
 	if err != nil || !stored.isSound(data) {
 		return nil, damagedFile(path)
