@@ -53,3 +53,24 @@ func TestMachinesDrawInBatchesUntilAJobsEnd(t *testing.T) {
 		t.Error("the end is a storm of requests, or never comes")
 	}
 }
+
+func TestResultsOfLongTasksShareRequestsBeforeMostHaveComeBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step, f.batches = 100*time.Millisecond, true
+	f.takes(10*time.Second, 70*time.Second)
+	f.vary(f.enroll(1000, 1), [2]int{4, 4}, [2]float64{0.5, 2})
+	for range 10 {
+		f.submit(terms(2000, 200))
+	}
+	f.runFor(90 * time.Second)
+	hurried := 0
+	for _, m := range f.machines {
+		if m.prompt {
+			hurried++
+		}
+	}
+	if hurried > len(f.machines)/4 {
+		t.Errorf("%d machines report each result at once, minutes before any job ends", hurried)
+	}
+}

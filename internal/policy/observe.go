@@ -188,13 +188,13 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 }
 
 // wantsPrompt reports whether a machine has so much work that a result would wait, and that could be until after its job's last group is due.
-// Until a job's times are known, that is so if it has only a few cards for each owner.
+// Until a job's times are known, or known to be long, that is so if it has only a few cards for each owner.
 func (p *Policy) wantsPrompt(m *machine) bool {
 	_, work := m.load()
 	return slices.ContainsFunc(m.held, func(h holding) bool {
 		if j := h.job; j.over || j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores) {
 			return false
-		} else if j.timed() {
+		} else if j.timed() || j.groupTime.Samples > 0 && j.long > exchange.ResultsWait {
 			return j.freshFor+j.longTask(j.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
 		}
 		return h.job.FreshLeft() <= leastBurst*len(h.job.pool().reachable) || h.job.ending()
