@@ -19,6 +19,8 @@ const (
 type canvass struct {
 	setting
 	called []ident.Enrollment
+	// once is set if one bid from each will do. A call that stands is answered again in every round.
+	once bool
 	// The owners from the place next on are called at nextAt.
 	next   int
 	nextAt Moment
@@ -37,14 +39,14 @@ func (c *canvass) review(lacksOwners, roll bool) {
 	if f.now < c.nextAt {
 		return
 	}
-	c.called, c.nextAt = nil, f.now+slack
+	c.called, c.nextAt, c.once = nil, f.now+slack, !roll && !lacksOwners && !j.starved && !wantsSigns
 	most, isFresh := canvassed, func(m *machine) bool { return m.bidUntil > 0 && f.now < m.bidUntil+rollTakes }
 	isPaced, left := func(m *machine) bool {
 		return m.saidPace > 0 || m.gone || m.bidUntil > 0 && f.now < m.bidUntil+exchange.StillEvery
 	}, len(j.pool().reachable)
 	if roll {
 		most = max(most, len(j.pool().reachable)/int(rollTakes/slack))
-	} else if !lacksOwners && !j.starved && !wantsSigns {
+	} else if c.once {
 		most, left = 4*canvassed, min(left, ownersPerSurvey)
 	}
 	for ; left > 0 && len(c.called) < most; left-- {
