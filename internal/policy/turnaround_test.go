@@ -29,3 +29,14 @@ func TestATurnaroundFollowsHowLongTheQuickestJobsTasksAreOut(t *testing.T) {
 		t.Errorf("a new job waits for rounds that suit a turnaround of %v", got)
 	}
 }
+
+func TestATurnaroundRunsAheadOfAJobsAgeWhileItsTasksAreStillOut(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(time.Minute, time.Minute)
+	f.enroll(300, 1)
+	f.submit(terms(1000, 100))
+	if f.runFor(2 * time.Second); f.p.Turnaround() < 5*time.Second {
+		t.Errorf("after 2 s with no result the turnaround is %v", f.p.Turnaround())
+	}
+}
