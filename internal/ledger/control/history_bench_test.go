@@ -1,0 +1,53 @@
+package control_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"capline/client"
+	"capline/internal/lab/clustertest"
+	"capline/internal/proto/layout"
+)
+
+// BenchmarkManyJobs times a scrape while 1,400 jobs are open, and their list once they have ended, before and after a merge.
+func BenchmarkManyJobs(b *testing.B) {
+	const jobs, owners = 1400, 300
+	s := newSite(b, clustertest.Binary(b))
+	var submitting errgroup.Group
+	submitting.SetLimit(100)
+	for range jobs {
+		submitting.Go(func() error {
+			job, input := s.seal(10, 1)
+			return errOf(s.customer.Submit(s.ctx, job, input, nil))
+		})
+	}
+	s.check(submitting.Wait())
+	b.Run("scrape", func(b *testing.B) {
+		for leader := clustertest.Leader(b, s.Cluster, layout.Directory); b.Loop(); {
+			response := must(http.Get("http://" + leader.MetricsAddr + "/metrics"))
+			must(io.Copy(io.Discard, response.Body))
+			s.check(response.Body.Close())
+		}
+	})
+	s.startFleet(owners, 0)
+	list := func() []client.JobStatus { return must(s.customer.Jobs(s.ctx)) }
+	for slices.ContainsFunc(list(), func(j client.JobStatus) bool { return !j.Archived }) {
+		time.Sleep(time.Second)
+	}
+	b.Run("list", func(b *testing.B) {
+		for b.Loop() {
+			list()
+		}
+	})
+	b.Run("merge-and-list", func(b *testing.B) {
+		for names := ownerNames(owners); b.Loop(); names = append(names[2:], names[:2]...) {
+			must(s.operator.Merge(s.ctx, names[:2]...))
+			list()
+		}
+	})
+}
