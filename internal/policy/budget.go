@@ -32,10 +32,11 @@ type budget struct {
 	// It is next weighed at countAt or, if hopeless, after this count of the owners.
 	countAt   Moment
 	weighedIn int
-	// So many of a sample had shown the memory sampledFor. The next is taken at sampleAt.
-	fit        int
-	sampledFor uint64
-	sampleAt   Moment
+	// fit is by a sample, for the job's memory and holdersSuffice as they were. The next is taken at sampleAt.
+	fit            int64
+	sampledFor     uint64
+	sampledHolders bool
+	sampleAt       Moment
 	// The limit, or the room that is kept back under it, last changed at limitAt.
 	limitAt Moment
 }
@@ -115,17 +116,30 @@ func (b *budget) outlook() job.Outlook {
 
 // surelyFit is about how many reachable owners are known to have what the job needs. It goes by a sample, and is zero if that has too few.
 func (b *budget) surelyFit() int64 {
-	const doubt = 8
-	there := int64(b.job.unexcluded(b.job.pool().reachable))
-	if b.job.fitsAny() {
-		return there
-	} else if there <= ownersPerSurvey {
+	const enough, doubt = 64, 16
+	j, there := b.job, b.job.unexcluded(b.job.pool().reachable)
+	switch {
+	case j.fitsAny() && (j.terms.Function.Data.IsZero() || there <= ownersPerSurvey):
+		return int64(there)
+	case there <= ownersPerSurvey:
 		return 0
+	case b.fleet.now < b.sampleAt && b.sampledFor == j.memoryMiB && b.sampledHolders == j.holdersSuffice:
+		return b.fit
 	}
-	if b.fleet.now >= b.sampleAt || b.sampledFor != b.job.memoryMiB {
-		b.fit, b.sampleAt, b.sampledFor = count(b.someReachable(ownersPerSurvey), b.isLargeEnough), b.fleet.now+2*slack, b.job.memoryMiB
+	looked, found := 0, 0
+	for e := range b.someReachable(max(ownersPerSurvey, there/8)) {
+		if looked++; b.isLargeEnough(e) && b.isUseful(e) {
+			found++
+		}
+		if found == enough {
+			break
+		}
 	}
-	return there * int64(max(0, b.fit-doubt)) / ownersPerSurvey
+	if b.fit = 0; found == enough {
+		b.fit = int64(there * (enough - doubt) / looked)
+	}
+	b.sampleAt, b.sampledFor, b.sampledHolders = b.fleet.now+slack*Moment(1+looked/ownersPerSurvey), j.memoryMiB, j.holdersSuffice
+	return b.fit
 }
 
 // weigh holds the job's needs against the fleet.

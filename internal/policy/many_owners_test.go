@@ -98,6 +98,18 @@ func TestAJobThatMostOwnersNeverReadHasCombinesAsLargeAsItsLimitAndSlowRounds(t 
 	}
 }
 
+func TestCombinesSuitTheFewOwnersWhoHaveAJobsData(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	fetched(f.enroll(9000, 1)[:150]...)
+	f.finish(f.submit(terms(2000, 2)), time.Hour) // Machines show what they have.
+	j := f.submit(withData(terms(500, 40)))
+	f.finish(j, time.Minute)
+	if counts := j.Counts(); counts.Combines > counts.CombinesAccepted*11/10 {
+		t.Errorf("of %d combines, only %d were not cut up", counts.Combines, counts.CombinesAccepted)
+	}
+}
+
 // BenchmarkSmallJobsThatWait times a shard's second, while jobs wait among half a million reachable owners of whom none asks.
 func BenchmarkSmallJobsThatWait(b *testing.B) {
 	const owners, jobs, seconds = 500_000, 10, 10
