@@ -40,3 +40,16 @@ func TestATurnaroundRunsAheadOfAJobsAgeWhileItsTasksAreStillOut(t *testing.T) {
 		t.Errorf("after 2 s with no result the turnaround is %v", f.p.Turnaround())
 	}
 }
+
+func TestAJobThatCannotStartShortensNoRound(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.takes(5*time.Second, 5*time.Second)
+	f.enroll(50, 1)
+	f.submit(terms(10_000, 5000))
+	f.submit(terms(1000, 1))
+	f.runFor(time.Minute)
+	if got := f.p.Turnaround(); got < 4*time.Second {
+		t.Errorf("tasks of 5 s have a turnaround of %v", got)
+	}
+}
