@@ -16,6 +16,7 @@ import (
 const (
 	// piecesPerWhole bounds how many pieces a restore has to read.
 	piecesPerWhole = 1000
+	wholePatience  = time.Second
 	registerRetry  = 250 * time.Millisecond
 )
 
@@ -39,21 +40,33 @@ func (k *Keeper) Run(ctx context.Context, d *dirlog.Log) {
 	k.persist(ctx, d, func() (err error) { own, err = k.Register.Begin(ctx, life); return err })
 	k.persist(ctx, d, func() error { return k.Register.NoteOutlived(ctx, acknowledged) })
 	pruning.Go(func() { k.keepCells(ctx, d, own) })
-	// Starting with a whole piece means that nothing rests on what an earlier leader, or an earlier release, saved.
-	for saved, pieces := uint64(0), 0; ctx.Err() == nil; pieces++ {
-		from := saved
-		if pieces%piecesPerWhole == 0 {
-			from = 0
-		}
-		if k.persist(ctx, d, func() (err error) { saved, err = saveFacts(ctx, d, own, from); return err }) && from == 0 {
-			whole := saved
-			pruning.Go(func() {
+	k.keepFacts(ctx, d, own)
+}
+
+// keepFacts starts with a whole piece, so that soon nothing rests on what an earlier leader, or an earlier release, saved.
+//
+// A large fleet's takes seconds, in which no job could open. So the pieces after a slow one go on from what was acknowledged before it,
+// as they would have with no election. A life's first piece has nothing before it, and is awaited.
+func (k *Keeper) keepFacts(ctx context.Context, d *dirlog.Log, own *register.Register) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	for ctx.Err() == nil {
+		writing, written := context.WithCancel(ctx)
+		beside.Go(func() {
+			var whole uint64
+			saved := k.persist(ctx, d, func() (err error) { whole, err = saveFacts(ctx, d, own, 0); return err })
+			if written(); saved {
 				if err := own.Prune(ctx, whole); err != nil && ctx.Err() == nil {
 					k.Logger.Warn("cannot remove old pieces of the register", "error", err)
 				}
-			})
+			}
+		})
+		for sleep.For(writing, wholePatience) && !d.Saving() {
 		}
-		for d.Await(ctx, func(v *dirlog.View) bool { return v.LastFact > saved }) != nil && sleep.For(ctx, rpc.RetryPause) {
+		for pieces := 1; ctx.Err() == nil && (pieces < piecesPerWhole || writing.Err() == nil); pieces++ {
+			for d.Await(ctx, func(v *dirlog.View) bool { return v.LastFact > v.Saved }) != nil && sleep.For(ctx, rpc.RetryPause) {
+			}
+			k.persist(ctx, d, func() error { _, err := saveFacts(ctx, d, own, d.View().Saved); return err })
 		}
 	}
 }
