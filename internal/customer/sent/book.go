@@ -129,6 +129,16 @@ func (b *Book) Earlier() (jobs []ident.Job) {
 	return jobs
 }
 
+// Borrow takes, until the book is next opened, the lists that the cluster has and the folder lacks from among some that are at hand.
+// One whose file has gone by the time that it is read is fetched after all.
+func (b *Book) Borrow(atHand func(ident.Job) (List, bool)) {
+	for _, upload := range b.index.Uploads {
+		if l, found := atHand(upload.Job); found && b.canFetch(upload) && !b.Has(upload.Job) {
+			b.lists[upload.Job] = l
+		}
+	}
+}
+
 // Ignore leaves out, until the book is next opened, the list of a job that was never offered to a cluster.
 func (b *Book) Ignore(job ident.Job) { delete(b.lists, job) }
 

@@ -96,6 +96,12 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	if k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.Dir())); err != nil {
 		return list, nil, err
 	}
+	// Jobs that wait together for a slow cluster would otherwise each download the others' lists.
+	k.book.Borrow(func(id ident.Job) (sent.List, bool) {
+		other, _ := k.beingOpened.Load(id)
+		list, found := other.(sent.List)
+		return list, found
+	})
 	// A copy of the folder that is older than the first offer does not remember it.
 	if k.book.IsGone(k.job.ID()) {
 		return list, nil, errors.Join(jobdir.ErrOfferedBefore, k.job.Settle())
