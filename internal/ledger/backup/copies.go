@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"capline/internal/base/safefile"
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/setup"
@@ -27,31 +29,46 @@ func (f folder) saveCopies(disks []setup.LedgerConfig) error {
 			paths[filepath.Base(path)] = path
 		}
 	}
+	saving := manyAtOnce()
 	for name, path := range paths {
-		err := f.copyNamed(name).save(func(w io.Writer) error {
-			file, err := os.Open(path)
-			if err != nil {
+		saving.Go(func() error {
+			return f.copyNamed(name).save(func(w io.Writer) error {
+				file, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				defer func() { _ = file.Close() }()
+				_, err = io.Copy(w, file)
 				return err
-			}
-			defer func() { _ = file.Close() }()
-			_, err = io.Copy(w, file)
-			return err
+			})
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return saving.Wait()
 }
 
+// manyAtOnce lets files share the disk's syncs. Large results leave thousands of copies, and the cluster is down meanwhile.
+func manyAtOnce() *errgroup.Group {
+	const files = 64
+	group := new(errgroup.Group)
+	group.SetLimit(files)
+	return group
+}
+
+// eachCopy visits them side by side.
 func (f folder) eachCopy(visit func(name string, content io.Reader) error) error {
 	files, err := os.ReadDir(f.dir)
+	if err != nil {
+		return err
+	}
+	visits := manyAtOnce()
 	for _, file := range files {
-		if name, isCopy := strings.CutPrefix(file.Name(), copyPrefix); isCopy && err == nil {
-			err = f.copyNamed(name).load(func(content io.Reader) error { return visit(name, content) })
+		if name, isCopy := strings.CutPrefix(file.Name(), copyPrefix); isCopy {
+			visits.Go(func() error {
+				return f.copyNamed(name).load(func(content io.Reader) error { return visit(name, content) })
+			})
 		}
 	}
-	return err
+	return visits.Wait()
 }
 
 func (f folder) checkCopies() error {
