@@ -95,12 +95,23 @@ func (l loss) untouched(keys []string) []string {
 
 // superseded reports whether the store has a newer archive of the same job, newer charges of the same upload, or a newer whole register.
 func (l loss) superseded(lost string) bool {
+	if under(lost, "archives/owners/") {
+		incarnation, _, _ := strings.Cut(path.Base(lost), "-")
+		return slices.ContainsFunc(l.laterRegisters(), func(key string) bool { return strings.Contains(key, incarnation) })
+	}
 	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
 		if under(key, "register/") {
 			return key[:len(key)-20] >= lost[:len(lost)-20] && strings.HasSuffix(key, "-"+strings.Repeat("0", 20))
 		}
 		isArchive := path.Dir(path.Dir(key)) == "p/archives" && !under(key, "archives/ended/")
 		return (isArchive || under(key, "archives/charges/")) && store.touched(key, l.at) && !slices.Contains(l.lost, key)
+	})
+}
+
+// laterRegisters are the whole pieces of the register that were first written after the loss.
+func (l loss) laterRegisters() []string {
+	return slices.DeleteFunc(store.keys("p/register/"), func(key string) bool {
+		return !strings.HasSuffix(key, "-"+strings.Repeat("0", 20)) || !store.touched(key, l.at) || slices.Contains(l.lost, key) || slices.Contains(l.undeleted, key)
 	})
 }
 
@@ -129,7 +140,7 @@ func awaitMending() {
 	for _, l := range everyLoss()[mended:] {
 		await(12*time.Minute, l.seemsMended) // Samples mostly find a loss in seconds. Only the read after ten minutes is sure to.
 		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted,
-			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys("")})
+			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "registers": l.laterRegisters()})
 		mended++
 	}
 }
