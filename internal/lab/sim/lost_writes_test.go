@@ -282,3 +282,34 @@ func TestASubmitWhoseListIsLostWithItsCopiesSaysSoAndCanBeRepeated(t *testing.T)
 		w.demand(err, "submitting again")
 	})
 }
+
+func TestARefusedSubmitLeavesTheSpareManifestThatAnotherCallMayOpenTheJobWith(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.demand(w.operator.SetQuota(w.ctx, client.QuotaRequest{Stored: new(int64(1))}), "setting a quota")
+		j, err := w.submit(w.ctx, w.customer)
+		isSpare := func(key string) bool { return strings.HasPrefix(key, "archives/manifests/"+j.ID().String()) }
+		if client.CodeOf(err) != client.Refused || !slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), isSpare) {
+			w.failf("the submit gives %v, or its spare has gone", err)
+		}
+	})
+}
+
+func TestARerunOpensThoughItsManifestIsLostWhileAnEarlierCallHasItAdmitted(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		first := w.finish(w.customer)
+		w.resultsOf(first)
+		before, mend := w.storeNow(), w.refuse(refusal{prefix: "register/"})
+		time.AfterFunc(3*time.Second, func() {
+			w.changeStore(func(blobs map[string][]byte) {
+				maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return before[key] == nil && strings.HasPrefix(key, "jobs/") })
+			})
+			w.loseWithAllCopies("archives/manifests/")
+		})
+		time.AfterFunc(30*time.Second, mend)
+		_, err := w.customer.Rerun(w.ctx, first, client.RerunOptions{Name: "again"})
+		w.demand(err, "running again")
+	})
+}

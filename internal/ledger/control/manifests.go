@@ -6,7 +6,6 @@ import (
 
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/dirlog"
-	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -54,13 +53,6 @@ func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash
 		m.giveRoom()
 	}
 	return m.Manifest, err
-}
-
-// discardSpareManifest is for a job that was refused, and so counts against no quota. A repeat of the call saves the spare again.
-func (c *caller) discardSpareManifest(ctx context.Context, request api.SubmitRequest) {
-	if id, bound, _ := c.bindingOf(request.Secret); bound == nil {
-		_ = c.Blobs.Delete(ctx, archive.SpareKey(id, request.Manifest)) // The sweep of uploads comes to it.
-	}
 }
 
 // readManifest returns bytes that the caller must check against the hash.

@@ -95,9 +95,11 @@ func (c *caller) submit(ctx context.Context, request api.SubmitRequest) (api.Job
 		}
 	default:
 		err = c.bind(ctx, id, request)
-		if refusal, sure := errors.AsType[*api.Error](rpc.Coded(err)); sure && refusal.Code != api.Unavailable {
-			c.discardSpareManifest(ctx, request)
-		}
+		c.directory.Inspect(func(state *directory.State) {
+			if api.CodeOf(rpc.Coded(err)) == api.Incomplete && state.Knows(id) { // Nothing can be added to it now.
+				err = api.Errorf(api.Unavailable, "an earlier call has had the job admitted, and it is about to open")
+			}
+		})
 	}
 	if err != nil {
 		return api.JobStatus{}, err

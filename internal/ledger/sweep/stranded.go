@@ -52,5 +52,5 @@ func (s *Sweeper) removeStranded(ctx context.Context, id ident.Job, ended []iden
 		return err
 	}
 	s.Logger.Info("removing an upload that a restore interrupted", "job", id)
-	return s.removeUpload(ctx, id)
+	return errors.Join(s.removeUpload(ctx, id), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id)))
 }
