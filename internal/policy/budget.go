@@ -104,7 +104,7 @@ func (b *budget) outlook() job.Outlook {
 		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
 		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough), Outage: f.hasOutage() || j.pool().hasOutage(),
 	}
-	o.Outage = o.Outage || o.Started && f.areMostUnheard()
+	o.Outage = o.Outage || o.Started && f.areMostUnheardOf(j.pool())
 	if o.Active = o.Known; len(j.pool().suspended) > 0 {
 		o.Active = b.headroomOf(j.pool().known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.mayBeLargeEnough(e) })
 	}

@@ -113,3 +113,19 @@ func TestTheLimitRisesAfterAnHourUnlessMostOwnersWithTheTagAreAway(t *testing.T)
 		}
 	}
 }
+
+func TestTheLimitRisesAtOnceIfTooFewOwnersKeepTheTag(t *testing.T) {
+	t.Parallel()
+	f, asked := newFleet(t, 1), terms(400, 40)
+	cutOff(f.enroll(300, 1)) // They work for other shards.
+	f.takes(2*time.Second, 2*time.Second)
+	ms := f.enroll(100, 1)
+	asked.Readers.Require = "nda"
+	f.tag(ms, "nda")
+	j := f.submit(asked)
+	f.runUntil(time.Minute, func() bool { return j.Counts().Grants > 0 })
+	f.tag(ms[:40], "")
+	if s := f.finish(j, 15*time.Minute); !s.Lifted {
+		t.Errorf("the job is %+v", s)
+	}
+}
