@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,16 +79,18 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 	}
 }
 
-// openOffered repeats the offer if the store has lost some of that.
+// openOffered repeats the offer if the store has lost some of that. It asks once more even if that fails,
+// since a job takes no offer once an earlier call, whose answer never came, has had it admitted.
 func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared, offer func() error) (api.JobStatus, error) {
+	var refusal error
 	for losses := 0; ; losses++ {
 		status, err := e.open(ctx, j, manifest, compared)
-		if api.CodeOf(err) != api.Incomplete || losses == upload.MostLosses {
+		if api.CodeOf(err) != api.Incomplete {
 			return status, err
+		} else if refusal != nil || losses == upload.MostLosses {
+			return status, cmp.Or(refusal, err)
 		}
-		if err := offer(); err != nil {
-			return status, err
-		}
+		refusal = offer()
 	}
 }
 
