@@ -217,10 +217,11 @@ func (l *link) borrow(ctx context.Context, dst []byte, job supply.Job, groups []
 	case err := <-ended:
 		return full, err
 	case <-ctx.Done():
-		if settled.Swap(true) {
-			<-ended
+		if !settled.Swap(true) {
+			return dst, ctx.Err()
 		}
-		return dst, ctx.Err()
+		err := <-ended
+		return full, err
 	}
 }
 
