@@ -74,3 +74,26 @@ func TestResultsOfLongTasksShareRequestsBeforeMostHaveComeBack(t *testing.T) {
 		t.Errorf("%d machines report each result at once, minutes before any job ends", hurried)
 	}
 }
+
+func TestASmallJobHurriesOnlyItsOwnResults(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step, f.batches = 100*time.Millisecond, true
+	f.takes(10*time.Second, 70*time.Second)
+	f.vary(f.enroll(500, 1), [2]int{8, 8}, [2]float64{0.5, 2})
+	large := f.submit(terms(100_000, 4000)).Order().ID
+	f.runFor(2 * time.Minute)
+	small, hurried := f.submit(terms(200, 20)).Order().ID, 0
+	f.runFor(5 * time.Second)
+	for _, m := range f.machines {
+		if m.advice.Hurries(large) {
+			t.Fatal("a machine is to report each result at once, for a job that has half an hour to go")
+		}
+		if m.advice.Hurries(small) {
+			hurried++
+		}
+	}
+	if hurried == 0 {
+		t.Error("no machine is to hurry for the small job")
+	}
+}

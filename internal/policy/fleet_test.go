@@ -124,6 +124,7 @@ type machine struct {
 	leftIdle bool
 	dealt    int
 	pace     exchange.Pace
+	advice   exchange.Advice
 }
 
 type task struct {
@@ -507,6 +508,7 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 		if !reply.Barred {
 			m.relisting, m.forgot = m.forgot || m.relisting && !reply.Again, false
 		}
+		m.advice = a.Advice
 		m.prompt, m.seq, m.restarted, m.pace = a.Prompt, reply.Seq, m.restarted && !reply.Again, a.Pace
 	}
 	if !a.OnlyBid {

@@ -69,8 +69,8 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 			p.touched = append(p.touched, kernel.Held{Job: c.job.Number(), Task: c.task})
 		}
 	}
-	m.prompt = p.wantsPrompt(m)
-	a.Prompt = m.prompt
+	a.Prompt, a.Unhurried = p.wantsPrompt(m)
+	m.prompt = a.Prompt
 	if len(reply.Grants) == 0 && len(a.Offers) > 0 {
 		a.Dry, a.Rest = wire.Resting, surveyEvery
 	}
@@ -189,14 +189,28 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 
 // wantsPrompt reports whether a machine has so much work that a result would wait, and that could be until after its job's last group is due.
 // Until a job's times are known, or known to be long, that is so if it has only a few cards for each owner.
-func (p *Policy) wantsPrompt(m *machine) bool {
+// Its results for jobs that are far from their end may still wait.
+func (p *Policy) wantsPrompt(m *machine) (prompt bool, unhurried exchange.JobSet) {
 	_, work := m.load()
-	return slices.ContainsFunc(m.held, func(h holding) bool {
-		if j := h.job; j.over || j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores) {
-			return false
-		} else if j.timed() || j.groupTime.Samples > 0 && j.long > exchange.ResultsWait {
-			return j.freshFor+j.longTask(j.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
+	var hurried exchange.JobSet
+	for i := range m.held {
+		j := m.held[i].job
+		if j.over || i > 0 && j == m.held[i-1].job {
+			continue
 		}
-		return h.job.FreshLeft() <= leastBurst*len(h.job.pool().reachable) || h.job.ending()
-	})
+		wants := false
+		switch {
+		case j.groupTime.Samples > 0 && work < surveyEvery*Moment(m.cores):
+		case j.timed() || j.groupTime.Samples > 0 && j.long > exchange.ResultsWait:
+			wants = j.freshFor+j.longTask(j.quickPace)-(p.fleet.now-j.drawnAt) <= exchange.ResultsWait
+		default:
+			wants = j.FreshLeft() <= leastBurst*len(j.pool().reachable) || j.ending()
+		}
+		if prompt = prompt || wants; wants || j.ending() {
+			hurried |= exchange.SetOf(j.order.ID)
+		} else {
+			unhurried |= exchange.SetOf(j.order.ID)
+		}
+	}
+	return prompt, unhurried &^ hurried
 }

@@ -34,7 +34,7 @@ func sampleRequest() *exchange.Request {
 }
 
 func sampleReply() *exchange.Reply {
-	return &exchange.Reply{Seq: 300, Proof: exchange.Proof{9}, Advice: exchange.Advice{Prompt: true, Pace: exchange.Pace{Time: 900, Tasks: 7}}, Parts: []exchange.Part{
+	return &exchange.Reply{Seq: 300, Proof: exchange.Proof{9}, Advice: exchange.Advice{Prompt: true, Unhurried: 1 << 31, Pace: exchange.Pace{Time: 900, Tasks: 7}}, Parts: []exchange.Part{
 		{Job: ident.Job{1}, Input: ident.Job{1}, Function: spec.Spec{Module: [32]byte{5}, Needs: spec.Tensors, MemoryMiB: 64, Seconds: 9, Format: spec.Current, ResultBytes: 300, SummaryBytes: 20}, Grants: []exchange.Grant{
 			{Task: ident.GroupTask(7), Key: [32]byte{1}},
 			{Task: ident.CombineTask(1), Key: [32]byte{2}, Inputs: []exchange.Input{{Group: 3, Key: [32]byte{3}, Sealed: []byte("result")}}},
