@@ -4,29 +4,30 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"capline/client"
 	"capline/internal/lab/clustertest"
+	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 )
 
 // BenchmarkManyJobs times a scrape while 1,400 jobs are open, and their list once they have ended, before and after a merge.
 func BenchmarkManyJobs(b *testing.B) {
-	const jobs, owners = 1400, 300
+	const jobs, customers, owners = 1400, 100, 300
 	s := newSite(b, clustertest.Binary(b))
-	var submitting errgroup.Group
-	submitting.SetLimit(100)
-	for range jobs {
-		submitting.Go(func() error {
-			job, input := s.seal(10, 1)
-			return errOf(s.customer.Submit(s.ctx, job, input, nil))
+	var submitting sync.WaitGroup
+	for _, invitation := range s.invite(api.Customer, ownerNames(customers)...) {
+		c, root := s.connect(invitation.Token.Encode()), b.TempDir()
+		submitting.Go(func() {
+			for range jobs / customers {
+				s.submitOne(c, root)
+			}
 		})
 	}
-	s.check(submitting.Wait())
+	submitting.Wait()
 	b.Run("scrape", func(b *testing.B) {
 		for leader := clustertest.Leader(b, s.Cluster, layout.Directory); b.Loop(); {
 			response := must(http.Get("http://" + leader.MetricsAddr + "/metrics"))
@@ -35,7 +36,7 @@ func BenchmarkManyJobs(b *testing.B) {
 		}
 	})
 	s.startFleet(owners, 0)
-	list := func() []client.JobStatus { return must(s.customer.Jobs(s.ctx)) }
+	list := func() []client.JobStatus { return must(s.operator.Jobs(s.ctx)) }
 	for slices.ContainsFunc(list(), func(j client.JobStatus) bool { return !j.Archived }) {
 		time.Sleep(time.Second)
 	}
