@@ -42,8 +42,17 @@ Measured with 100,000 archived jobs of 50 groups, each with its list and sketch:
 |---|---|---|---|---|---|
 | 1,476 B | 1,085 B | 29 ms | 1.0 s | 1.7 s | 258 B a job |
 
-Nothing was changed. Compression would quarter the file and leave the memory and the 17 s that a million jobs add to a restart, which are the costs that matter.
-What it needs is for old jobs' records to move to the store, a customer's at a time, leaving an ID and a place, about 50 bytes. The register's whole pieces would have to follow. At the 3,000 jobs that are designed for, the table is 3 MB.
+Jobs and lists are now stored as blocks of 512 rows, each compressed JSON, which all processors read (`BenchmarkALongHistory`, on a busy host):
+
+| 100,000 jobs | snapshot a job | written | read |
+|---|---|---|---|
+| one JSON text | 1,154 B | 0.9 s | 1.7 s |
+| blocks | 279 B | 1.1 s | 0.6 s |
+
+A binary form was not built: about 200 of those bytes are hashes and the sketch, and every new field would need its own code. The memory is unchanged.
+What that needs is for old jobs' records to move to the store, a customer's at a time, leaving an ID and a place, about 50 bytes. The register's whole pieces would have to follow. At the 3,000 jobs that are designed for, the table is 3 MB.
+
+With real servers and 1,400 jobs of one group, a scrape takes 30 ms while they are open. Once they have ended their list takes 51 ms, and a merge together with the list 75 ms (`BenchmarkManyJobs`).
 
 ## Still passes over everything
 - The scan of presence reads all owners twice a second. Its census takes 6 ms at half a million. `plan` shares one census among calls.

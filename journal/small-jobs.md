@@ -50,9 +50,22 @@ The shards divide the fleet by customer, so a burst takes turns on one share. A 
 Nobody is refused while other submits settle, so at first a steady stream kept a large job of another customer waiting, with no share kept: in a test, 50 later jobs passed it. The share is now kept during that wait too.
 
 ## Not done
-- **The drill's limits, 40 s and 60 ms, are missed.** With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.
+- **The drill's limits, 40 s and 60 ms, were missed,** and [the work went on](cost-of-a-small-job.md). With 1,000 jobs the ledgers took about 300 ms a job before and after. In the first half minute a third of that was the policy's surveys and lots.
   With jobs of ten groups, which leaves little but opening and archiving, they took 64 to 82 ms.
   At `eb73eb6` the whole drill had every job open by 18 s, in place of 50. It then missed its deadline of 300 s while dealing, as the host's load rose to 646. On a quiet host, one run at `968968b` had its last results ready at 48.9 s, for 242 ms a job.
   Five more runs were cut off by a limit of 170 s that we had set, since sealing and checking take two minutes.
 - **A small archive still goes up in parts,** which is five round trips more than one write. Its size is known once it is spooled, so the change is one line in `escrow.Put`. The scripts that test uploads in parts all use small archives, and would lose their subject.
-- **60 round trips remain.** Each of six calls reads a mark first, the register takes five, and the feed six. Fewer would take fewer calls: the list and the second ticket could ride with the submit.
+- **About 52 round trips remain,** by a trace of the store's requests. That is 1.1 s at 20 ms.
+
+  | step | trips | what they are |
+  |---|---|---|
+  | two tickets | 8 | a mark each, the claim, and a note before each ticket |
+  | the lists, and the job's own | 8 | a mark each, the key, the listing and the write |
+  | the manifest | 6 | leave, a slot, and the write |
+  | the submit, until the directory has the job | 8 | the manifest's size and bytes, the claim and the spare, the key, and the entry |
+  | the register | 5 | the piece, its cell, and the entry that says so |
+  | the feed, and the status | 8 | |
+  | the pack, and its record | 9 | |
+
+  Each write follows a check of the store's identity, and each step is what the next may rely on after a crash or a restore. Overlapping the list with the manifest, and sending the second ticket with the submit's answer, would save about seven.
+  Neither was built: a list without its manifest makes a restore count its documents as sent, and the gain is 0.14 s of a job that takes minutes.

@@ -16,6 +16,6 @@ Owners who come later count as overgrowth, as retries do. So do those of a job t
 **Cost.** `BenchmarkAttempts`, in turn on a very busy host: 1,909, 2,381 and 2,174 ns before, and 2,062, 2,324 and 2,208 after, which shows no difference at that noise.
 A survey of all owners now misses a map where it read an array. That was not timed, and those surveys should go anyway.
 
-**Left.** Snapshots and archives still store a byte for each owner's number, so that their format is unchanged. The drums keep a bit for each, which is reserved.
+**Left.** Snapshots and archives stored a byte for each owner's number until [later](cost-of-a-small-job.md). The drums keep a bit for each, which is reserved.
 
 **A wrong turn.** The first test weighed 48 MB for eight jobs after the fix. That was the shard's own tables by owner, which grow at the first call of a high number.

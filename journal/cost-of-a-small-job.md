@@ -1,0 +1,74 @@
+# What a small job costs the ledgers
+
+## The problem
+At `1ee4476b` a job of `two-thousand-jobs` cost the ledgers 242 ms on a quiet host, where the aim is 60. Several rules also passed over all owners for each job.
+
+Unless a figure says otherwise it is one run on a 32-core host with a load of 400 to 1,100. There, nearly every read of a table misses the cache, so shares of one profile say more than seconds do.
+
+## The bound
+Such a job has 655 groups and a cap of 2 to 5, so its limit is 1 or 2. A combine then has one group, and the job takes 2,620 grants, 655 lots and 1,500 to 2,000 turns.
+No machine can take more than two of its cards, so none of the savings of a large job apply, where a request carries eight cards of one job.
+
+| part of a job | ms |
+|---|---|
+| 60 ms over 2,620 grants leaves each, on three replicas together | 0.023 |
+| the kernel, in a drill of 200 jobs | 28 |
+| opening requests and sealing replies | 21 |
+| its calls, copies and archive, without the HTTP and the log beneath them | about 22 |
+| the policy, before | 68 |
+
+So 60 ms is out of reach on that host even with a policy that cost nothing. It would take fewer grants, and those are fixed by the cap and the merge margin.
+
+## The policy's lots
+The drill's model runs the real policy and kernel on one core. For the whole drill it spent 140 s in the policy and 27 in the kernel, and about 100 of the 140 on lots.
+These are for 700 jobs. The kernel's time is the yardstick for the host's load.
+
+| change, each on top of the last | policy, s | over the kernel's |
+|---|---|---|
+| none | 33.9 | 4.8 |
+| a count of entrants stands while it is ample; a list of all owners stands until the census or the limit changes; a task is reviewed once an entry | 27.9 | 4.1 |
+| a lot's calls are left alone while enough of them stand | 28.0 | 3.6 |
+| named owners are weighed only until enough have no drawback; a call that ends has its lot reviewed, so no survey reads every call. Other rules changed meanwhile too | 22.6 | 3.5 |
+
+**No bound was traded.** A grant takes at most one owner out of a count, so the count less the grants since is a lower bound. It is made again as soon as that is below what the lot needs, or after 3 s.
+To count only every so many grants was not built, since a list of the quickest has only a sixteenth to spare.
+
+**Locality was a wrong guess.** Two thousand jobs take turns card by card, so serving them in batches seemed sure to spare misses.
+Sorting the jobs once an entry, then also forming combines 64 at a time, and then serving jobs in order of age, gave 3.5, 3.8 and 3.6 times the kernel's time, against 3.6. Each was two lines, and none was kept.
+
+## Passes over all owners
+`go test ./internal/policy -bench SmallJobsThatWait` has ten jobs wait among half a million owners.
+
+| a job's cost to its shard, ms in each of its first ten seconds | before | after | the pass |
+|---|---|---|---|
+| 2,000 groups | 43 | 0.1 to 0.2 | whether the window is exhausted, which now stops once the answer is sure; and whether the fleet is busy, which takes a sample of 4,000 |
+| a cap of one | 18 | 0.1 | the bound that spares the pass went by half the cap, which is zero |
+| much memory, which no owner has shown | 51 | 26 | it stays, twice as the job opens |
+
+So 25 jobs that waited their turn took a shard's whole core. A job that needs memory or data now looks at owners by chance until 64 have shown those, and takes three quarters of the share that follows.
+That is used only where half of it would be twice enough. If an eighth of the fleet has fewer than 64, or the budget is tight, the job is weighed exactly. A tight job has about as many reads as the fleet has owners.
+The first sample asked only for memory. A job whose data few had then formed combines that nobody could afford: 73 of 171 were cut up.
+
+Three more were found by reading, since no drill of 20,000 owners shows them:
+
+| among half a million owners | was | is |
+|---|---|---|
+| a job's accounts, in its archive and in each snapshot | 500 KB, at a byte for each owner | about 4 bytes a reader. The form follows from the counts alone, since the replay of old logs compares snapshots |
+| the tally of its results | 4 MB | a sparse table |
+| the plan of a module | two passes over the machines, under the directory's lock | shared by like plans, for 5 µs a machine |
+
+## Fewer combines and entries in a large fleet
+- **Where three owners in four will never read the job, a combine is as large as the limit,** and not half of the usual room. A job of `among-many-owners` has 100 combines in place of 250, and 1,200 grants in place of 1,500.
+  Each group's chance of going to a given owner is bounded as before. More of the readers end at the limit, so a merge of three of them is likelier to pass the cap, which the margin never ruled out.
+- **A job with fewer cards than owners has rounds of 42 ms, not 5.** No machine need come back for more, so it waits for about a dozen rounds in all. A job that cannot start no longer shortens them either.
+
+With 200 jobs among 20,000 owners, the first with rounds of 21 ms and the changes to lots took a job from 177 ms to 142, and a ledger's entries from 2,179 to 1,461.
+
+## What is left
+The profile is flat. Beside the parts in the first table, these are the largest:
+
+| cost | ms a job | why it stays |
+|---|---|---|
+| creating and syncing eight files of copies | 7 to 10 | one file for many small copies would be a new format, from which `delete` must erase single ones |
+| a machine's first reply from each ledger, which agrees on a key | 4 to 11 | it is once in some minutes for each pair, and so is a cost of the fleet |
+| buffers: 25 MB are allocated for a job, a tenth of it by the archive's cipher | about 5, to collect | its segments of 1 MiB are part of the format |
