@@ -225,7 +225,7 @@ func (b *Bidder) Last() ident.Shard { return b.last }
 
 // Accompany returns the offer that should go with a letter to a shard, if any.
 func (k *Book) Accompany(b *Bidder, id ident.Shard, now Moment) Offer {
-	if at := k.table(id); k.keeps(at, b) {
+	if at := k.table(id); k.keeps(at, b, now) {
 		return k.offer(b, at, false, now)
 	}
 	return Offer{}
@@ -237,8 +237,8 @@ func (k *Book) Stand(b *Bidder, now Moment) {
 		return
 	}
 	at := k.table(b.last)
-	if !k.keeps(at, b) {
-		at = k.neediest(func(at *table) bool { return k.admits(at, b) })
+	if !k.keeps(at, b, now) {
+		at = k.neediest(func(at *table) bool { return k.admits(at, b, now) })
 	}
 	if at != nil {
 		b.Holder.Forward(k.offer(b, at, false, now))
@@ -251,22 +251,22 @@ func (k *Book) Stand(b *Bidder, now Moment) {
 
 // admits reports whether a bid may go to a shard without standing in line. One that has had to wait does not pass the line again,
 // so in an overload the same machines go without, run dry and fall silent, and the others' requests stay full.
-func (k *Book) admits(at *table, b *Bidder) bool {
+func (k *Book) admits(at *table, b *Bidder, now Moment) bool {
 	if k.held || b.fresh() == 0 || !b.freeFor(at) || b.place(at.id).resting || !k.wants(at) {
 		return false
 	}
-	return b.atWork && at.credit.overdraftLeft() || at.credit.left() && at.first() == nil
+	return b.atWork && at.credit.overdraftLeft(k.baseline.prompt(), now) || at.credit.left() && at.first() == nil
 }
 
 // keeps reports whether a machine that works for a shard should go on there. One that stays sends its results
 // to one place and shares a turn with them, so it costs the servers half as much. It moves when the shares of the fleet call for it.
-func (k *Book) keeps(at *table, b *Bidder) bool {
-	if at == nil || !k.admits(at, b) {
+func (k *Book) keeps(at *table, b *Bidder, now Moment) bool {
+	if at == nil || !k.admits(at, b, now) {
 		return false
 	}
 	seats, weight, least := 0.0, 0.0, at.load()
 	for _, other := range k.tables {
-		if other != nil && (other == at || other.asked < k.share(other) && other.credit.overdraftLeft() && !b.place(other.id).resting) {
+		if other != nil && (other == at || other.asked < k.share(other) && other.credit.overdraftLeft(k.baseline.prompt(), now) && !b.place(other.id).resting) {
 			seats, weight, least = seats+other.load()*other.weight(), weight+other.weight(), min(least, other.load())
 		}
 	}
@@ -285,8 +285,21 @@ func (k *Book) enter(b *Bidder) {
 	}
 }
 
+// employ keeps a machine at work after an offer for fresh cards, unless that is the last of its stint.
+func (k *Book) employ(b *Bidder, at *table, now Moment) {
+	b.atWork = true
+	if at.credit.left() || at.first() == nil && k.stints.late == 0 {
+		return
+	}
+	last := k.stints.count(now)
+	if last {
+		k.forfeit(b)
+	}
+}
+
 // forfeit ends a stint. The places that the machine has kept in other lines would give it the next one too.
 func (k *Book) forfeit(b *Bidder) {
+	b.atWork = false
 	for _, at := range k.tables {
 		if at != nil {
 			p := b.place(at.id)
@@ -306,12 +319,10 @@ func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 	}
 	b.out, b.outSince, b.place(at.id).occupied = at, now, true
 	if !noFresh {
-		b.atWork = at.credit.left() || at.first() == nil || k.stints.goesOn(now)
-		if !b.atWork {
-			k.forfeit(b)
-		}
+		k.employ(b, at, now)
 	}
-	at.credit.spent, at.asked, k.offers = at.credit.spent+o.tasks, at.asked+o.cards, k.offers+1
+	at.credit.spend(o.tasks, now)
+	at.asked, k.offers = at.asked+o.cards, k.offers+1
 	k.out = append(k.out, sent{b, now})
 	return o
 }
@@ -355,8 +366,9 @@ func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
 // Delivered gives back an offer's credit, now that the input of its tasks is in hand, and judges how promptly that came.
 func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 	took = now - o.since
-	prompt := k.baseline.prompt(took, k.offers <= len(k.tables))
-	o.at.credit.judge(o.tasks, took, prompt, k.stints.graceAfter(took <= prompt, now), now)
+	k.baseline.learn(took, k.offers <= len(k.tables))
+	k.stints.learn(took-k.baseline.prompt(), now)
+	o.at.credit.judge(o.tasks, took, k.baseline.prompt(), now)
 	k.Release(o)
 	return took
 }
@@ -364,7 +376,8 @@ func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 // Release gives back the credit of an offer that was dealt nothing, or whose machine has gone.
 func (k *Book) Release(o *Offer) {
 	if o.Made() {
-		o.at.credit.spent, o.at.asked, k.offers = o.at.credit.spent-o.tasks, o.at.asked-o.cards, k.offers-1
+		o.at.credit.spend(-o.tasks, o.since)
+		o.at.asked, k.offers = o.at.asked-o.cards, k.offers-1
 		*o = Offer{}
 	}
 }

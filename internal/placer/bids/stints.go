@@ -3,11 +3,11 @@ package bids
 import "time"
 
 const (
-	// grace is how much later than prompt the deliveries to machines at work may be.
-	grace = 2 * time.Second
-	// Of every dealsPerStint that pass the credit while others wait, one is its machine's last. A change of machines costs about four requests.
-	dealsPerStint = 32
-	// Stints shorten while no delivery is prompt. After stintsEndIn there are none, and no grace,
+	// Of every longestStint deals that pass the line, one is its machine's last. A change of machines costs about four requests.
+	longestStint = 64
+	// A stint is also no longer than easeOver divided by the lateness of deliveries. So at 2 s, a further one in ten ends.
+	easeOver = 20 * time.Second
+	// Stints shorten while no delivery is prompt. After stintsEndIn there are none,
 	// so that the queue drains and the baseline can tell whether it was one.
 	stintsEndIn = time.Minute
 )
@@ -15,27 +15,26 @@ const (
 // stints shed load by whole machines. Refusing a machine at work saves little at first, since its results come all the same.
 // If lateness refused all of them, all would have run dry before it eased, and the placer would swing between idle and swamped.
 type stints struct {
-	// until is stintsEndIn after the last prompt delivery.
-	until Moment
-	// deals counts those since one was a machine's last.
-	deals int
+	// late is how much later than prompt the last delivery was, and promptAt when one was last prompt.
+	late     time.Duration
+	promptAt Moment
+	// ending is the part of a stint's end that the deals since the last have run up.
+	ending float64
 }
 
-// graceAfter learns whether a delivery was prompt, and returns the present grace.
-func (s *stints) graceAfter(prompt bool, now Moment) time.Duration {
-	if prompt {
-		s.until = now + stintsEndIn
+func (s *stints) learn(late time.Duration, now Moment) {
+	if s.late = max(0, late); s.late == 0 {
+		s.promptAt = now
 	}
-	if now >= s.until {
-		return 0
-	}
-	return grace
 }
 
-// goesOn counts a deal that passes the credit while others wait, and reports whether its machine stays at work.
-func (s *stints) goesOn(now Moment) bool {
-	if s.deals++; s.deals >= int(dealsPerStint*max(0, s.until-now)/stintsEndIn) {
-		s.deals = 0
+// count takes a deal that passes the credit while others wait, and reports whether it is its machine's last.
+func (s *stints) count(now Moment) (last bool) {
+	left := max(stintsEndIn-(now-s.promptAt), stintsEndIn/longestStint)
+	s.ending += min(1, float64(stintsEndIn)/float64(longestStint*left)+float64(s.late)/float64(easeOver))
+	if s.ending < 1 {
+		return false
 	}
-	return s.deals > 0
+	s.ending--
+	return true
 }

@@ -36,7 +36,7 @@ func (a *Agent) need(now moment) need {
 		a.pace.task, a.pace.record = 0, 0
 	}
 	cores := a.usableCores(held)
-	most, low := a.pace.ahead(cores)
+	most, low := a.pace.ahead(cores, a.link.crowded)
 	if a.runner.ChangesModules() {
 		most, low = 0, -1
 	}
@@ -102,6 +102,7 @@ func (a *Agent) bidDue(n need, now moment) moment {
 	case n.want == 0 && b.want > 0 && a.tally[missing]+a.tally[deferred] > 0:
 		return now
 	case a.link.crowded && 2*n.idle < a.config.Cores: // The servers are short, not cores, so a request should carry all that it can.
+	case a.link.crowded && b.want > 0 && !b.answered && a.tally[finished] > 0: // Its bid is in line, and its results will bring the next.
 	case n.idle > 0 && b.idle == 0 && b.want > 0 && !b.answered:
 		return b.sentAt + 2*a.pace.roundTrip // The deal may be on its way. If not, the shards give it nothing to hold ahead.
 	case n.idle > 0 && b.idle == 0:

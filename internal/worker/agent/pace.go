@@ -61,13 +61,17 @@ func (p *pace) download() time.Duration {
 }
 
 // ahead returns how many tasks to queue behind those that run, and the length at which the queue is topped up.
-func (p *pace) ahead(cores int) (most, low int) {
+// A crowded placer is short of requests and not of cores, so there a batch is as large as it may be.
+func (p *pace) ahead(cores int, crowded bool) (most, low int) {
 	if p.task == 0 {
 		return 0, -1
 	}
 	// A task starts about every gap, and one that is asked for now could start after delay.
 	gap, delay := max(p.task/time.Duration(cores), p.download(), time.Microsecond), p.roundTrip+p.download()
-	batch := min(int(longestQueue/gap), max(leastBatch, cores/2, int(batchTime/gap)))
+	batch := int(longestQueue / gap)
+	if !crowded {
+		batch = min(batch, max(leastBatch, cores/2, int(batchTime/gap)))
+	}
 	if batch < 2 && p.task > worthHiding*delay {
 		return 0, -1
 	}

@@ -93,9 +93,17 @@ func (a *Agent) settle(t *task, report exchange.Report, now moment) {
 	report.Job, report.Task = t.Job, t.Task
 	t.report = report
 	a.move(t, finished)
-	if t.lane.reportAt = min(t.lane.reportAt, now+reportWithin); t.Urgency() > 0 || report.Failure.Untried() || a.uplink.waiting > a.uplink.slots*slotBytes/2 {
+	if t.lane.reportAt = min(t.lane.reportAt, now+a.resultsWait()); t.Urgency() > 0 || report.Failure.Untried() || a.uplink.waiting > a.uplink.slots*slotBytes/2 {
 		t.lane.reportAt = now
 	}
+}
+
+// resultsWait is how long a result waits for others. At a crowded placer that is until the machine must write in any case.
+func (a *Agent) resultsWait() time.Duration {
+	if a.link != nil && a.link.crowded {
+		return exchange.StillEvery
+	}
+	return reportWithin
 }
 
 func (a *Agent) giveBack(t *task, why exchange.Failure, now moment) {
