@@ -7,6 +7,7 @@ package poll
 
 import (
 	"net"
+	"runtime"
 	"time"
 )
 
@@ -35,6 +36,15 @@ type Conn interface {
 	Start(Handler)
 	// Offer writes as much of p as it can without waiting. It ignores errors, which Write will meet again.
 	Offer(p []byte) int
+}
+
+// GiveWay is for a loop over many machines, which passes its index. A customer's call or a loan of input goes through
+// a dozen goroutines, and at a starved placer each would wait for a whole time slice of every such loop.
+func GiveWay(index int) {
+	const machinesPerTurn = 32
+	if index%machinesPerTurn == machinesPerTurn-1 {
+		runtime.Gosched()
+	}
 }
 
 // A plainConn has a goroutine of its own, and its Read waits.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -107,13 +108,15 @@ func (p *Poller) lookUp(ready []event, events []unix.EpollEvent) []event {
 
 func serveAll(ready []event) {
 	serve := func(ready []event) {
-		for _, e := range ready {
+		for i, e := range ready {
 			e.conn.notice(e.flags)
+			GiveWay(i)
 		}
 	}
-	mine := min(len(ready), eventsPerGoroutine)
+	each := max(eventsPerGoroutine, len(ready)/runtime.GOMAXPROCS(0)+1)
+	mine := min(len(ready), each)
 	var others sync.WaitGroup
-	for share := range slices.Chunk(ready[mine:], eventsPerGoroutine) {
+	for share := range slices.Chunk(ready[mine:], each) {
 		others.Go(func() { serve(share) })
 	}
 	serve(ready[:mine])

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"capline/internal/base/build"
@@ -112,6 +113,17 @@ func (a *Agent) beatsBy(t moment) bool {
 // beatEvery follows the placer's wish for quiet, which grows with the fleet, as the directory's load would.
 func (l *link) beatEvery() time.Duration { return min(3*l.quiet, exchange.BeatEvery) }
 
+// nextBeatGap starts each period at a random phase. Machines that connected together, as after a power cut,
+// would otherwise beat together for a long time, and take all of a starved placer's time while they did.
+func (l *link) nextBeatGap() time.Duration {
+	every := l.beatEvery()
+	if every < 2*l.beatsSpread {
+		return every - rand.N(every/16)
+	}
+	l.beatsSpread = every
+	return every - rand.N(every)
+}
+
 // distrust notes why the placer seems useless, and returns when it will be given up.
 func (l *link) distrust(why error, now moment) moment {
 	if l.doubt == nil {
@@ -176,7 +188,7 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 		l.patience = max(leastPatience, l.patience/2)
 	}
 	if l.beat, l.beatAt, a.beatToken = nil, now, reply.Token; !reply.Again {
-		l.beatAt += l.beatEvery() - loop.Jitter(l.beatEvery()/5)
+		l.beatAt += l.nextBeatGap()
 		a.noteOnline()
 	}
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter
