@@ -46,8 +46,8 @@ type Bidder struct {
 	// standing is set while there is a bid. serial tells it from earlier ones.
 	standing bool
 	serial   uint32
-	// want and idle are the bid's, and taken is how much of it is used up.
-	want, idle, taken int
+	// want, idle and cores are the bid's, and taken is how much of it is used up.
+	want, idle, cores, taken int
 	// sated is set once a shard has dealt it all that it should hold ahead, or has said that it holds enough.
 	sated bool
 	// told is set once the machine has been told to bid again.
@@ -200,7 +200,7 @@ func (k *Book) Leave(b *Bidder) {
 func (b *Bidder) Place(bid *wire.Bid) {
 	b.serial++
 	b.standing, b.want, b.idle, b.sated, b.told = len(bid.Sealed) > 0, int(bid.Want), int(bid.Idle), false, false
-	b.taken = int(min(b.dealt-bid.Seen, exchange.MaxHeld))
+	b.cores, b.taken = int(bid.Cores), int(min(b.dealt-bid.Seen, exchange.MaxHeld))
 }
 
 // Withdraw ends a machine's bid.
@@ -245,7 +245,7 @@ func (k *Book) Stand(b *Bidder, now Moment) {
 		return
 	}
 	b.atWork = false
-	k.enter(b)
+	k.enter(b, now)
 	k.Serve(now)
 }
 
@@ -255,7 +255,7 @@ func (k *Book) admits(at *table, b *Bidder, now Moment) bool {
 	if k.held || b.fresh() == 0 || !b.freeFor(at) || b.place(at.id).resting || !k.wants(at) {
 		return false
 	}
-	return b.atWork && at.credit.overdraftLeft(k.baseline.prompt(), now) || at.credit.left() && at.first() == nil
+	return b.atWork && at.credit.overdraftLeft(k.baseline.prompt(), now) || at.credit.left() && at.first(now) == nil
 }
 
 // keeps reports whether a machine that works for a shard should go on there. One that stays sends its results
@@ -274,13 +274,13 @@ func (k *Book) keeps(at *table, b *Bidder, now Moment) bool {
 	return at.load() <= fair || at.load() <= fair*sharesWithin && least*sharesWithin >= fair
 }
 
-func (k *Book) enter(b *Bidder) {
+func (k *Book) enter(b *Bidder, now Moment) {
 	if b.fresh() == 0 || b.out != nil {
 		return
 	}
 	for _, at := range k.tables {
 		if at != nil {
-			at.enter(b)
+			at.enter(b, now)
 		}
 	}
 }
@@ -288,7 +288,7 @@ func (k *Book) enter(b *Bidder) {
 // employ keeps a machine at work after an offer for fresh cards, unless that is the last of its stint.
 func (k *Book) employ(b *Bidder, at *table, now Moment) {
 	b.atWork = true
-	if at.credit.left() || at.first() == nil && k.stints.late == 0 {
+	if at.credit.left() || at.first(now) == nil && k.stints.late == 0 {
 		return
 	}
 	last := k.stints.count(now)
@@ -342,7 +342,7 @@ func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict
 		b.settle(o, verdict)
 		o.at.learn(b, o, verdict, k.bidders, now)
 	}
-	k.enter(b)
+	k.enter(b, now)
 }
 
 func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
@@ -389,13 +389,13 @@ func (k *Book) Tick(now Moment) {
 		k.out[0], k.out = sent{}, k.out[1:]
 		if b := oldest.bidder; b.out != nil && b.outSince == oldest.since {
 			b.out = nil
-			k.enter(b)
+			k.enter(b, now)
 		}
 	}
 	for _, at := range k.tables {
 		if at != nil {
-			at.endRests(now)
-			at.sweep(k.bidders)
+			at.endRests(now, now)
+			at.line.sweep(k.bidders)
 			k.call(at, now)
 		}
 	}

@@ -31,8 +31,8 @@ type credit struct {
 	// The sum may wrap around, which does not change a difference from it.
 	spent     int
 	offeredAt Moment
-	// crowdedUntil is set when lateness cuts a credit that was in use.
-	crowdedUntil Moment
+	// crowdedUntil is set when lateness cuts a credit that was in use. It has not run out since crowdedFrom.
+	crowdedFrom, crowdedUntil Moment
 }
 
 func newCredit() credit { return credit{tasks: firstCredit} }
@@ -50,11 +50,19 @@ func (c *credit) overdraftLeft(prompt time.Duration, now Moment) bool {
 	return c.left() || Moment(c.spent)*now-c.offeredAt < Moment(c.spent)*(prompt+grace)
 }
 
+// crowded is for how long lateness has held the credit down.
+func (c *credit) crowded(now Moment) time.Duration {
+	if now >= c.crowdedUntil {
+		return 0
+	}
+	return now - c.crowdedFrom
+}
+
 // judge takes the time of a delivery whose tasks still count as spent.
 func (c *credit) judge(tasks int, took, prompt time.Duration, now Moment) {
 	inUse := float64(2*c.spent) >= c.tasks
 	if took > prompt && inUse {
-		c.crowdedUntil = now + crowdedFor
+		c.crowdedFrom, c.crowdedUntil = now-c.crowded(now), now+crowdedFor
 	}
 	if took > prompt || inUse {
 		gain := max(1-float64(took)/float64(prompt), -0.5)

@@ -3,7 +3,6 @@ package bids
 import (
 	"container/heap"
 	"math"
-	"slices"
 	"time"
 
 	"capline/internal/proto/ident"
@@ -28,8 +27,8 @@ const (
 type table struct {
 	id    ident.Shard
 	offer wire.Offer
-	// line holds the bidders that have come, in order. One that no longer wants anything is dropped when its turn comes.
-	line   []*Bidder
+	// A bidder that no longer wants anything is dropped from the line when its turn comes.
+	line   line
 	rests  rests
 	credit credit
 	// asked counts the cards for which bids are on their way, and extra those that may be asked for beyond the placer's share.
@@ -52,13 +51,13 @@ func (k *Book) Post(id ident.Shard, offer wire.Offer, now Moment) {
 		*slot = &table{id: id, credit: newCredit()}
 		for _, home := range k.households {
 			for _, b := range home.members {
-				(*slot).enter(b)
+				(*slot).enter(b, now)
 			}
 		}
 	}
 	at := *slot
 	if offer.Epoch != at.offer.Epoch {
-		at.endRests(math.MaxInt64)
+		at.endRests(math.MaxInt64, now)
 		at.turns = nil
 	}
 	if offer.Cards == 0 {
@@ -80,11 +79,11 @@ func (k *Book) Vacate(id ident.Shard, now Moment) {
 // Serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
 func (k *Book) Serve(now Moment) {
 	for !k.held {
-		at := k.neediest(func(at *table) bool { return k.wants(at) && at.credit.left() && at.first() != nil })
+		at := k.neediest(func(at *table) bool { return k.wants(at) && at.credit.left() && at.first(now) != nil })
 		if at == nil {
 			return
 		}
-		b := at.first()
+		b := at.first(now)
 		b.Holder.Forward(k.offer(b, at, false, now))
 	}
 }
@@ -133,33 +132,29 @@ func (at *table) seat(b *Bidder, cores uint16) {
 	at.seats, p.seats = at.seats+int(cores)-int(p.seats), cores
 }
 
-func (at *table) enter(b *Bidder) {
+func (at *table) enter(b *Bidder, now Moment) {
 	if p := b.place(at.id); !p.inLine && !p.resting {
-		p.inLine, at.line = true, append(at.line, b)
+		p.inLine = true
+		at.line.push(b, now)
 	}
 }
 
 // first returns the first in line whose bid can be offered, or nil.
-func (at *table) first() *Bidder {
-	for ; len(at.line) > 0; at.line[0], at.line = nil, at.line[1:] {
-		b := at.line[0]
-		if p := b.place(at.id); p.forfeited {
-			p.forfeited, at.line = false, append(at.line, b)
-			continue
-		}
-		if b.fresh() > 0 && b.freeFor(at) && !b.place(at.id).resting {
+func (at *table) first(now Moment) *Bidder {
+	for at.line.length > 0 {
+		queue := at.line.next(at.credit.crowded(now), now)
+		b := (*queue)[0].bidder
+		p := b.place(at.id)
+		if !p.forfeited && b.fresh() > 0 && b.freeFor(at) && !p.resting {
 			return b
 		}
-		b.place(at.id).inLine = false
+		at.line.pop(queue)
+		p.inLine, p.forfeited = p.forfeited, false
+		if p.inLine {
+			at.line.push(b, now)
+		}
 	}
 	return nil
-}
-
-// sweep keeps the line of a shard that deals nothing from filling with machines that have gone.
-func (at *table) sweep(bidders int) {
-	if len(at.line) > 2*bidders {
-		at.line = slices.DeleteFunc(at.line, func(b *Bidder) bool { return b.home == nil })
-	}
 }
 
 // learn follows the verdict on an offer.
@@ -209,11 +204,11 @@ func (h *household) nextTurn(at *table, gap time.Duration, now Moment) Moment {
 	return at.turns[h.enrollment]
 }
 
-func (at *table) endRests(by Moment) {
+func (at *table) endRests(by, now Moment) {
 	for len(at.rests) > 0 && at.rests[0].until <= by {
 		b := heap.Pop(&at.rests).(resting).bidder
 		if b.place(at.id).resting = false; b.fresh() > 0 {
-			at.enter(b)
+			at.enter(b, now)
 		}
 	}
 }

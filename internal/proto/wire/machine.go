@@ -137,8 +137,8 @@ const AnyShard ident.Shard = 1<<32 - 1
 
 // A Bid says how much more work a machine can take. The placer keeps it, and offers it to shards. The zero Bid takes none.
 type Bid struct {
-	// Want and Idle are copies of what is sealed.
-	Want, Idle uint8
+	// Want, Idle and Cores are copies of what is sealed.
+	Want, Idle, Cores uint8
 	// Seen counts the new tasks that the machine has heard of on this connection. Any that are on their way count against the bid.
 	Seen   uint32
 	Sealed []byte
@@ -154,8 +154,8 @@ func (q *Request) Append(dst []byte) []byte {
 	for _, letter := range q.Letters {
 		dst = codec.AppendBytes(codec.AppendBool(codec.AppendUint(dst, letter.Shard), letter.Alone), letter.Sealed)
 	}
-	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Bid.Want), q.Bid.Idle), q.Bid.Seen)
-	return finish(codec.AppendBytes(dst, q.Bid.Sealed), start)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Bid.Want), q.Bid.Idle), q.Bid.Cores)
+	return finish(codec.AppendBytes(codec.AppendUint(dst, q.Bid.Seen), q.Bid.Sealed), start)
 }
 
 // Decode reads a frame's body. It reuses q's list of letters.
@@ -166,7 +166,8 @@ func (q *Request) Decode(body []byte) error {
 		q.Letters = append(q.Letters, Letter{readShard(&r), r.Bool(), r.Bytes(exchange.MaxRequest)})
 	}
 	q.Bid = Bid{Want: readAtMost[uint8](&r, exchange.MaxGrants)}
-	q.Bid.Idle, q.Bid.Seen, q.Bid.Sealed = readAtMost(&r, q.Bid.Want), codec.Uint[uint32](&r), r.Bytes(maxBid)
+	q.Bid.Idle, q.Bid.Cores = readAtMost(&r, q.Bid.Want), codec.Uint[uint8](&r)
+	q.Bid.Seen, q.Bid.Sealed = codec.Uint[uint32](&r), r.Bytes(maxBid)
 	return exchange.Finish(&r)
 }
 

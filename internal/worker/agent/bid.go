@@ -128,7 +128,7 @@ func (a *Agent) sealBid(n need, now moment) wire.Bid {
 	a.number += uint64(n.want) + exchange.UrgentRoom
 	sealed := a.seal(wire.AnyShard, &asked)
 	a.link.bids.note(sealed, a.loop.Born.Add(now))
-	return wire.Bid{Want: asked.Want, Idle: asked.Idle, Seen: b.seen, Sealed: sealed}
+	return wire.Bid{Want: asked.Want, Idle: asked.Idle, Cores: uint8(asked.Cores), Seen: b.seen, Sealed: sealed}
 }
 
 // receiptOf returns the receipt that an answer to a bid starts with, and the reply.
