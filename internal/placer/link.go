@@ -37,6 +37,8 @@ type link struct {
 	// ctx ends when the link does.
 	ctx   context.Context
 	heard atomic.Int64 // a bids.Moment
+	// pulse is the number of the last that has been read.
+	pulse atomic.Uint64
 	// occupied is set while the reader is busy with what it has read. The ledger is not to blame for that time.
 	occupied atomic.Bool
 }
@@ -226,7 +228,7 @@ func (ls *linkSet) run(l *link, conn *tls.Conn, opened func()) (linked bool, err
 // watch pings a link until it ends or falls silent. It counts ticks and not time,
 // so that a placer that was itself paused does not blame the ledger.
 func (ls *linkSet) watch(l *link) {
-	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.ping()); silence += wire.PulseEvery {
+	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.ping(l.pulse.Load())); silence += wire.PulseEvery {
 		if !sleep.For(l.ctx, sleep.ToBeat(wire.PulseEvery)) {
 			return
 		}
@@ -259,6 +261,7 @@ func (ls *linkSet) receive(l *link, batch wire.Batch) error {
 			if err := pulse.Decode(body); err != nil {
 				return err
 			}
+			l.pulse.Store(pulse.Number)
 			p.board.setPlacers(int(pulse.Placers))
 			ls.follow(pulse.Ledgers)
 		default:

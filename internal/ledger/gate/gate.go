@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -61,6 +62,8 @@ type Gate struct {
 	metrics *metrics
 	shards  [wire.MaxShard + 1]atomic.Pointer[Shard]
 	placers atomic.Int32
+	// lag is the most pulses that one of them is behind.
+	lag atomic.Int64
 	dates   *dates
 
 	answerers sync.Pool
@@ -90,6 +93,9 @@ func New(config Config) *Gate {
 
 // Placers counts the placers that were heard from lately.
 func (g *Gate) Placers() int { return int(g.placers.Load()) }
+
+// placersLag shows an overload before the placers' word of it comes, which waits in the same queues as all else.
+func (g *Gate) placersLag() time.Duration { return time.Duration(g.lag.Load()) * wire.PulseEvery }
 
 // Run pulses the links until ctx ends, and then closes them.
 func (g *Gate) Run(ctx context.Context) {
@@ -132,15 +138,17 @@ func (g *Gate) pulse() {
 	g.vouch()
 	g.pulses++
 	var alive int32
+	var lag int64
 	for l := range g.links {
 		switch silence := l.silentPulses.Add(1); {
 		case silence > deadAfterPulses:
 			l.out.Close()
 		case silence <= absentAfterPulses:
-			alive++
+			alive, lag = alive+1, max(lag, l.lag(g.pulses))
 		}
 	}
 	g.placers.Store(alive)
+	g.lag.Store(lag)
 	g.metrics.placers.Set(float64(alive))
 	frame := g.pulseFrame()
 	for l := range g.links {
@@ -149,7 +157,7 @@ func (g *Gate) pulse() {
 }
 
 func (g *Gate) pulseFrame() []byte {
-	return (&wire.Pulse{Placers: uint32(g.Placers()), Ledgers: g.config.Ledgers()}).Append(nil)
+	return (&wire.Pulse{Number: uint64(g.pulses), Placers: uint32(g.Placers()), Ledgers: g.config.Ledgers()}).Append(nil)
 }
 
 func (g *Gate) attach(l *link) bool {

@@ -288,11 +288,12 @@ func (k *Book) enter(b *Bidder, now Moment) {
 // employ keeps a machine at work after an offer for fresh cards, unless that is the last of its stint.
 func (k *Book) employ(b *Bidder, at *table, now Moment) {
 	b.atWork = true
-	if at.credit.left() || at.first(now) == nil && k.stints.late == 0 {
+	if at.credit.left() || at.first(now) == nil && !k.stints.late {
 		return
 	}
-	last := k.stints.count(now)
-	if last {
+	k.stints.deals++
+	if k.stints.deals >= k.stints.length(now) {
+		k.stints.deals = 0
 		k.forfeit(b)
 	}
 }
@@ -367,7 +368,7 @@ func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
 func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 	took = now - o.since
 	k.baseline.learn(took, k.offers <= len(k.tables))
-	k.stints.learn(took-k.baseline.prompt(), now)
+	k.stints.learn(took > k.baseline.prompt(), now)
 	o.at.credit.judge(o.tasks, took, k.baseline.prompt(), now)
 	k.Release(o)
 	return took

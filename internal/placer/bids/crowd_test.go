@@ -1,7 +1,6 @@
 package bids
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,7 +14,7 @@ import (
 // What things cost a starved placer. Most is the machine's request and its answer, whatever they carry.
 const requestCost, forwardCost, grantCost = 1200 * time.Microsecond, 150 * time.Microsecond, 150 * time.Microsecond
 
-const crowdShards = 4
+const crowdShards, stillEvery = 4, exchange.StillEvery * 9 / 10
 
 // A crowd is a book whose placer does one thing at a time, and machines that gather results and hold work ahead as the agent does.
 type crowd struct {
@@ -35,7 +34,9 @@ type volunteer struct {
 	cores, running int
 	queue          []ident.Shard
 	held, finished [crowdShards + 1]int
-	// asking is set while a request is open, and reportAt while a result waits. wanted is what is left of its bid's idle cores.
+	// timed is set once it has finished a task, and dealt once its bid has drawn.
+	timed, dealt bool
+	// asking is set while a request is open, and reportAt while it holds work. wanted is what is left of its bid's idle cores.
 	asking   int
 	reportAt Moment
 	wanted   int
@@ -48,18 +49,26 @@ func newCrowd(machines int, seed uint64) *crowd {
 		v := &volunteer{c: c, cores: 2 + c.dice.IntN(7), wanted: 2}
 		v.Holder, c.volunteers = v, append(c.volunteers, v)
 		c.Join(&v.Bidder, ident.Enrollment(i+1))
-		v.Place(&wire.Bid{Want: 2, Idle: 2, Sealed: []byte("bid")})
+		c.after(time.Duration(c.dice.Int64N(int64(exchange.BeatEvery))), v.beat)
+		v.Place(&wire.Bid{Want: 2, Idle: 2, Cores: uint8(v.cores), Sealed: []byte("bid")})
 	}
 	for shard := range ident.Shard(crowdShards) {
 		// A new shard lines machines up as a map yields them: in one order, from a random start. Here the seed decides that.
 		c.Post(shard+1, wire.Offer{}, c.now)
-		line := c.table(shard + 1).line
-		slices.SortFunc(line, func(a, b *Bidder) int { return cmp.Compare(a.home.enrollment, b.home.enrollment) })
-		start := c.dice.IntN(len(line))
-		copy(line, slices.Concat(line[start:], line[:start]))
+		start := c.dice.IntN(machines)
+		c.lineUp(shard+1, slices.Concat(c.volunteers[start:], c.volunteers[:start]))
 		c.Post(shard+1, plenty, c.now)
 	}
 	return c
+}
+
+func (c *crowd) lineUp(shard ident.Shard, order []*volunteer) {
+	at := c.table(shard)
+	at.line = line{}
+	for _, v := range order {
+		v.place(shard).inLine = false
+		at.enter(&v.Bidder, c.now)
+	}
 }
 
 func (c *crowd) after(d time.Duration, do func()) {
@@ -90,6 +99,14 @@ func (c *crowd) run(d time.Duration) int {
 func (v *volunteer) BidAgain()       {}
 func (v *volunteer) Forward(o Offer) { v.forward(o.Shard, o, 0) }
 
+// beat costs nothing beside a request.
+func (v *volunteer) beat() {
+	if v.running == 0 {
+		v.c.serve(requestCost, func() {})
+	}
+	v.c.after(exchange.BeatEvery, v.beat)
+}
+
 // forward passes results, an offer or both to a shard. The machine's last answer bears the cost of the write.
 func (v *volunteer) forward(id ident.Shard, o Offer, results int) {
 	c, n := v.c, 0
@@ -111,7 +128,11 @@ func (v *volunteer) forward(id ident.Shard, o Offer, results int) {
 			for range n {
 				v.queue = append(v.queue, id)
 			}
-			v.seen, v.wanted = v.seen+uint32(n), max(0, v.wanted-n)
+			v.seen, v.wanted, v.dealt = v.seen+uint32(n), max(0, v.wanted-n), v.dealt || n > 0
+			if v.reportAt == 0 && slices.Max(v.held[:]) > 0 {
+				v.reportAt = c.now + stillEvery
+				c.after(stillEvery, v.advance)
+			}
 			v.advance()
 		})
 	})
@@ -123,22 +144,22 @@ func (v *volunteer) advance() {
 		id := v.queue[0]
 		v.running++
 		c.after(3*time.Second+time.Duration(c.dice.Int64N(int64(9*time.Second))), func() {
-			if v.running, v.finished[id] = v.running-1, v.finished[id]+1; v.reportAt == 0 {
-				v.reportAt = c.now + exchange.ResultsWait
-				c.after(exchange.ResultsWait, v.advance)
-			}
+			v.running, v.finished[id], v.timed = v.running-1, v.finished[id]+1, true
 			v.advance()
 		})
 	}
-	if v.asking == 0 && (v.reportAt != 0 && (c.now >= v.reportAt || v.running == 0) || v.wanted == 0 && 2*v.running <= v.cores) {
+	if v.asking == 0 && (v.reportAt != 0 && (c.now >= v.reportAt || v.running == 0) || v.wanted == 0 && v.dealt && 2*v.running <= v.cores) {
 		v.request()
 	}
 }
 
 func (v *volunteer) request() {
 	c, finished, idle := v.c, v.finished, v.cores-v.running
-	bid := wire.Bid{Want: uint8(idle + v.cores - len(v.queue)), Idle: uint8(idle), Seen: v.seen, Sealed: []byte("bid")}
-	v.finished, v.reportAt, v.wanted, v.asking = [crowdShards + 1]int{}, 0, idle, 1
+	bid := wire.Bid{Want: uint8(idle + v.cores - len(v.queue)), Idle: uint8(idle), Cores: uint8(v.cores), Seen: v.seen, Sealed: []byte("bid")}
+	if !v.timed {
+		bid.Want = bid.Idle
+	}
+	v.finished, v.reportAt, v.wanted, v.asking, v.dealt = [crowdShards + 1]int{}, 0, idle, 1, false
 	c.serve(requestCost/3, func() {
 		c.requests++
 		v.asking--
@@ -191,8 +212,9 @@ func TestEveryMachineOfACrowdHasItsStint(t *testing.T) {
 func TestEveryMachineHasItsStintThoughTheLinesDifferInOrder(t *testing.T) {
 	c := newCrowd(4*carried, 2)
 	for shard := range ident.Shard(crowdShards) {
-		line := c.table(shard + 1).line
-		c.dice.Shuffle(len(line), func(i, j int) { line[i], line[j] = line[j], line[i] })
+		order := slices.Clone(c.volunteers)
+		c.dice.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+		c.lineUp(shard+1, order)
 	}
 	c.run(10 * time.Minute)
 	unserved := 0

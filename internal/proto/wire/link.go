@@ -192,6 +192,8 @@ func (g *Gone) Decode(body []byte) error {
 
 // A Ping is a placer's KindPing.
 type Ping struct {
+	// Pulse is the Number of the last that the placer has read on this link, or zero.
+	Pulse uint64
 	// Delay is about the longest that the servers now take over a request, until its input can leave the placer.
 	Delay time.Duration
 	// Unserved lists the jobs whose input the blob store refuses this placer.
@@ -201,7 +203,7 @@ type Ping struct {
 // Append implements Message.
 func (p *Ping) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindPing)
-	dst = codec.AppendUint(dst, uint16(min(p.Delay, time.Minute).Milliseconds()))
+	dst = codec.AppendUint(codec.AppendUint(dst, p.Pulse), uint16(min(p.Delay, time.Minute).Milliseconds()))
 	for _, job := range p.Unserved {
 		dst = append(dst, job[:]...)
 	}
@@ -211,6 +213,7 @@ func (p *Ping) Append(dst []byte) []byte {
 // Decode reads a frame's body into a new list.
 func (p *Ping) Decode(body []byte) error {
 	r := codec.NewReader(body)
+	p.Pulse = codec.Uint[uint64](&r)
 	p.Delay = time.Duration(codec.Uint[uint16](&r)) * time.Millisecond
 	p.Unserved = make([]ident.Job, min(len(body)/len(ident.Job{}), MaxUnserved))
 	for i := range p.Unserved {
@@ -278,6 +281,8 @@ func (b *Bulletin) Decode(body []byte) error {
 
 // A Pulse shows that a ledger node is alive. It is sent when a link opens, and then every PulseEvery.
 type Pulse struct {
+	// Number counts the node's pulses.
+	Number uint64
 	// Placers is how many placers are linked to the node. Each offers bids for its share of the cards.
 	Placers uint32
 	// Ledgers are the addresses of the cluster's ledger nodes, so that placers follow changes of membership.
@@ -287,7 +292,7 @@ type Pulse struct {
 // Append implements Message.
 func (p *Pulse) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindPulse)
-	dst = codec.AppendLen(codec.AppendUint(dst, p.Placers), len(p.Ledgers))
+	dst = codec.AppendLen(codec.AppendUint(codec.AppendUint(dst, p.Number), p.Placers), len(p.Ledgers))
 	for _, address := range p.Ledgers {
 		dst = codec.AppendBytes(dst, []byte(address))
 	}
@@ -297,7 +302,7 @@ func (p *Pulse) Append(dst []byte) []byte {
 // Decode reads a frame's body.
 func (p *Pulse) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	*p = Pulse{Placers: codec.Uint[uint32](&r)}
+	*p = Pulse{Number: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r)}
 	for range r.Len(maxLedgers) {
 		p.Ledgers = append(p.Ledgers, string(r.Bytes(maxAddress)))
 	}
