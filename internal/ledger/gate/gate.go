@@ -62,7 +62,7 @@ type Gate struct {
 	metrics *metrics
 	shards  [wire.MaxShard + 1]atomic.Pointer[Shard]
 	placers atomic.Int32
-	// lag is the most pulses that one of them is behind.
+	// lag is the mean of their links' lags.
 	lag atomic.Int64
 	dates   *dates
 
@@ -95,7 +95,7 @@ func New(config Config) *Gate {
 func (g *Gate) Placers() int { return int(g.placers.Load()) }
 
 // placersLag shows an overload before the placers' word of it comes, which waits in the same queues as all else.
-func (g *Gate) placersLag() time.Duration { return time.Duration(g.lag.Load()) * wire.PulseEvery }
+func (g *Gate) placersLag() time.Duration { return time.Duration(g.lag.Load()) }
 
 // Run pulses the links until ctx ends, and then closes them.
 func (g *Gate) Run(ctx context.Context) {
@@ -138,17 +138,18 @@ func (g *Gate) pulse() {
 	g.vouch()
 	g.pulses++
 	var alive int32
-	var lag int64
+	var lag time.Duration
 	for l := range g.links {
+		l.pulsed.Store(g.pulses)
 		switch silence := l.silentPulses.Add(1); {
 		case silence > deadAfterPulses:
 			l.out.Close()
 		case silence <= absentAfterPulses:
-			alive, lag = alive+1, max(lag, l.lag(g.pulses))
+			alive, lag = alive+1, lag+l.lag()
 		}
 	}
 	g.placers.Store(alive)
-	g.lag.Store(lag)
+	g.lag.Store(int64(lag) / int64(max(1, alive)))
 	g.metrics.placers.Set(float64(alive))
 	frame := g.pulseFrame()
 	for l := range g.links {

@@ -185,7 +185,7 @@ func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
 		return c.run(3 * time.Minute), float64(c.results) / float64(c.requests)
 	}
 	const seeds = 6
-	best, full := rate(carried, 1)
+	best, full := rate(2*carried, 1) // which is more than that of a fleet with no machine to spare
 	sum := 0
 	for seed := range uint64(seeds) {
 		got, perRequest := rate(4*carried, seed+1)
@@ -194,8 +194,8 @@ func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
 		}
 		sum += got
 	}
-	if sum < seeds*best*85/100 {
-		t.Error("the crowd costs more than 15% on average")
+	if sum < seeds*best*90/100 {
+		t.Error("the crowd costs more than a tenth on average")
 	}
 }
 

@@ -1,0 +1,36 @@
+package bids
+
+import (
+	"testing"
+	"time"
+)
+
+// steadyWorld has 2,000 machines at work, of which 100 ask in each second.
+func steadyWorld() *world {
+	w := newWorld()
+	w.task = 20 * time.Second
+	w.Post(1, plenty, w.now)
+	for i := range 2000 {
+		w.add(1, 8, func(int) int { return i + 1 })
+		w.run(TickEvery)
+	}
+	w.serveAt(100_000, 20*time.Millisecond)
+	w.offers = 0
+	return w
+}
+
+func TestAShortStallRefusesNoMachineAtWork(t *testing.T) {
+	w := steadyWorld()
+	w.delay(3 * 100_000)
+	if w.run(3 * time.Second); w.offers < 290 {
+		t.Errorf("of 300 machines %d were offered", w.offers)
+	}
+}
+
+func TestDealingSoonStopsWhenNothingIsDelivered(t *testing.T) {
+	w := steadyWorld()
+	w.delay(60 * 100_000)
+	if w.run(50 * time.Second); w.offers > 800 {
+		t.Errorf("it went on for %d s", w.offers/100)
+	}
+}
