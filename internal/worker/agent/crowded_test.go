@@ -50,3 +50,15 @@ func TestAtACrowdedPlacerAMachineWritesOnlyWhenItMust(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLargerACrowdTheLessOftenItKnocks(t *testing.T) {
+	for quiet, want := range map[time.Duration]int{0: 12, wire.LeastQuiet: 12, wire.MostQuiet: 5} {
+		tries := 0
+		for at := moment(0); at < time.Minute; tries++ {
+			at += new(Agent).returnWithin(quiet, tries) / 2
+		}
+		if tries != want {
+			t.Errorf("after a quiet of %v a machine tries %d times in a minute, want %d", quiet, tries, want)
+		}
+	}
+}
