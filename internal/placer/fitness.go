@@ -32,7 +32,7 @@ const (
 type fitness struct {
 	// All are a bids.Moment. fitUntil runs out by itself, since a placer that is short of processor time cannot say so.
 	fitUntil, behindUntil, crowdedUntil atomic.Int64
-	// readingSince is when the present round of reading began, or zero.
+	// readingSince is about when the messages of the present round of reading came, or zero.
 	readingSince atomic.Int64
 	// The placer's clock owns this.
 	judgedAt bids.Moment

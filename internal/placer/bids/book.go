@@ -133,6 +133,7 @@ type Book struct {
 	stints   stints
 	// held is set while the placer can deliver nothing more.
 	held       bool
+	backlog    time.Duration
 	reckonedAt Moment
 }
 
@@ -149,6 +150,10 @@ func (k *Book) SetPlacers(n int) { k.placers = max(n, 1) }
 
 // Hold stops the offering of bids for fresh cards, or lets it go on.
 func (k *Book) Hold(held bool) { k.held = held }
+
+// SetBacklog says how long requests wait to be read. Dealing to the line costs no reading, so a placer that
+// did not count that time would go on letting machines in while those at work went unheard.
+func (k *Book) SetBacklog(backlog time.Duration) { k.backlog = backlog }
 
 // Waiting counts the bids that have an idle core. It looks at every one.
 func (k *Book) Waiting() (n int) {
@@ -368,6 +373,7 @@ func (b *Bidder) settle(o *Offer, verdict *wire.Verdict) {
 func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 	took = now - o.since
 	k.baseline.learn(took, k.offers <= len(k.tables))
+	took += k.backlog
 	k.stints.learn(took > k.baseline.prompt(), now)
 	o.at.credit.judge(o.tasks, took, k.baseline.prompt(), now)
 	k.Release(o)

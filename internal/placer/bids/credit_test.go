@@ -34,3 +34,16 @@ func TestDealingSoonStopsWhenNothingIsDelivered(t *testing.T) {
 		t.Errorf("it went on for %d s", w.offers/100)
 	}
 }
+
+func TestNobodyLeavesTheLineWhileRequestsWaitToBeRead(t *testing.T) {
+	w := newWorld()
+	w.add(10, 1, each)
+	w.SetBacklog(time.Second)
+	w.Post(1, plenty, w.now)
+	w.run(time.Second)
+	early := w.offers
+	w.SetBacklog(0)
+	if w.run(TickEvery); early != 0 || w.offers != 10 {
+		t.Errorf("%d bids were offered with a backlog, and %d after it", early, w.offers-early)
+	}
+}

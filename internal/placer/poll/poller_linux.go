@@ -9,14 +9,17 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// mostEvents bounds a round. After a full one the next follows at once.
+	// mostEvents bounds what is taken from the kernel at once. After so many the next follow at once.
 	mostEvents = 4096
+	// roundPerCore bounds a round, so that what a starved placer has read does not wait seconds for the rest.
+	roundPerCore = 256
 	// eventsPerGoroutine spreads a large round over the cores.
 	eventsPerGoroutine = 128
 )
@@ -31,6 +34,7 @@ type Poller struct {
 	// adopted is closed with the first connection. Until then Run waits in Go, not in the kernel, as it does for good
 	// on a network that has no sockets.
 	adopted chan struct{}
+	backlog atomic.Int64
 
 	mu sync.Mutex
 	// conns is indexed by file descriptor. An event that outlives its connection only costs the next a read.
@@ -60,20 +64,30 @@ func (p *Poller) Run(ctx context.Context, around func(round func()) time.Duratio
 	}
 	defer context.AfterFunc(ctx, func() { _ = p.bell.SetReadDeadline(time.Now()) })()
 	events := make([]unix.EpollEvent, mostEvents)
-	var ready []event
-	round := func() { serveAll(ready) }
+	var ready, part []event
+	round := func() { serveAll(part) }
 	for ctx.Err() == nil {
 		began, n := time.Now(), pendingEvents(p.epoll, events)
 		if n == 0 {
+			p.backlog.Store(0)
 			p.awaitBell(events)
 			continue
 		}
 		ready = p.lookUp(ready[:0], events[:n])
-		if every := around(round); n < mostEvents {
+		var every time.Duration
+		for part = range slices.Chunk(ready, roundPerCore*runtime.GOMAXPROCS(0)) {
+			every = around(round)
+			p.backlog.Store(int64(max(p.Backlog(), time.Since(began))))
+		}
+		p.backlog.Store(int64(time.Since(began)))
+		if n < mostEvents {
 			time.Sleep(every - time.Since(began))
 		}
 	}
 }
+
+// Backlog is about how long a message now waits to be read.
+func (p *Poller) Backlog() time.Duration { return time.Duration(p.backlog.Load()) }
 
 func (p *Poller) awaitBell(scratch []unix.EpollEvent) {
 	raw, err := p.bell.SyscallConn()

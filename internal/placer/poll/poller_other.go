@@ -25,3 +25,6 @@ func Waited(net.Conn) time.Duration { return 0 }
 
 // Peek shows nothing on this system.
 func Peek(net.Conn, []byte) []byte { return nil }
+
+// Backlog is unknown here.
+func (*Poller) Backlog() time.Duration { return 0 }
