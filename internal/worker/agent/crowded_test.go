@@ -33,7 +33,7 @@ func TestAtACrowdedPlacerAMachineWritesOnlyWhenItMust(t *testing.T) {
 	for crowded, want := range map[bool]struct {
 		due   moment
 		ahead int
-	}{false: {8 * time.Second, 8}, true: {12 * time.Second, 20}} {
+	}{false: {8 * time.Second, 8}, true: {12 * time.Second, 16}} {
 		a := &Agent{log: silent, config: Config{Cores: 8, Memory: DefaultMemory}}
 		a.assemble()
 		a.link, a.pace.task = &link{crowded: crowded}, 4*time.Second

@@ -17,6 +17,8 @@ const (
 	// But no task is taken that would wait for a core for longer than longestQueue.
 	leastBatch              = 8
 	batchTime, longestQueue = 500 * time.Millisecond, runner.LongestQueue
+	// crowdedBatch takes the place of leastBatch at a crowded placer. More would be copied if the overload ended near a job's end: see journal/stints.md.
+	crowdedBatch = 16
 	// mostHeld is for each core. More saves few requests, and on a machine that is short of time makes every task late.
 	mostHeld = 32
 	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.
@@ -61,17 +63,17 @@ func (p *pace) download() time.Duration {
 }
 
 // ahead returns how many tasks to queue behind those that run, and the length at which the queue is topped up.
-// A crowded placer is short of requests and not of cores, so there a batch is as large as it may be.
 func (p *pace) ahead(cores int, crowded bool) (most, low int) {
 	if p.task == 0 {
 		return 0, -1
 	}
 	// A task starts about every gap, and one that is asked for now could start after delay.
 	gap, delay := max(p.task/time.Duration(cores), p.download(), time.Microsecond), p.roundTrip+p.download()
-	batch := int(longestQueue / gap)
-	if !crowded {
-		batch = min(batch, max(leastBatch, cores/2, int(batchTime/gap)))
+	batch := max(leastBatch, cores/2, int(batchTime/gap))
+	if crowded {
+		batch = max(batch, crowdedBatch)
 	}
+	batch = min(batch, int(longestQueue/gap))
 	if batch < 2 && p.task > worthHiding*delay {
 		return 0, -1
 	}
