@@ -5,7 +5,8 @@
 - **Cause:** The job had dealt its last cards, of short tasks, just as the overload began. Such an attempt is abandoned after about 3.5 s, unless a placer has said that input waits. But a placer learns of a delay only when an answer has come through it, and its word then waits in the same queue. So the shard had not heard yet, and paid for the copies from [the 16 reads](copies.md#what-failed) that a small job has for abandoned attempts.
 - **A second way,** which passed no bound: As the overload ends, a machine's word that it has no work counts although a deal seems to be on its way, since its own placer tells of under 1.5 s. That made up to 3 more copies for 300 groups in seed 76.
 - **Tried and not kept:** Taking no attempt for abandoned by time alone until it is 6 s old. Seed 2030 then passed 74 runs of 74. But that only moves the race, since a worse overload delays the word for longer. And each round of copies among hoarders of short tasks would wait up to 2.5 s more, which was not measured on real processes.
-- **Open:** A fix needs evidence that does not wait in the queue. A ledger could measure how late a placer's pings come, and abandon nothing by time until it has one that was sent after the attempt fell due.
+- **Mended, where the placer or its link is the queue:** Each ping echoes the number of the ledger's last pulse, so the ledger counts the delay itself. A link's lag goes into its asks, and the mean of all links' to the policy. The small job then had too many copies in none of 94 runs, where it had in 7 of 20.
+- **Open:** A sudden delay of the store or the keepers alone shows in no echo, and the second way stands. The seed still fails about once in 12 to 20 runs, when its job of 900 cards is dealt 950 to 955 where 947 are allowed.
 - **Seed 7166** fails in 4 of 48 runs, with 66 or 67 groups where 60 would do. By its history the copies were asked for about 4 s into the overload, which fits that cause.
 - **In CI:** Seeds 1 to 32 have no overload. Seeds 51 and 76 do, and passed 223 and 203 runs, with at most 7 copies of groups where 32 are allowed.
 - **Test:** `TestKnownASuddenOverloadIsTakenForAbandonment`, which is expected to fail.

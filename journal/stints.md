@@ -82,3 +82,73 @@ What is left is a slower swing. A drill's fleet enrolls within a minute, so its 
 
 `TestAnOverloadCostsOnlyTime` had begun to fail in 3 runs of 8, and the agent's pieces were suspected. A trace of the repeated keys showed machines that had restarted.
 The simulator's new frail disk crashed them also in the plan that has no fault but the overload, and a machine that restarts must get its keys again. Without those crashes 33 runs of 33 passed, under the same limits.
+
+## The second attempt
+
+The rules above are the first attempt's. This is what a second look changed, at `overload-steady` scaled to two placers, with their counters read every 5 s.
+The host's load was 400 to 1,000, and the placers got 50 to 90 of their 100 ms a second, so each figure here is one noisy run.
+
+**Where the time went.** 35% was writing to machines, 18% reading them, and 8% collection. A contact costs nearly the same whatever it carries, so the rate is contacts times grants a contact.
+Load 8 went from 5,900 grants a second to 700 in 40 s while the contacts stayed at 1,100 to 2,000. Five things emptied them.
+
+| cause | rule |
+|---|---|
+| The overdraft was a count, at most twice what was in flight. A stall of a second or two passed it, and every machine that was then read lost its place. | It goes by the mean age of the tasks on their way. |
+| A tick that was a second late held all bids, with the same result, though a crowded placer's machines wait up to 18 s. | The hold follows their patience. |
+| The fleet enrolled in 40 s, so it beat in 40 s of each 80, at twice the mean rate. | The first gap is a random part of the period, and later ones are nearly all of it. |
+| A machine at work wrote every 5 s, however late its answers were, so a queue once begun only grew. | It writes 9 s after its last answer, and may take 16 tasks ahead in place of 8. Lateness now makes requests fewer and fuller. |
+| Dealing to the line needs no reading, and only the time after reading was judged. So machines were let in while thousands of requests lay unread. | That wait counts, and nobody is let in while it is over 0.3 s. A round is at most 256 machines a core. |
+
+Customers' calls also fell to one a second or none, since each of their hops waited for a time slice of up to 40 goroutines. The long loops now give way every 32 machines, and calls stay at about 10.
+The drill's rate is what customers see, so it had stood still for up to 20 s.
+
+**Who is let in.** Cores take turns, and not machines, up to 16 for one. No bound on placement rests on the line, and without an overload it is first come, first served.
+The drill flatters this rule: all its machines begin to wait together, so the largest come first. A fleet of equal machines gains nothing by it.
+
+| at load 8, with each row added to the last | grants for each ms of the placers, from 30 s on |
+|---|---|
+| `1ee4476b`, in two runs | 22, 19 |
+| the first four rules, and giving way | 27 |
+| cores take turns | 38, 48 |
+| the wait to be read, on top of other work on the cost of a grant | 57, where load 4 had 69 |
+
+### How fast to shed
+
+The model now has heartbeats and the new agent. These are results a second from 70 to 190 s with 12,000 machines, by two seeds, with stalls of 0.5 s on average in each ten.
+Seeds differ by about 100. With 6,000 machines the kept rule gets 2,404 and 2,663, so four times capacity keeps 92% and 98%.
+
+| stints | equal machines | 2 to 8 cores |
+|---|---|---|
+| **64 deals, shrinking to none in a minute without a prompt delivery** | **2,200** | **2,623** |
+| 32, or 128 | 2,169, 1,982 | 2,507, 2,409 |
+| 64, and shorter with lateness (`experiments/stints/by-lateness.patch`) | 2,131 | 2,557 |
+| 64, halving every 12 s without one (`halving.patch`) | 2,135 | 2,571 |
+
+Shedding by lateness was expected to win. But each change of machines costs four thin requests, and most lateness is a stall that passes by itself. Halving left 3,000 machines without a stint in ten minutes.
+
+A batch of all that a shard allows was tried first. In the simulator's seed 2030, of short tasks, a job of 900 cards was then dealt up to 1,040, and 23 runs of 42 failed. With 16, one of 12 did.
+
+### After a power cut
+
+Two placers on 0.4 of a core had 19,800 machines with tasks of a minute, and every server was killed. Half of the placers' time then went on accepting connections and closing them unread.
+
+| pause after being turned away | turned away | connected |
+|---|---|---|
+| up to 0.5 s, doubling to 16 s | 170,000 | half, after 70 s |
+| **by the last placer's quiet: here 6 s, doubling to 45 s, and up to two time-outs count as doublings** | 37,000 | half after 25 s, 90% after 50 s, 99% after 70 s |
+
+The second run's placers got half as much time again from the host, so the counts say more than the seconds.
+A time to return that the door hands out was considered. It would fit the true backlog, but costs a write for each refusal, and never reaches those whom the kernel drops.
+
+### Still no longer leave
+
+Waiting machines still beat every 90 s on an open connection. A longer leave would save nothing in the first 90 s. It would change the promise that an owner is reachable for 120 s,
+a new leader of the directory would take it for an outage, and balancers are asked to allow only two minutes of silence. The price is that heartbeats grow with the crowd:
+they take an estimated 15% of a core for each 200,000 machines, which is the most at one placer.
+
+### The price
+
+- When nothing at all is delivered, machines at work are dealt to for up to 8 s more, once each.
+- At a crowded placer a result that is not urgent waits up to 9 s, where it waited 5.
+- A large placer's machine that is turned away once pauses up to 6 s, or 22 s after time-outs. It looks for a placer that is not crowded after 4 to 8 minutes.
+- Each connection costs about half a heartbeat more, and placers see machines' cores.
