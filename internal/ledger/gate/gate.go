@@ -63,8 +63,8 @@ type Gate struct {
 	shards  [wire.MaxShard + 1]atomic.Pointer[Shard]
 	placers atomic.Int32
 	// lag is the mean of their links' lags.
-	lag atomic.Int64
-	dates   *dates
+	lag   atomic.Int64
+	dates *dates
 
 	answerers sync.Pool
 	answering chan struct{}
