@@ -40,10 +40,49 @@ On 300 mails under one prompt the smaller gained nothing: its mean went from 0.0
 | plain attention; or that fused by ONNX Runtime's own optimizer | 29.6; 29.5 |
 | Xenova's published build, in which no SkipLayerNormalization forms | 22.3 |
 
-The script turns that fusion off, and so matches the last. And with 80 documents the decoder seemed faster than the core's limit, presumably since the two runs whose times are subtracted
-tried the compiler on different documents. The script now needs enough to fill that sample in both.
+The script turns that fusion off, and so matches the last. And the script subtracted a shorter run to leave out seconds of start-up, by which the decoder once seemed faster than the core's limit.
+It now times the whole command.
 
-MiniLM misses the further aim of 1.5 times. Products of bytes are 37% of its time, and attention in floats 22%, so the next gain is attention in integers, which needs a new set of operations.
+## Start-up
+| `try --model` spent | now |
+|---|---|
+| 3 s or more on the compiler's trial | none. `try` opens no job, and the module is Capline's own, so CI compares its engines. `submit` and `rerun` still try it on the customer's documents |
+| by arithmetic 1.2 s a GB on hashes | only `--with function`, which shows them |
+| about 3 s on compiling, once for each build | the same. The converter's comparison has usually paid it |
+
+One mail under MiniLM went from 1.6 s to 0.53. Half of the rest is rewriting the module. To keep that too would be a second file of trusted code in the cache, for 0.23 s.
+
+## The last third of MiniLM's time
+The two kernels of products take 10.4 ms of about 15, where the core's limit is 9.0. The rest is many small things. These are samples of `perf`, in ms a document, from three or four runs each on a busy host.
+
+| change, by itself | before | after |
+|---|---|---|
+| a warm page that is empty in the image is cleared, and not read: the kernel and Go's runtime | 2.1 to 2.2 | 1.4 to 1.9 |
+| a row loop's parts take their steps in turn: powers and GELU | 0.96 to 1.09 | 0.86 to 0.99 |
+| an encoder runs a few words as it starts, so that no call fills the allocator's and JSON's caches: the module and the kernel | 2.1 to 2.5 | 1.8 to 1.9 |
+| all after attention in blocks of 66 rows; and a pitch of an odd number of lines | | no gain |
+| one check for a tall tile, and not one for each six rows ([patch](../experiments/models/tall-tiles.patch)) | | 1 to 3% of a product at best, and nothing in attention. Not taken, since it touches the bounds |
+
+With its start, MiniLM ran at 1.45 and 1.38 times ONNX Runtime's speed on 1,600 mails, beside a third round in which other work doubled the peer's time.
+On 1,000 mails and a core that was better shielded it gave 1.41, 1.24 and 1.30. SmolLM2 gave 1.96 and 1.82 on 60, with a third round spoiled likewise.
+**So MiniLM still misses the further aim of 1.5.** By count of instructions, attention in 16 bits would gain about 5%, and needs a new set of operations.
+
+## Equal bytes
+CI runs the module on three tiny models, with every set of instructions and in the interpreter, against one digest. For arm64 under QEMU that takes 30 s, in the test's own process, since the emulator starts no other.
+The whole of `capline try` was also run once under QEMU, on three mails with MiniLM, and gave amd64's bytes. So did amd64's three sets on 1,000 mails with MiniLM and 60 with SmolLM2.
+
+## Other models
+Eight more published models and 26 made-up ones were converted: cased BERT and RoBERTa in sharded 16-bit files, poolings, dense layers, scalings of positions, biases, chat templates and `.bin` weights.
+
+| what | it did | now |
+|---|---|---|
+| `truncate_dim` | crashed the converter | the embedding is shortened |
+| LongRoPE | failed the comparison, with no cause named. Its positions depend on the text's length | it reads at most its first length |
+| a dense layer with a residual | was left to the comparison | refused by name |
+| the README's command, on a busy host with 32 cores | had not ended after 6 minutes and 340 s of processor time, in which PyTorch's threads spun for each other | they sleep: 49 s, and 20 |
+
+MPNet, a mixture of experts, and pooling by weights, by the last token or in two ways are refused by name. The rest matched at 8 bits. No BGE or trained RoBERTa classifier could be had.
+The README's commands then worked as written in a fresh clone, on 300 mails and, with the cap that they suggest, on 12. Its `pip install` takes 6 GB on Linux, nearly all for graphics cards.
 
 ## Tokenizers
 Hugging Face's library takes Unicode's tables from several others, which need not agree with Go's. So the converter asks the original about every code point, and writes tables, and a regular

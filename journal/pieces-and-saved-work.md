@@ -54,7 +54,13 @@ A review found two more holes.
   A reply now names the hidden jobs, and their work is kept. One flag would not do: while a key stays lost, every other job's work would pile up. The documents that were running still start again.
 - **The work of a shard that never answers stayed for ever.** A start now deletes what is a month old.
 
-Left as it is: a task that is granted again while its files are being deleted can lose a new file. That costs one entry, and only if the machine then restarts.
+Three more lost saved work.
+
+| what happened | the rule now |
+|---|---|
+| A sandbox was killed from outside, as a system that is short of memory does first. The task was given back | It starts again from its saved work, while it finishes a document between two faults. So a module that ends its own sandbox gains one try for each document that it has finished |
+| A task was granted again while its files were being deleted | The newest hold owns the files, and writes only after a deletion that is under way |
+| A piece ended just after its task was shelved, and the run's end deleted all | A closed task saves nothing |
 
 ## Pausing
 
@@ -67,7 +73,8 @@ A pause, the hours and a battery all finished the work in hand, which could now 
 | **freeze the sandboxes** | nothing | their memory stays taken |
 
 A halted machine stops its letters, so the policy's rules for sleepers apply and it needs no new ones. It asks for its list every ten minutes, or a closed task would keep its memory for the whole pause.
-The shard then counts it as present for some seconds. Windows has no signal for this, and its `NtSuspendProcess` has only been compiled.
+That letter says that it is halted. Otherwise the policy took it for a return to work, which gives an attempt its time afresh only once, and after a long pause the job stayed held while its machines worked.
+The shard still counts it as present for some seconds. Windows has no signal for this, and its `NtSuspendProcess` has only been compiled.
 
 ## The time limit
 
@@ -95,7 +102,7 @@ At `bbd3680`, tasks of 638 and 701 s were finished with two draws and no documen
 
 The script has an idle third machine, which at first was dealt a copy a second after the others were killed. Having it join after the reboot hid that, and was undone: a small job is always at its end, so every reboot cost it a read.
 The policy then waited for a quarter of a copy's time, and the script still failed. A machine that had not yet foreseen its task's end gave only its 44 s of work as the size, so the copy came after 11 s.
-Where nobody can tell the size, a machine now has as long as it has worked. With that the script passes at a third of its times (`--document 57 --away 20 --outage 200`), in one run on a busy host.
+Where nobody can tell the size, a machine now has as long as it has worked. With that the script passes at its full times: at `1ee4476b` each worker computed for 700 s, and the job ended 4 s after the servers came back.
 Near a job's end, a reboot that takes longer than that, or than 120 s, still costs a read.
 
 Two real workers that were paused for 168 s in the middle of a task finished it with two reads, and computed no document twice.

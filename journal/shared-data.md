@@ -63,14 +63,20 @@ A link that has not been timed is taken for a gigabit. By arithmetic, a guess of
 
 While those who have the data suffice, the others count for no lot, since they may never come, and the window does not widen, so that few holders cannot earn more allowance. The limit goes by all owners, as before.
 
-`drills/shared-model-tenth.json`, one run on a busy host:
+**A timing was at first believed for a quarter of an hour,** which passed at a tenth of `shared-model`'s size. At full size, on a starved host, all machines met the mirror at once, timed their first five seconds, and gave up.
+They fetched 3 GB in all, and the drill missed its deadline at 88%. A timing is now believed for ten times as long as it took, so a slow link spends about a tenth of its time on tries, whose parts it keeps.
 
-| | |
-|---|---|
-| time | 508 s, 1.40 times the floor. That counts the 90 slow machines, which could never have the data in time |
-| from the mirror, and from placers | 30.9 GB, and 2.6 MB. The 60 fibre machines need 29.4 GB |
-| the trial | 12 s, and no download. The first began 2 s after the large job's submit |
+One run each, on a busy host:
+
+| | `shared-model` | `drills/shared-model-tenth.json`, before that change |
+|---|---|---|
+| time | 511 s, 1.41 times the floor | 508 s, 1.40 times |
+| from the mirror, and from placers | 302 GB, and nothing. The 60 fibre machines need 294 GB | 30.9 GB, and 2.6 MB |
+| the trial | 26 s, of which about 17 are its upload | 12 s |
+| the first download | 2 s after the large job's submit, so none for the trial | the same |
+
+The floor counts the 90 slow machines, which could never have the data in time. The full drill takes 1,550 s of processor time, mostly for downloads. A run that got under three cores fell far behind, and was stopped.
 
 ## Not done
-A stream of short jobs never makes more machines fetch, unless they slow each other to over a minute. A fleet in which nobody has the data all starts to fetch, until enough have it.
-`plan` does not know machines' disks. The drill has not been run at its full size.
+A stream of short jobs makes no more machines fetch, unless they slow each other to over a minute. A fleet in which nobody has the data all starts to fetch, until enough have it.
+`plan` does not know machines' disks.
