@@ -222,3 +222,17 @@ func TestAMachineThatForgotAFullHandWhileItWasSuspendedGetsWorkAgain(t *testing.
 		}
 	}
 }
+
+// Nobody is fetching anything, so the two minutes' wait for those who are must not end the hold.
+func TestAHoldForANeededOwnerWhoKeepsItsTasksLasts(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.misbehave(f.enroll(4, 1)[:1], 1, hoard)
+	j := f.submit(terms(8, 8))
+	notice := f.held(j, job.HoldOwners, 10*time.Minute).Notice
+	f.runFor(5 * time.Minute)
+	if s := f.status(j); s.Hold != job.HoldOwners || s.Notice != notice {
+		t.Errorf("it was held with notice %d, and is now %+v", notice, s)
+	}
+}
