@@ -19,6 +19,7 @@ type task struct {
 	waiting              []time.Duration
 	running, bytes       int
 	prompt               bool
+	came                 time.Duration
 	total, longest, done time.Duration
 }
 
@@ -58,7 +59,7 @@ func (c *cores) take(t *task) {
 	if !t.id.IsCombine() {
 		at, c.width = len(c.tasks), len(t.waiting)
 	}
-	for at > 0 && t.prompt && !c.tasks[at-1].prompt && c.tasks[at-1].running == 0 {
+	for at > 0 && t.prompt && !c.tasks[at-1].prompt && c.tasks[at-1].running == 0 && t.came-c.tasks[at-1].came < 2*exchange.ResultsWait {
 		at--
 	}
 	c.tasks = slices.Insert(c.tasks, at, t)

@@ -194,8 +194,11 @@ func (m *machine) receive(s *shard, advice exchange.Advice, grants []kernel.Gran
 	for i := range grants {
 		j := s.jobOf(grants[i].Order().ID)
 		t := newTask(j, grants[i].Held(), m.Speed)
-		t.prompt = advice.Prompt
+		t.prompt, t.came = advice.Prompt || t.id.IsCombine(), s.now
 		m.take(t)
+	}
+	for _, t := range m.tasks {
+		t.prompt = t.prompt || advice.Prompt && t.job.shard == s
 	}
 	m.seen += uint32(len(grants))
 	m.left.want, m.left.idle = max(0, m.left.want-len(grants)), max(0, m.left.idle-len(grants))
