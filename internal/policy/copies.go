@@ -31,8 +31,6 @@ type copies struct {
 	// so that share grows while machines really keep their tasks for good.
 	spent   [disowned]int
 	notedAt Moment
-	// departures counts the copies of attempts whose machines were away.
-	departures int
 	// last is what the watch found in its last round, and next what it has found in this one.
 	last, next round
 }
@@ -40,7 +38,8 @@ type copies struct {
 type round struct {
 	// wanted counts the attempts that a copy would beat, by the grade of the time that they have left.
 	wanted [48]int
-	// running counts the copies that are being drawn or are on quick machines, and reserved the reads that silent machines' attempts would take.
+	// running counts the lots, and the copies of slow attempts on quick machines.
+	// reserved is the reads that silent machines' attempts would take.
 	running, reserved int
 }
 
@@ -52,6 +51,7 @@ func grade(left time.Duration) int {
 // shareLeft is in reads. The shares for guesses are small, so that when the servers make everyone late they are soon spent.
 // That for abandoned attempts has what one machine may hold on top, or a few copies that were kept too would use up a small job's.
 // That for slow ones ends when it has taken as many as are still spare, so that later losses do not raise the limit.
+// Where machines have left, it first leaves up to a read a group for those. Some of a share is kept for the last groups.
 func (c *copies) shareLeft(kind evidence) int {
 	groups, forLast := int(c.job.terms.Groups), c.few()
 	if c.job.unfinishedGroups() <= forLast {
@@ -63,17 +63,11 @@ func (c *copies) shareLeft(kind evidence) int {
 	case abandoned:
 		return 1 + groups/100 + firstHold - c.spent[kind]
 	case slow:
-		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], (int(c.budget.spare)-c.spent[kind])/2-c.last.reserved) - forLast
+		forLosses := min(groups, 32*(c.job.departures+c.last.reserved))
+		return min(max(groups/4, min(groups, smallJob))-c.spent[kind], (int(c.budget.spare)-forLosses-c.spent[kind])/2-c.last.reserved) - forLast
 	default:
 		return int(c.budget.spare)
 	}
-}
-
-// plenty falls from one to zero as the second half of a share is spent, unless few groups are left.
-// A copy must then gain the more, so some reads are always there for the worst.
-func (c *copies) plenty(kind evidence) float32 {
-	left := c.shareLeft(kind)
-	return min(1, 2*float32(left)/float32(min(left+c.spent[kind], 1+2*farOff*int(c.job.Counts().Unsettled))))
 }
 
 // isDue reports whether it is the turn of an attempt that a copy would beat. The job ends sooner only if all that would end as late are copied too,
@@ -115,7 +109,7 @@ func (c *copies) isLast(id ident.Task) bool {
 // since each round of copies would lose some again.
 func (c *copies) isWorthDoubling(id ident.Task) bool {
 	j := c.job
-	return c.departures > firstHold+j.results.Total/64 && !id.IsCombine() && j.FreshLeft() == 0 && j.size() > beat &&
+	return j.isOftenLeft() && !id.IsCombine() && j.FreshLeft() == 0 && j.size() > beat &&
 		8*j.unfinishedGroups() <= c.shareLeft(slow)
 }
 

@@ -74,3 +74,30 @@ func TestLotsAreAmongThoseWhoHaveAJobsDataWhileTheySuffice(t *testing.T) {
 		t.Errorf("lots named %d who have it, and %d who had to be passed over", holders, others)
 	}
 }
+
+// Machines differ 80-fold and leave every 12 minutes, and retries alone take most of the spare reads.
+func TestCopiesOfSlowAttemptsLeaveATightJobTheReadsForItsLosses(t *testing.T) {
+	t.Parallel()
+	const jobs = 12
+	var reads float64
+	for seed := range uint64(jobs) {
+		f := newFleet(t, seed)
+		f.step = time.Second
+		f.takes(time.Minute, 4*time.Minute)
+		f.vary(f.enroll(102+int(seed%8), 1), [2]int{1, 2}, [2]float64{0.5, 40})
+		f.tellTheTruth(f.machines)
+		f.eachStep = func() {
+			for _, m := range f.machines {
+				if f.now > m.awayUntil && f.random.IntN(720) == 0 {
+					f.drop(m, time.Duration(f.random.ExpFloat64()*float64(4*time.Minute)))
+				}
+			}
+		}
+		j := f.submit(withLimit(terms(400, 40), 3600))
+		f.ends(j, 3*time.Hour)
+		reads += f.readsPerGroup(j) / jobs
+	}
+	if t.Logf("they took %.2f reads a group", reads); reads > 4.85 {
+		t.Fail()
+	}
+}

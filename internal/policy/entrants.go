@@ -117,17 +117,6 @@ func (n *entrants) leastShort(fanIn int, haste bool) int {
 	return max(least, 2*job.LeastShortList+fanIn)
 }
 
-// usualWinner is the pace of the quickest of those whom a lot names.
-func (n *entrants) usualWinner() float32 {
-	j, f := n.job, n.fleet
-	if j.awaited == 0 || len(f.quickest(j)) == 0 {
-		return f.stranger.pace
-	}
-	quickest := f.quickest(j)
-	at := min(n.leastShort(1, true), len(j.pool().reachable)) / n.quickNames()
-	return j.paceOf(&f.machines[quickest[min(at, len(quickest)-1)].id])
-}
-
 // shortlist lists only as many owners as keep each one's chance within the bound, and reports whether the fleet has more than so many.
 // They are the quickest if the task is worth haste, and any others by chance. So a job in a large fleet makes no pass over all owners.
 func (n *entrants) shortlist(id ident.Task) bool {
@@ -170,7 +159,8 @@ func (n *entrants) shortlist(id ident.Task) bool {
 		return false
 	}
 	slices.Sort(chosen)
-	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, tallies{}, f.now+max(silentAfter, j.long), haste
+	// A new leader has yet to hear who is quick, so its first lists are soon made again.
+	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, tallies{}, f.now+min(max(silentAfter, j.long), f.now+slack), haste
 	*j.commands = j.commands.List(j.order.ID, chosen)
 	return true
 }

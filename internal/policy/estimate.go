@@ -25,20 +25,23 @@ type estimate struct {
 }
 
 // estimate goes by the machine's word or, without that, by its pace and the size. What is late will take as long again, or half if the machine says otherwise.
+// A machine can judge a task only by its bytes, so it has at least as much left as the other reader's time shows.
 func (f *fleet) estimate(r *run, m *machine, h *holding) estimate {
-	left, size, pace := time.Duration(0), r.meanSize(h.task), r.paceFor(m, h.task)
+	left, size, pace := h.saidDueAt-f.now, r.meanSize(h.task), r.paceFor(m, h.task)
 	if v := &r.tasks.state(h.task).firstVote; v.isBelieved(f) {
 		size = min(v.size(f), scale(v.worked(), farOff/r.quickPace)) // or a boast would make any copy seem too long
+		if h.arrived {
+			left = max(left, m.heardAt-f.now+scale(size-scale(h.spent, 1/m.pace), pace))
+		}
 	} else {
-		size = max(size, scale(h.spent+max(0, h.saidDueAt-f.now), 1/m.pace))
-		left = scale(h.spent, pace/m.pace/2) // of a task that nobody has sized, half as long again
+		size = max(size, scale(h.spent+max(0, left), 1/m.pace))
 	}
 	dueAt := h.awayFor + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
 	late := f.now - dueAt - f.graceFor(m, r.liveJob)
 	if h.saidDueAt > 0 {
-		return estimate{max(h.saidDueAt-f.now, late/2), size, late > 0}
+		return estimate{max(left, late/2), size, late > 0}
 	}
-	return estimate{max(dueAt-f.now, late, left), size, late > 0}
+	return estimate{max(left, late, dueAt-f.now), size, late > 0}
 }
 
 // graceFor is how long a machine's result may take to arrive.

@@ -32,11 +32,7 @@ type fleet struct {
 	// left is set, by enrollment, from when a placer sees one of its machines go until any is heard of.
 	left []bool
 
-	// Until crowdedUntil some placer has lately said that input waits. delay is the mean of what they said in the seconds before delayAt.
-	// It holds for all machines, since the word of the placer that is worst off waits in the same queue as their letters.
-	crowdedUntil, delay, delayAt Moment
-	// lag is that of Conditions.
-	lag Moment
+	overload
 	// expectedUntil is the latest of any holding's.
 	expectedUntil Moment
 	// unsureAt is when the directory last could not have told of an outage: it was silent, or its leader was new.
@@ -47,16 +43,6 @@ type fleet struct {
 	// stranger stands for a machine that has not come. It has the median pace.
 	stranger machine
 	rankings [2]ranking
-}
-
-func (f *fleet) isCrowded() bool { return f.now < f.crowdedUntil }
-
-func (f *fleet) noteDelay(delay Moment) {
-	f.delay += scale(delay-f.delay, float32(min(f.now-f.delayAt, beat))/float32(exchange.ResultsWait))
-	f.delayAt = f.now
-	if delay > slack {
-		f.crowdedUntil = f.now + silentAfter
-	}
 }
 
 func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
@@ -137,13 +123,13 @@ func (f *fleet) areMostUnheard() bool { return f.areMostUnheardOf(&f.pool) }
 // areMostUnheardOf is for a job, which calls the roll only of its own pool.
 func (f *fleet) areMostUnheardOf(among *pool) bool {
 	if f.now >= among.heardUntil {
-		heard := 0
-		for _, e := range among.reachable {
-			if !f.isUnheard(e) {
-				heard++
+		step, unheard := 1+len(among.reachable)/(4*ownersPerSurvey), 0 // a large fleet is sampled
+		for i := f.random.IntN(step); i < len(among.reachable); i += step {
+			if f.isUnheard(among.reachable[i]) {
+				unheard += step
 			}
 		}
-		among.mostUnheard, among.heardUntil = heard < len(among.reachable) && 2*heard <= len(among.known), f.now+f.passEvery()
+		among.mostUnheard, among.heardUntil = unheard > 0 && 2*(len(among.reachable)-unheard) <= len(among.known), f.now+f.passEvery()
 	}
 	return among.mostUnheard
 }

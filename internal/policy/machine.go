@@ -85,8 +85,6 @@ type holding struct {
 	reported bool
 	// arrived is set once its machine has told of its progress.
 	arrived bool
-	// won is set if it came by lot.
-	won bool
 	// neglected is set while the machine says that it has no work left.
 	neglected bool
 	// interrupted is set if it was awaited when a bar, a long silence or a missing key kept its machine from it, until it is awaited again.
@@ -136,12 +134,6 @@ func (m *machine) believe(pace exchange.Pace, usual float32) {
 	if m.pace = min(max(usual, said/doubt), said*doubt); m.confirmed == 0 && m.score.faults > 0 {
 		m.pace = max(m.pace, usual) // a lie takes no time
 	}
-	// A slow machine's first tasks show that long before they end.
-	for i := 0; pace.Tasks == 0 && i < len(m.held); i++ {
-		if h := &m.held[i]; h.job.groupTime.Samples >= enoughTasks {
-			m.pace = max(m.pace, float32(h.spent)/float32(h.job.size())/(1+paceDoubt))
-		}
-	}
 }
 
 // paceAt is for a task of which some share is its longest piece. The machine's cores share the rest.
@@ -154,9 +146,6 @@ func (m *machine) paceAt(serial float32) float32 {
 func (m *machine) time(h *holding, now Moment) {
 	if j := h.job; h.dealtAt != 0 && !h.task.IsCombine() && j.groupTime.Samples > 0 {
 		took := now - h.startedAt() - h.inputDelay - h.queuedFor - h.awayFor
-		if !m.prompt && len(m.held) >= m.cores {
-			took -= exchange.ResultsWait / 2
-		}
 		m.timings = min(m.timings+1, 2*scoreWindow)
 		m.timedPace += (float32(max(0, took).Seconds()/j.size().Seconds())*7/8 - m.timedPace) / float32(m.timings)
 	}
@@ -238,9 +227,9 @@ func (m *machine) isAwaited() bool {
 
 func (m *machine) holds(j *liveJob) int { return m.count(func(h *holding) bool { return h.job == j }) }
 
-// doubtful counts the tasks that a machine should have reported on by now, or that another was late with.
+// doubtful counts the tasks that a machine should have reported on by now.
 func (m *machine) doubtful() int {
-	return m.count(func(h *holding) bool { return h.stage != onTime || h.copied })
+	return m.count(func(h *holding) bool { return h.stage != onTime })
 }
 
 // hasDisowned reports whether a machine says that it has no work, though a task of its is late. Its cores, a mere claim, would hide that.

@@ -178,9 +178,6 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		h := p.hold(a.Machine, r, held.Task)
 		work = max(work, r.workInHand(m, idle))
 		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(idle, work), firstRelayAt
-		if h.won = grants[i].From() == kernel.Won; held.Task.IsCombine() { // It takes the next core.
-			h.queuedFor = min(h.queuedFor, r.usualTask(r.paceOf(m))/Moment(m.cores))
-		}
 		if idle, work = idle-1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)
 		}

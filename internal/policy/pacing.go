@@ -27,14 +27,17 @@ type pacing struct {
 	pace, combinePace, variance, serial running.Mean
 	// long is the core time of a long task at an even pace.
 	long time.Duration
-	// quickPace is that of the usual winner of a lot among the quickest owners.
-	quickPace float32
+	// quickPace is that of the usual winner of a lot among the quickest owners. It stands until quickUntil.
+	quickPace  float32
+	quickUntil Moment
 	// turnaround is how long the latest tasks were out, from the deal to the report. All that a machine holds ahead,
 	// its link and any overload add to that.
 	turnaround time.Duration
 
 	// awaited counts the attempts that are waited for, and late those of them that are overdue.
 	awaited, late int
+	// departures counts the copies of attempts whose machines were away.
+	departures int
 
 	// These count the reports that had a result.
 	results, combineResults running.Rate
@@ -149,9 +152,12 @@ func (p *pacing) ending() bool { return p.freshFor <= p.longTask(p.quickPace)+sl
 // isClosing reports whether a copy that is drawn now would end with the last fresh cards.
 func (p *pacing) isClosing() bool { return p.freshFor <= p.usualTask(p.quickPace)+slack }
 
+func (p *pacing) isOftenLeft() bool { return p.departures > firstHold+p.results.Total/64 }
+
 // isWorthHaste reports whether the job's end depends on how quick a machine gets a further card of a task.
+// The many retries of a job whose machines often leave would only queue on the quickest.
 func (p *pacing) isWorthHaste(id ident.Task) bool {
-	return p.ending() && (!id.IsCombine() || p.freshFor == 0) && p.meanSize(id) > beat && p.meanSize(id) > p.size()/farOff
+	return p.ending() && (!id.IsCombine() && !p.isOftenLeft() || p.freshFor == 0) && p.meanSize(id) > beat && p.meanSize(id) > p.size()/farOff
 }
 
 func (p *pacing) meanTask() time.Duration { return seconds(p.groupTime.Value) }

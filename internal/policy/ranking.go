@@ -51,6 +51,23 @@ func (f *fleet) quickest(j *liveJob) []ranked {
 	return r.machines
 }
 
+// usualWinner is the pace of the quickest of those whom a lot names. Quick owners are the first to run out of room.
+func (ls *lots) usualWinner() float32 {
+	j, f := ls.job, ls.fleet
+	if j.awaited == 0 {
+		return f.stranger.pace
+	}
+	winner, ahead := &f.stranger, min(ls.leastShort(1, true), int(ls.budget.readers))/ls.quickNames()
+	for _, m := range f.quickest(j) {
+		if ahead < 0 {
+			break
+		} else if ls.hasRoom(m.owner) {
+			winner, ahead = &f.machines[m.id], ahead-1
+		}
+	}
+	return j.paceOf(winner)
+}
+
 // provenPace is the least that a machine's paceAt can be, by the shard's own clock.
 // A mere claim counts up to twice the usual speed, and each result that the shard times allows more.
 func (f *fleet) provenPace(m *machine, serial float32) float32 {

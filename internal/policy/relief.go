@@ -7,7 +7,7 @@ import (
 )
 
 // An attempt is copied if it has copyGain times as long left as its copy would take, since both are rough.
-const copyGain = 3
+const copyGain = 2
 
 // relieve is for a job that is near its end. It has an attempt done by another machine if that would end the job sooner.
 // If its machine is away it goes first to another of its owner's, which is free, and otherwise it is copied, which spends budget for good.
@@ -18,7 +18,7 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	} else {
 		h.moveTo(onTime)
 	}
-	if h.won && !h.task.IsCombine() && r.paceOf(m) < 2*r.quickPace {
+	if h.copied && !h.task.IsCombine() && r.paceOf(m) < 2*r.quickPace {
 		r.copies.next.running++
 	}
 	if task := r.tasks.state(h.task); !task.doubled && r.admitted && r.copies.isWorthDoubling(h.task) && r.retries.canSpareReader(h.task) && r.copies.pay(slow, h.task) {
@@ -83,10 +83,14 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		return true
 	case !timed || f.now < h.dealtAt+h.inputDelay:
 		return false
-	case r.copies.isLast(h.task): // Half of the gain will do. Each copy doubles that, so that they do not use up a task's readers.
-		return e.left > scale(takes, float32(math.Ldexp(copyGain/2.0, int(r.tasks.state(h.task).copies))))+slack+h.inputDelay
+	case r.copies.isLast(h.task): // Any gain will do for the first copy. Each raises that, so that they do not use up a task's readers.
+		task, rise := r.tasks.state(h.task), float64(farOff)
+		if task.firstVote.isBelieved(f) {
+			rise = math.Sqrt2
+		}
+		return e.left > scale(takes+slack, float32(math.Pow(rise, float64(task.copies))))+h.inputDelay
 	}
-	return scale(e.left, r.copies.plenty(kind)) > max(r.lastsFor(f.now), copyGain*takes+slack)+h.inputDelay &&
+	return e.left > max(r.lastsFor(f.now), copyGain*takes+slack)+h.inputDelay &&
 		r.retries.canSpareReader(h.task) && r.copies.isDue(kind, e.left, r.lots.leastShort(1, true)*5/4)
 }
 
@@ -96,11 +100,10 @@ func (w *watch) copy(r *run, m *machine, h *holding, kind evidence) {
 	if kind == abandoned {
 		task.farCopies++
 	}
-	if !w.isAway(m, h) && (kind != slow || r.copies.isLast(h.task)) {
+	if !w.isAway(m, h) {
 		task.copies++
-	}
-	if w.isAway(m, h) && kind != delayed {
-		r.copies.departures++
+	} else if kind != delayed {
+		r.departures++
 	}
 	r.retries.endNeedlessRecalls(h.task)
 	w.giveUpOn(r, h)

@@ -85,7 +85,9 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	}
 	dealing = dealing && r.isWilling()
 	r.guess.review(r.fleet)
-	r.quickPace = r.lots.usualWinner()
+	if now >= r.quickUntil {
+		r.quickPace, r.quickUntil = r.lots.usualWinner(), now+slack
+	}
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts && !r.budget.unproven)
 	r.budget.weigh(r.stall.stands)
 	r.copies.note(now)
