@@ -9,6 +9,7 @@
 package bids
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,8 +73,9 @@ type place struct {
 	occupied, inLine, resting bool
 	// refused is set while its last offer there got nothing.
 	refused bool
-	// seats is how many of its cores work for the shard.
-	seats uint16
+	// held is the shard's last wire.Verdict.Cores, and seats how many of the machine's cores that takes.
+	held  uint16
+	seats float32
 }
 
 func (b *Bidder) place(id ident.Shard) *place { return grow(&b.places, id) }
@@ -186,7 +188,7 @@ func (k *Book) Join(b *Bidder, enrollment ident.Enrollment) {
 func (k *Book) Leave(b *Bidder) {
 	for _, at := range k.tables {
 		if at != nil {
-			at.seat(b, 0)
+			k.seat(b, at.id, 0)
 		}
 	}
 	if home := b.home; home != nil {
@@ -205,7 +207,7 @@ func (k *Book) Leave(b *Bidder) {
 func (b *Bidder) Place(bid *wire.Bid) {
 	b.serial++
 	b.standing, b.want, b.idle, b.sated, b.told = len(bid.Sealed) > 0, int(bid.Want), int(bid.Idle), false, false
-	b.cores, b.taken = int(bid.Cores), int(min(b.dealt-bid.Seen, exchange.MaxHeld))
+	b.cores, b.taken = cmp.Or(int(bid.Cores), b.cores), int(min(b.dealt-bid.Seen, exchange.MaxHeld))
 }
 
 // Withdraw ends a machine's bid.
@@ -338,7 +340,7 @@ func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict, now Moment) {
 	b.place(id).occupied = false
 	if at := k.table(id); at != nil && len(verdict.Sealed) > 0 {
-		at.seat(b, verdict.Cores)
+		k.seat(b, id, verdict.Cores)
 	}
 	if o.Made() {
 		if b.out == o.at {

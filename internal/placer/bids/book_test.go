@@ -104,7 +104,7 @@ func (m *machine) Forward(o Offer) {
 		w.inFlight, w.dealt[id], m.busy, m.seen = w.inFlight-n, w.dealt[id]+n, m.busy+n, m.seen+uint32(n)
 		w.after(w.task, func() {
 			m.busy, m.seats[id] = m.busy-n, m.seats[id]-n
-			w.table(id).seat(&m.Bidder, uint16(m.seats[id]))
+			w.seat(&m.Bidder, id, uint16(m.seats[id]))
 			m.bid()
 		})
 	})

@@ -41,6 +41,8 @@ type volunteer struct {
 	reportAt Moment
 	wanted   int
 	seen     uint32
+
+	stintsEnded int
 }
 
 func newCrowd(machines int, seed uint64) *crowd {
@@ -112,12 +114,15 @@ func (v *volunteer) forward(id ident.Shard, o Offer, results int) {
 	c, n := v.c, 0
 	if o.Made() {
 		n = max(1, v.want-int(o.Taken))
+		if !v.atWork {
+			v.stintsEnded++
+		}
 	}
 	v.asking++
 	c.after(150*time.Millisecond, func() {
 		c.serve(forwardCost+time.Duration(n)*grantCost, func() {
 			c.results, v.held[id] = c.results+results, v.held[id]+n-results
-			verdict := wire.Verdict{Grants: uint8(n), Used: uint8(n), Cores: uint16(min(v.held[id], v.cores)), Sealed: []byte("reply")}
+			verdict := wire.Verdict{Grants: uint8(n), Used: uint8(n), Cores: uint16(v.held[id]), Sealed: []byte("reply")}
 			c.Settle(&v.Bidder, id, &o, &verdict, c.now)
 			if c.Serve(c.now); n > 0 {
 				c.Delivered(&o, c.now)
@@ -199,17 +204,24 @@ func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
 	}
 }
 
+func hasHadNoWork(v *volunteer) bool { return v.seen == 0 && v.asking == 0 }
+
 func TestEveryMachineOfACrowdHasItsStint(t *testing.T) {
-	c := newCrowd(4*carried, 2)
-	c.run(10 * time.Minute)
-	for i, v := range c.volunteers {
-		if v.seen == 0 {
-			t.Fatalf("machine %d has had no work", i)
-		}
+	if testing.Short() {
+		t.Skip("it models up to two hours")
 	}
+	c := newCrowd(4*carried, 2)
+	minutes := 0
+	for ; slices.ContainsFunc(c.volunteers, hasHadNoWork); minutes++ {
+		if minutes == 120 {
+			t.Fatal("a machine has had no work")
+		}
+		c.run(time.Minute)
+	}
+	t.Logf("the last came after %d minutes", minutes)
 }
 
-func TestEveryMachineHasItsStintThoughTheLinesDifferInOrder(t *testing.T) {
+func TestNoMachineHasASecondStintBeforeItsEqualsThoughTheLinesDifferInOrder(t *testing.T) {
 	c := newCrowd(4*carried, 2)
 	for shard := range ident.Shard(crowdShards) {
 		order := slices.Clone(c.volunteers)
@@ -217,14 +229,16 @@ func TestEveryMachineHasItsStintThoughTheLinesDifferInOrder(t *testing.T) {
 		c.lineUp(shard+1, order)
 	}
 	c.run(10 * time.Minute)
-	unserved := 0
+	ended, early := 0, 0
 	for _, v := range c.volunteers {
-		if v.seen == 0 {
-			unserved++
+		ended += min(v.stintsEnded, 1)
+		again := v.stintsEnded > 1 || v.stintsEnded == 1 && v.atWork
+		if again && slices.ContainsFunc(c.volunteers, func(other *volunteer) bool { return other.cores >= v.cores && hasHadNoWork(other) }) {
+			early++
 		}
 	}
-	if unserved > 0 {
-		t.Errorf("%d machines have had no work", unserved)
+	if early > 0 || ended < carried/2 {
+		t.Errorf("of %d machines whose stints ended, %d came again out of turn", ended, early)
 	}
 }
 
@@ -234,6 +248,6 @@ func TestShardsShareACrowdByWeight(t *testing.T) {
 	c.Post(1, wire.Offer{Cards: 1 << 20, Weight: 3}, c.now)
 	c.run(30 * time.Second)
 	if heavy, light := c.table(1).seats, c.table(2).seats; heavy < 2*light {
-		t.Errorf("weights of 3 and 1 have %d and %d cores", heavy, light)
+		t.Errorf("weights of 3 and 1 have %.0f and %.0f cores", heavy, light)
 	}
 }

@@ -48,3 +48,19 @@ func TestMachinesThatJoinAnOverloadedShardGetWork(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachinesCoresCountOnceAmongTheShardsThatItWorksFor(t *testing.T) {
+	k, b := New(), new(Bidder)
+	k.Join(b, 1)
+	b.Place(&wire.Bid{Cores: 2, Sealed: []byte("bid")})
+	for id, held := range map[ident.Shard]uint16{1: 14, 2: 2} {
+		k.Post(id, plenty, 0)
+		k.Settle(b, id, new(Offer), &wire.Verdict{Cores: held, Sealed: []byte("reply")}, 0)
+	}
+	if heavy, light := k.table(1).load()-1, k.table(2).load()-1; heavy != 1.75 || light != 0.25 {
+		t.Errorf("its two cores count as %v and %v", heavy, light)
+	}
+	if k.Leave(b); k.table(1).seats != 0 || k.table(2).seats != 0 {
+		t.Error("they still count after it has left")
+	}
+}

@@ -34,7 +34,7 @@ type table struct {
 	// asked counts the cards for which bids are on their way, and extra those that may be asked for beyond the placer's share.
 	asked, extra int
 	// seats counts the cores that work for the shard.
-	seats int
+	seats float64
 	// owed is how far those have been short of its share, from -1 to 1. So a share of less than one core is had part of the time.
 	owed float64
 
@@ -105,12 +105,12 @@ func (k *Book) reckon(now Moment) {
 	var seats, weight float64
 	for _, at := range k.tables {
 		if at != nil && at.offer.Cards > 0 {
-			seats, weight = seats+float64(at.seats), weight+at.weight()
+			seats, weight = seats+at.seats, weight+at.weight()
 		}
 	}
 	for _, at := range k.tables {
 		if at != nil && at.offer.Cards > 0 {
-			at.owed = min(max(at.owed+part*(seats*at.weight()/weight-float64(at.seats)), -1), 1)
+			at.owed = min(max(at.owed+part*(seats*at.weight()/weight-at.seats), -1), 1)
 		}
 	}
 }
@@ -123,13 +123,28 @@ func (k *Book) share(at *table) int {
 func (k *Book) wants(at *table) bool { return at.offer.Cards > 0 && at.asked < k.share(at)+at.extra }
 
 // load is the shard's part of this placer's cores, over its weight.
-func (at *table) load() float64 { return (float64(1+at.seats+at.asked) - at.owed) / at.weight() }
+func (at *table) load() float64 { return (at.seats + float64(1+at.asked) - at.owed) / at.weight() }
 
 func (at *table) weight() float64 { return max(at.offer.Weight, 1e-6) }
 
-func (at *table) seat(b *Bidder, cores uint16) {
-	p := b.place(at.id)
-	at.seats, p.seats = at.seats+int(cores)-int(p.seats), cores
+// seat divides a machine's cores among the shards by the work that it holds of each. One task in its queue is not a whole core.
+func (k *Book) seat(b *Bidder, id ident.Shard, held uint16) {
+	const exact = 1024 // Sums of such fractions are not rounded, so a table's seats do not drift.
+	b.place(id).held = held
+	all, busy := 0, 1.0
+	for _, p := range b.places {
+		all += int(p.held)
+	}
+	if 0 < b.cores && b.cores < all {
+		busy = float64(b.cores) / float64(all)
+	}
+	for shard := range b.places {
+		if p := &b.places[shard]; p.held > 0 || p.seats > 0 {
+			seats := math.Round(float64(p.held)*busy*exact) / exact
+			k.tables[shard].seats += seats - float64(p.seats)
+			p.seats = float32(seats)
+		}
+	}
 }
 
 func (at *table) enter(b *Bidder, now Moment) {

@@ -117,7 +117,7 @@ type Verdict struct {
 	Again bool
 	// Grants counts the tasks in the reply, combines too, and Used how much of the bid they have used up, which may be more.
 	Grants, Used uint8
-	// Cores is how many of the machine's cores have work from this shard. The shards' shares of the fleet are counted in it.
+	// Cores is how many cores the machine's tasks from this shard would take at once. The shards' shares of the fleet are counted in it.
 	Cores  uint16
 	Parts  []VerdictPart
 	Sealed []byte
