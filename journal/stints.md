@@ -124,9 +124,15 @@ Seeds differ by about 100. With 6,000 machines the kept rule gets 2,404 and 2,66
 | 64, and shorter with lateness (`experiments/stints/by-lateness.patch`) | 2,131 | 2,557 |
 | 64, halving every 12 s without one (`halving.patch`) | 2,135 | 2,571 |
 
-Shedding by lateness was expected to win. But each change of machines costs four thin requests, and most lateness is a stall that passes by itself. Halving left 3,000 machines without a stint in ten minutes.
+Shedding by lateness was expected to win. But each change of machines costs four thin requests, and most lateness is a stall that passes by itself.
+Stints shrink to nothing only so that a far store can be told from a queue. While requests wait to be read there is no such doubt, and they stay at 16 or more.
 
 A batch of all that a shard allows was tried first. In the simulator's seed 2030, of short tasks, a job of 900 cards was then dealt up to 1,040, and 23 runs of 42 failed. With 16, one of 12 did.
+
+### Recovery and enrolling
+
+One run each, at two placers. In `overload-recovery` at load 1.8, grants were back at their rate 6 s after the shortage, where `1ee4476b` took over 20 s. A minute after the restart 97% of the machines were connected, against 39%,
+and grants had been back at 90% after about 50 s, **which misses the aim of 30**. That run's placers got a third more time than the old one's. In `overload-enrolling` both kept their grants, and both let in under a tenth of the crowd while the ledgers were starved.
 
 ### After a power cut
 
@@ -151,4 +157,5 @@ they take an estimated 15% of a core for each 200,000 machines, which is the mos
 - When nothing at all is delivered, machines at work are dealt to for up to 8 s more, once each.
 - At a crowded placer a result that is not urgent waits up to 9 s, where it waited 5.
 - A large placer's machine that is turned away once pauses up to 6 s, or 22 s after time-outs. It looks for a placer that is not crowded after 4 to 8 minutes.
+- Turns come round slowly: in the model at four times capacity the last small machine waits 40 minutes. Stints of 24 make that 25, for 4% of the rate. It used to be under ten, but by the swings.
 - Each connection costs about half a heartbeat more, and placers see machines' cores.

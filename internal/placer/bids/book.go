@@ -157,6 +157,8 @@ func (k *Book) Hold(held bool) { k.held = held }
 // did not count that time would go on letting machines in while those at work went unheard.
 func (k *Book) SetBacklog(backlog time.Duration) { k.backlog = backlog }
 
+func (k *Book) backlogged() bool { return k.backlog >= slack/2 }
+
 // Waiting counts the bids that have an idle core. It looks at every one.
 func (k *Book) Waiting() (n int) {
 	for _, home := range k.households {
@@ -376,7 +378,7 @@ func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 	took = now - o.since
 	k.baseline.learn(took, k.offers <= len(k.tables))
 	took += k.backlog
-	k.stints.learn(took > k.baseline.prompt(), now)
+	k.stints.learn(took > k.baseline.prompt(), k.backlogged(), now)
 	o.at.credit.judge(o.tasks, took, k.baseline.prompt(), now)
 	k.Release(o)
 	return took

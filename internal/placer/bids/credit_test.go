@@ -47,3 +47,12 @@ func TestNobodyLeavesTheLineWhileRequestsWaitToBeRead(t *testing.T) {
 		t.Errorf("%d bids were offered with a backlog, and %d after it", early, w.offers-early)
 	}
 }
+
+func TestALongBacklogDoesNotShedEveryMachine(t *testing.T) {
+	w := steadyWorld()
+	w.SetBacklog(2 * time.Second)
+	w.run(2 * time.Minute)
+	if rate := w.rateOver(20 * time.Second); rate < 400 || rate > 750 {
+		t.Errorf("of 800 tasks a second %d are left", rate)
+	}
+}

@@ -13,21 +13,24 @@ const (
 // stints shed load by whole machines. Refusing a machine at work saves little at first, since its results come all the same.
 // If lateness refused all of them, all would have run dry before it eased, and the placer would swing between idle and swamped.
 type stints struct {
-	// late tells that the last delivery was, and promptAt when one was last prompt.
-	late     bool
-	promptAt Moment
+	// late tells that the last delivery was. Stints shrink to nothing at until.
+	late  bool
+	until Moment
 	// deals counts those since one was a machine's last.
 	deals int
 }
 
-func (s *stints) learn(late bool, now Moment) {
+// learn takes a delivery. If requests also wait to be read there is no doubt of the queue, and stints keep a quarter of their length.
+func (s *stints) learn(late, backlogged bool, now Moment) {
 	s.late = late
 	if !late {
-		s.promptAt = now
+		s.until = now + stintsEndIn
+	} else if backlogged {
+		s.until = max(s.until, now+stintsEndIn/4)
 	}
 }
 
 // length is the deals in a stint.
 func (s *stints) length(now Moment) int {
-	return int(longestStint * max(0, s.promptAt+stintsEndIn-now) / stintsEndIn)
+	return int(longestStint * max(0, s.until-now) / stintsEndIn)
 }

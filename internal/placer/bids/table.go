@@ -78,7 +78,7 @@ func (k *Book) Vacate(id ident.Shard, now Moment) {
 
 // Serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
 func (k *Book) Serve(now Moment) {
-	for !k.held && k.backlog < slack/2 {
+	for !k.held && !k.backlogged() {
 		at := k.neediest(func(at *table) bool { return k.wants(at) && at.credit.left() && at.first(now) != nil })
 		if at == nil {
 			return
