@@ -16,6 +16,8 @@ import (
 type loss struct {
 	at                       int64
 	lost, undeleted, starved []string
+	// unused are the lost segments that no result lies in.
+	unused []string
 }
 
 var (
@@ -129,18 +131,35 @@ func (l loss) seemsMended() bool {
 		if under(key, "archives/manifests/") && !slices.ContainsFunc(everyRun(), opened) {
 			return false
 		}
-		return under(key, "archives/", "register/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key)
+		return under(key, "archives/", "register/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key) && !slices.Contains(l.unused, key)
 	}
 	lingering := func(key string) bool { return under(key, "keys/") || ofDeleted(key, true) }
 	return !slices.ContainsFunc(l.untouched(l.lost), lacking) && !slices.ContainsFunc(l.untouched(l.undeleted), lingering)
 }
 
+// unusedSegments lists every result of the jobs that lost some. A leader that ends between its write and its copies leaves such a segment.
+func (l loss) unusedSegments() (unused []string) {
+	for _, r := range everyRun() {
+		own := slices.DeleteFunc(slices.Clone(l.lost), func(key string) bool { return !under(key, "archives/results/"+r.id) })
+		if len(own) == 0 {
+			continue
+		}
+		for result, err := range r.c.SealedResults(client.WithPartial(bg), r.job.ID(), client.GroupTask(0)) {
+			used := "p/" + result.Location.Segment().Key(r.job.ID())
+			own = slices.DeleteFunc(own, func(key string) bool { return err != nil || key == used })
+		}
+		unused = append(unused, own...)
+	}
+	return unused
+}
+
 // awaitMending gives the ledgers time to mend each loss, and records what they have left as it was.
 func awaitMending() {
 	for _, l := range everyLoss()[mended:] {
+		l.unused = l.unusedSegments()
 		await(12*time.Minute, l.seemsMended) // Samples mostly find a loss in seconds. Only the read after ten minutes is sure to.
 		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted,
-			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "registers": l.laterRegisters()})
+			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "unused": l.unused, "registers": l.laterRegisters()})
 		mended++
 	}
 }

@@ -58,6 +58,8 @@ def check_mending(h: History) -> None:
                 continue  # That job never opened.
             if key.startswith("p/archives/owners/") and any(key.split("/")[-1].split("-")[0] in whole for whole in e.get("registers") or []):
                 continue  # A later whole piece of its incarnation has every account. An annex whose write was cut off has no copy.
+            if key in (e.get("unused") or []):
+                continue  # A list of all the job's results, taken after the loss, had none in this segment.
             if key.startswith(WRITTEN_AGAIN) and not any(goes_with(key, j) for j in unwanted):
                 h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"]), e, key)
         for key in e["undeleted"]:
