@@ -129,6 +129,7 @@ func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) 
 		return err
 	}
 	r.Summary.Counts = map[string]uint64{}
+	widenPipe(w)
 	buffer := bufio.NewWriterSize(w, writeBytes)
 	printer := rowPrinter{columns, chosen, Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}}
 	header, err := printer.header()

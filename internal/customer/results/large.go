@@ -28,7 +28,7 @@ const (
 	// A slab has about slabBytes of records, which up to callsAtOnce calls fetch. fetchingBytes bounds the slabs that are under way.
 	slabBytes, callsAtOnce, fetchingBytes = 4 * api.PageBytes, 12, 32 << 20
 	// openingBytes bounds the records that are being opened. Their rows take as much again.
-	openingBytes = 16 << 20
+	openingBytes = 8 << 20
 	// mendTries is how often records that do not match their digests are asked for again, at mendWait's distance.
 	mendTries, mendWait = 5, time.Second
 )

@@ -71,11 +71,11 @@ func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit 
 	var batch []SealedResult
 	size, unchecked := 0, uncheckedPlaces(j, status.Dependent)
 	for page, err := range rd.settledPages(ctx, j, &at) {
-		for i := range page {
-			size += len(page[i].Sealed) + resultBytes
-		}
-		if batch = append(batch, page...); err == nil && size >= idsAtOnce {
-			batch, size, err = nil, 0, rd.showRows(ctx, j, batch, unchecked, visit)
+		for i := 0; i < len(page) && err == nil; i++ {
+			size += len(page[i].Sealed) + resultBytes + idBytes*int(j.Terms().Documents/uint64(j.Terms().Groups))
+			if batch = append(batch, page[i]); size >= idsAtOnce {
+				batch, size, err = nil, 0, rd.showRows(ctx, j, batch, unchecked, visit)
+			}
 		}
 		if err != nil {
 			return News{}, err
@@ -98,8 +98,8 @@ func showKept(j *jobdir.Job, visit func(Label) error) error {
 	})
 }
 
-// resultBytes is about what a result and its IDs take in memory, beside its sealed bytes.
-const resultBytes = 128
+// resultBytes is about what a result takes in memory beside its sealed bytes, and idBytes what each of its IDs does.
+const resultBytes, idBytes = 128, 32
 
 func (rd *Reader) showRows(ctx context.Context, j *jobdir.Job, batch []SealedResult, unchecked map[uint32]bool, visit func(Label) error) error {
 	if len(batch) == 0 {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package export
+
+import "io"
+
+func widenPipe(io.Writer) {}
