@@ -38,5 +38,6 @@ One run of 1,000 machines on a store 20 ms away, on a busy host. The two changes
 | one gateway of three gives 503, or hangs | 91%, 91% |
 
 With no fault at all, the same phases had 90 to 95%, so most of that loss is the load's own.
+A later run at a host load of 600 to 800 had only 72% with a tenth taking 5 s. The next, given priority over that load, had 89 to 92% in every phase.
 
 Repeats were not tried under load on SeaweedFS, which makes a writer that meets another wait for a second.

@@ -24,7 +24,7 @@ So after its claim the new host raises the fence of each group that no ledger in
 
 The plan said that a new host votes only once it reaches the mark. With two of three lost, nobody could then be elected to fill it. It votes only *for a log* that reaches the mark, as any empty disk does.
 
-`model/moves.pml` holds in 4.6 million states, and fails with any of five parts removed. Its first form kept each host's copy of the mark, and passed 70 million states without an end; one bit for "has the present version" says the same.
+`model/moves.pml` holds in 13.8 million states, and fails with any of nine parts removed. Its first form kept each host's copy of the mark, and passed 70 million states without an end; one bit for "has the present version" says the same.
 The variant `NO_REFUSAL` shows little, since the property nearly restates that rule.
 
 ### A claim is not yet a verdict
@@ -40,7 +40,10 @@ That had been written down as a limit. A test that holds the claim back shows it
 
 The second check compares each survivor with the mark as it is then, since its own last look may be a second old.
 A winner of an election now looks for a claim after its own fence too, or it could take a group that the move had spared. That adds one request to each failover.
-The model has the fence and the refusal, but no withdrawal, which only Go tests cover.
+
+With the check, the verdict and the withdrawal in it, the model showed a loss. Two moves each find all that is confirmed on the other's old host, and both are made. It takes old hosts that each answer only one of the new.
+So a host counts for the check only if its own number is under no claim, which each move looks for after making its own.
+The first Go test of that passed without the fix, apparently since the survivor had not yet read the latest marks.
 
 A host that died after its verdict, before it told anybody, also left every later replacement with a generation that was taken. The one that finds this now tells the others.
 
@@ -51,6 +54,8 @@ A host that died after its verdict, before it told anybody, also left every late
 |---|---|---|---|---|
 | zones and [repeats](slow-store.md) | 224.0 s | 1.27 | 1.0 s | 5,700 |
 | and a placer that reaches no leader for 2 s sends its machines away | 213.3 s | 1.21 | 2.6 s | 9,400 |
+
+A later run, with every fix, took 208.7 s, or 1.18 times the floor, and its longest stall was 1.2 s.
 
 The second row was not foreseen. A placer in a zone that is cut off still hears its own zone's ledgers, so it counted as serving, and kept a third of the fleet idle.
 
