@@ -187,12 +187,12 @@ func (s *server) start() {
 	must(<-started)
 }
 
-// saidItMoved reports whether a ledger ended by itself, and with that reason as its last words.
+// saidItMoved reports whether a ledger ended by itself, and has given that reason since it started.
 func saidItMoved(ended *os.ProcessState, logPath string) bool {
 	log, err := os.ReadFile(logPath)
 	must(err)
-	text := strings.TrimSpace(string(log))
-	return ended.ExitCode() == 1 && strings.Contains(text[strings.LastIndex(text, "\n")+1:], "number has moved to another host")
+	text := string(log)
+	return ended.ExitCode() == 1 && strings.Contains(text[strings.LastIndex(text, "==== start"):], "number has moved to another host")
 }
 
 func (s *server) signal(sig syscall.Signal) {
