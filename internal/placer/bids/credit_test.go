@@ -48,11 +48,13 @@ func TestNobodyLeavesTheLineWhileRequestsWaitToBeRead(t *testing.T) {
 	}
 }
 
-func TestALongBacklogDoesNotShedEveryMachine(t *testing.T) {
-	w := steadyWorld()
-	w.SetBacklog(2 * time.Second)
-	w.run(2 * time.Minute)
-	if rate := w.rateOver(20 * time.Second); rate < 400 || rate > 750 {
-		t.Errorf("of 800 tasks a second %d are left", rate)
+func TestABacklogShedsMachinesByItsLength(t *testing.T) {
+	for backlog, want := range map[time.Duration][2]int{2 * time.Second: {400, 750}, 10 * time.Second: {1, 300}} {
+		w := steadyWorld()
+		w.SetBacklog(backlog)
+		w.run(2 * time.Minute)
+		if rate := w.rateOver(20 * time.Second); rate < want[0] || rate > want[1] {
+			t.Errorf("with a backlog of %v, %d tasks a second are left of 800", backlog, rate)
+		}
 	}
 }

@@ -8,6 +8,9 @@ const (
 	// Stints shorten while no delivery is prompt. After stintsEndIn there are none,
 	// so that the queue drains and the baseline can tell whether it was one.
 	stintsEndIn = time.Minute
+	// A stint is also no longer than longestBacklog divided by the wait to be read. Before that wait is so long,
+	// machines look for other placers, and turning them away would take what time is left.
+	longestBacklog = 32 * time.Second
 )
 
 // stints shed load by whole machines. Refusing a machine at work saves little at first, since its results come all the same.
@@ -31,6 +34,6 @@ func (s *stints) learn(late, backlogged bool, now Moment) {
 }
 
 // length is the deals in a stint.
-func (s *stints) length(now Moment) int {
-	return int(longestStint * max(0, s.until-now) / stintsEndIn)
+func (s *stints) length(backlog time.Duration, now Moment) int {
+	return int(min(longestStint*max(0, s.until-now)/stintsEndIn, longestBacklog/max(1, backlog)))
 }
