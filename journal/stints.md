@@ -112,6 +112,19 @@ The drill flatters this rule: all its machines begin to wait together, so the la
 | cores take turns | 38, 48 |
 | the wait to be read, on top of other work on the cost of a grant | 57, where load 4 had 69 |
 
+### On a quiet host
+
+The whole drill, with the loads side by side. Groups a second:
+
+| | load 2 | 4 | 8 |
+|---|---|---|---|
+| `1ee4476b`; the first run's host was noisy | 4,998, 6,824, 6,915 | 4,412, 6,652, 6,220 | 2,835, 4,318, 4,634 |
+| all above but the wait to be read | 6,998, 7,091, 6,972 | 8,341, 9,438, **1,492** | 5,566, 6,501, 7,032 |
+
+Load 8 gained a half, but so did the best, so the ratio stayed under 70%. **One run dealt next to nothing from about 20 to 45 s, and left no logs.**
+A guess: scaled runs of load 4 turn away up to 800 connections a second during the upload, from idle machines whose pong took 2.5 s, and the door then closes customers' connections too.
+Such machines now wait a quarter of their quiet. The stall was not reproduced, so that is not shown to be its cure.
+
 ### How fast to shed
 
 The model now has heartbeats and the new agent. These are results a second from 70 to 190 s with 12,000 machines, by two seeds, with stalls of 0.5 s on average in each ten.
@@ -125,7 +138,7 @@ Seeds differ by about 100. With 6,000 machines the kept rule gets 2,404 and 2,66
 | 64, halving every 12 s without one (`halving.patch`) | 2,135 | 2,571 |
 
 Shedding by lateness was expected to win. But each change of machines costs four thin requests, and most lateness is a stall that passes by itself.
-Stints shrink to nothing only so that a far store can be told from a queue. While requests wait to be read there is no such doubt, and they stay at 16 or more.
+Stints shrink to nothing only so that a far store can be told from a queue. While requests wait to be read there is no such doubt, and they stay at 16, or 32 s divided by that wait if that is less. Without the second bound a placer that was cut to a third of its time fell so far behind that its machines looked elsewhere.
 
 A batch of all that a shard allows was tried first. In the simulator's seed 2030, of short tasks, a job of 900 cards was then dealt up to 1,040, and 23 runs of 42 failed. With 16, one of 12 did.
 

@@ -16,6 +16,8 @@ import (
 const (
 	// A placer that owes an answer is pinged once it has been silent for probeWhenOwed, and again each time that the wait has doubled.
 	probeWhenOwed = 3 * time.Second / 2
+	// idleWaitsPerQuiet is for a machine with nothing at stake, which may not have heard yet that its placer is crowded.
+	idleWaitsPerQuiet = 4
 	// longestUnheard is well within the time after which a placer hangs up on a machine that sends nothing.
 	longestUnheard = exchange.BeatEvery
 	// Others are tried once a placer has said for so long that it is cut off. The time doubles between these.
@@ -95,7 +97,7 @@ func (a *Agent) lenient(wait time.Duration) time.Duration {
 	case l.crowded:
 		return max(2*wait, l.quiet/wire.WaitsPerQuiet)
 	case a.tally.owed() == 0:
-		return max(wait, l.quiet/wire.WaitsPerQuiet)
+		return max(wait, min(l.quiet/idleWaitsPerQuiet, wire.MostQuiet/wire.WaitsPerQuiet))
 	}
 	return wait
 }

@@ -19,6 +19,7 @@ func TestOnlyAMachineThatLosesLittleByItWaitsLongForALargePlacer(t *testing.T) {
 		"idle at a small placer":             {wire.LeastQuiet, false, 0, 1.5, 4},
 		"at work at a large one":             {wire.MostQuiet, false, 1, 1.5, 4},
 		"at work at a small and crowded one": {4 * wire.LeastQuiet, true, 1, 3, 8},
+		"idle among 5,000":                   {25 * time.Second, false, 0, 6.25, 12.5},
 		"idle at a large one":                {wire.MostQuiet, false, 0, 9, 18},
 		"at work at a large and crowded one": {wire.MostQuiet, true, 1, 9, 18},
 	} {
