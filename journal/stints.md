@@ -121,7 +121,7 @@ The whole drill, with the loads side by side. Groups a second:
 | `1ee4476b`; the first run's host was noisy | 4,998, 6,824, 6,915 | 4,412, 6,652, 6,220 | 2,835, 4,318, 4,634 |
 | all above but the wait to be read | 6,998, 7,091, 6,972 | 8,341, 9,438, **1,492** | 5,566, 6,501, 7,032 |
 
-Load 8 gained a half, but so did the best, so the ratio stayed under 70%. **One run dealt next to nothing from about 20 to 45 s, and left no logs.**
+Load 8 gained a half, but so did the best, so it still had only 59 to 75% of that. **One run dealt next to nothing from about 20 to 45 s, and left no logs.**
 A guess: scaled runs of load 4 turn away up to 800 connections a second during the upload, from idle machines whose pong took 2.5 s, and the door then closes customers' connections too.
 Such machines now wait a quarter of their quiet. The stall was not reproduced, so that is not shown to be its cure.
 
