@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	// firstStall is how long a request may make no headway before it goes elsewhere. It doubles for slow links.
+	// firstStall is how long a request may make no headway before it goes elsewhere. It doubles for slow links,
+	// which one silent placer does not show: a blob must have stalled before.
 	firstStall = 5 * time.Second
 	maxStall   = 2 * time.Minute
 	// shunFor is how long a placer that failed is passed over.
@@ -99,6 +100,7 @@ func (u *Uploader) findPack(ctx context.Context, p *jobdir.Part) (stored ident.H
 // send repeats a request until it is answered, and returns the hash of what is stored. With no data it only asks.
 func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
+	stalls := 0
 	for backoff, rejections, mayMove := 20*time.Millisecond, 0, true; ; backoff = min(2*backoff, time.Second) {
 		placer, ticket, stall := u.pick()
 		began := time.Now()
@@ -117,7 +119,11 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 		} else if errors.Is(err, errStalled) { // Until its stall the attempt made headway, which takes no patience.
 			failingSince = failingSince.Add(max(0, time.Since(began)-stall))
 		}
-		u.shun(placer, errors.Is(err, errStalled), stall)
+		stalled := errors.Is(err, errStalled)
+		if stalled {
+			stalls++
+		}
+		u.shun(placer, stalled && stalls >= min(2, len(u.addrs)), stall)
 		switch {
 		case status == http.StatusUnauthorized: // A long upload outlives its ticket.
 			if err := u.RenewTicket(ctx); err != nil {
@@ -147,7 +153,7 @@ func (u *Uploader) pick() (placer int, ticket string, stall time.Duration) {
 	defer u.mu.Unlock()
 	placer = u.turn
 	for range u.addrs {
-		u.turn = (u.turn + 1) % len(u.addrs)
+		u.turn = (u.turn + api.Stride(len(u.addrs))) % len(u.addrs)
 		if time.Since(u.failedAt[u.turn]) >= shunFor {
 			return u.turn, u.ticket, u.stall
 		}

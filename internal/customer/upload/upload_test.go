@@ -1,15 +1,20 @@
 package upload
 
 import (
+	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // busyPlacers take no upload, and count the other calls, which they never answer.
@@ -48,4 +53,34 @@ func TestOneLaneAsksTheLedgersForAllThatWait(t *testing.T) {
 	if one, all := callsWhileWaiting(t, 1), callsWhileWaiting(t, jobdir.WorkingPacks); one == 0 || all > 2*one {
 		t.Errorf("one lane made %d calls, and all together %d", one, all)
 	}
+}
+
+// lostZone has its first eight placers silent.
+type lostZone struct{}
+
+func (lostZone) RoundTrip(r *http.Request) (*http.Response, error) {
+	if must.Get(strconv.Atoi(r.URL.Port())) < 8 {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(ident.Hash{1}.String()))}, nil
+}
+
+func TestALostZoneCostsEachBlobOneShortStallAtMost(t *testing.T) {
+	var addrs []string
+	for i := range 24 {
+		addrs = append(addrs, "placer:"+strconv.Itoa(i))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for first := range addrs {
+			u := New(api.NewCallerWith(api.Token{Addrs: addrs}, &http.Client{Transport: lostZone{}}), nil, "")
+			u.turn = first
+			for blob := range 30 {
+				began := time.Now()
+				if _, err := u.send(t.Context(), "pack", []byte{1}); err != nil || time.Since(began) > firstStall+time.Second {
+					t.Fatalf("starting after placer %d, blob %d took %v: %v", first, blob, time.Since(began), err)
+				}
+			}
+		}
+	})
 }

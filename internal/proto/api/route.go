@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"math/big"
 	"math/rand/v2"
 	"net/http/httptrace"
 	"sync"
@@ -28,7 +29,7 @@ type route struct {
 	addrs   []string
 	known   Added
 	changed func(Added)
-	// turn counts the addresses given up on.
+	// turn moves on by a Stride for each address that is given up on.
 	turn    int
 	ackWait time.Duration
 	// silences counts the attempts since the last that was acknowledged.
@@ -37,6 +38,16 @@ type route struct {
 
 func newRoute(addrs []string) *route {
 	return &route{given: addrs, addrs: addrs, turn: rand.N(1 << 16), ackWait: leastAckWait}
+}
+
+// Stride is the step from one of so many placers to the next. It meets them all in turn, and is at least a third of the list,
+// since placers are often listed zone by zone, and a zone's fail together.
+func Stride(placers int) int {
+	step := int64(placers+2) / 3
+	for placers > 1 && new(big.Int).GCD(nil, nil, big.NewInt(step), big.NewInt(int64(placers))).Int64() != 1 {
+		step++
+	}
+	return int(step)
 }
 
 // A hop is one attempt's choice of placer.
@@ -79,7 +90,7 @@ func (r *route) giveUp(h hop, silent bool) {
 	if r.turn != h.turn {
 		return
 	}
-	if r.turn++; silent {
+	if r.turn += Stride(len(r.addrs)); silent {
 		if r.silences++; r.silences >= min(2, len(r.addrs)) {
 			r.ackWait = min(2*r.ackWait, maxTimeout)
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -108,4 +109,26 @@ func TestACallGoesOnWhileItsPlacerSaysThatItArrivesButNotForEver(t *testing.T) {
 			t.Errorf("it was given up after %d s", seconds)
 		}
 	})
+}
+
+func TestARouteMeetsEveryPlacerAndLeavesAZoneAtOnce(t *testing.T) {
+	for placers := 1; placers <= 200; placers++ {
+		var addrs []string
+		for i := range placers {
+			addrs = append(addrs, fmt.Sprint("zone", 3*i/placers, ":", i))
+		}
+		r, met, stays := newRoute(addrs), map[string]bool{}, 0
+		for range placers {
+			via := r.next()
+			r.giveUp(via, false)
+			if met[via.addr] = true; r.next().addr[:5] != via.addr[:5] {
+				stays = 0
+			} else if stays++; stays > 1 || placers > 10 {
+				t.Fatalf("of %d placers, %s is followed by %s", placers, via.addr, r.next().addr)
+			}
+		}
+		if len(met) != placers {
+			t.Errorf("it meets %d of %d placers", len(met), placers)
+		}
+	}
 }
