@@ -45,9 +45,11 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 					failures = append(failures, fmt.Errorf("ledger %d does not answer, and may still expect the placer: run this again when it is back", node.ID))
 				}
 			}
+			// A placer that was stopped has signed off, which leaves nothing to do. But while another is down, the address may be mistyped.
+			anyDown := slices.ContainsFunc(health.Placers(), func(p layout.Placer) bool { return len(p.Ledgers) == 0 })
 			if err := errors.Join(failures...); err != nil {
 				return exitErrorf(exitUnreachable, "%w", err)
-			} else if !known {
+			} else if !known && anyDown {
 				return exitErrorf(exitNotFound, "no ledger expects a placer at %q: `capline cluster status` lists them", args[0])
 			}
 			return a.emit(map[string]string{"forgotten": args[0]}, func(p *page) { p.linef("The ledgers no longer expect placer %s.", args[0]) })

@@ -44,12 +44,13 @@ func TestAPlacerThatIsDownIsNamedUntilItReturnsOrIsForgotten(t *testing.T) {
 	restart()
 	named("after every ledger has restarted")
 
+	if out, code := r.try("cluster", "forget", "127.0.0.1:1", config); code == 0 || !strings.Contains(out, "no ledger expects") {
+		t.Errorf("forgetting an unknown placer gave %d: %s", code, out)
+	}
 	r.capline("cluster", "forget", placer.Addr, config)
 	restart()
 	whole()
-	if out, code := r.try("cluster", "forget", placer.Addr, config); code == 0 || !strings.Contains(out, "no ledger expects") {
-		t.Errorf("forgetting an unknown placer gave %d: %s", code, out)
-	}
+	r.capline("cluster", "forget", placer.Addr, config) // as for one that has signed off
 }
 
 func TestAClusterIsReadyWithoutTheServersThatOthersRun(t *testing.T) {
