@@ -64,6 +64,23 @@ Three more were found by reading, since no drill of 20,000 owners shows them:
 
 With 200 jobs among 20,000 owners, the first with rounds of 21 ms and the changes to lots took a job from 177 ms to 142, and a ledger's entries from 2,179 to 1,461.
 
+## Syncs of copies
+In the whole of `two-thousand-jobs`, syncing copies took 24 s of the ledgers' 458, a quarter of it for their folder. Each sync holds a thread, which the process keeps, and reading the processor time of so many took another 19 s.
+Copies now share a sync of the folder that began after their rename.
+
+**A limit on syncs of files was tried, and taken back.** At 32, a burst of 4,000 copies had 51 to 68 threads, against 128 to 4,011 (`BenchmarkABurstOfSmallCopies`).
+But on a disk that others saturated, 5,400 waited in line, their calls timed out and were repeated, and one job opened in 100 s.
+
+## The whole drills
+| drill, on the busy host | before | after |
+|---|---|---|
+| `two-thousand-jobs` | a third done after 240 s, and stopped | ready after 98 s, for 260 ms a job |
+| the same with 200 jobs, before the last row on lots | 284 ms a job | 245 |
+| `beside-held-jobs`, which had about three cores | 69 s | 39 s |
+| `after-most-leave`, its slowest job | not run | 2.4 s |
+
+The load differed between runs, so only the second row compares. The drill also counts processor time until its customers have seen the last end, which is up to 50 s later.
+
 ## What is left
 The profile is flat. Beside the parts in the first table, these are the largest:
 

@@ -103,10 +103,10 @@ func (d *draft) reader() io.Reader {
 
 func (d *draft) commit() (err error) {
 	defer func() { d.shelf.noteRefusal(err) }()
-	s := d.shelf
-	if err := s.syncs.file(d.file, d.Size); err != nil {
+	if err := d.file.Sync(); err != nil {
 		return err
 	}
+	s := d.shelf
 	s.mu.Lock()
 	err = os.Rename(d.file.Name(), s.path(d.Key))
 	if err == nil {
@@ -120,7 +120,7 @@ func (d *draft) commit() (err error) {
 	if err != nil {
 		return err
 	}
-	return s.syncs.folder()
+	return s.folder.await()
 }
 
 // close removes the draft unless it was committed. One that stays goes at the next start.

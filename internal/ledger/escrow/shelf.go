@@ -67,7 +67,7 @@ type shelf struct {
 
 	// creating lets one draft be made at a time. The system does no more in one folder, and its waiters spin.
 	creating sync.Mutex
-	syncs    *syncs
+	folder   *folderSync
 	// mu also covers renames and removals, so that the files and the items agree.
 	mu    sync.Mutex
 	items map[string]*item
@@ -75,7 +75,7 @@ type shelf struct {
 
 func openShelf(dir string, bulk scope, log *slog.Logger) (*shelf, error) {
 	s := &shelf{dir: dir, bulk: bulk, freeBytes: safefile.FreeBytes, items: map[string]*item{}}
-	s.syncs = newSyncs(func() error { return safefile.SyncDir(dir) })
+	s.folder = newFolderSync(func() error { return safefile.SyncDir(dir) })
 	files, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err

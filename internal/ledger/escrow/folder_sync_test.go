@@ -18,7 +18,7 @@ import (
 func TestCopiesShareOnlyASyncOfTheFolderThatBeganLaterAndSucceeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var renamed, durable, calls atomic.Int64
-		s := newSyncs(func() error {
+		s := newFolderSync(func() error {
 			covered := renamed.Load()
 			if time.Sleep(10 * time.Millisecond); calls.Add(1)%3 == 0 {
 				return errors.New("the disk failed")
@@ -29,7 +29,7 @@ func TestCopiesShareOnlyASyncOfTheFolderThatBeganLaterAndSucceeded(t *testing.T)
 		var all sync.WaitGroup
 		for range 1000 {
 			all.Go(func() {
-				if own := renamed.Add(1); s.folder() == nil && durable.Load() < own {
+				if own := renamed.Add(1); s.await() == nil && durable.Load() < own {
 					t.Errorf("copy %d is confirmed and not durable", own)
 				}
 			})
