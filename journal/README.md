@@ -155,6 +155,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [cost-of-the-rules.md](cost-of-the-rules.md) | The fixes after `73d01d6` make `capacity` 30% slower, nearly all through the lists of documents. |
 | [small-jobs.md](small-jobs.md) | Small jobs waited in queues of eight, and for keys destroyed one at a time. A burst may use the room that others leave. |
 | [cost-of-a-small-job.md](cost-of-a-small-job.md) | A small job samples the fleet, keeps its counts of entrants, and has larger combines and slower rounds. Serving jobs in batches gained nothing. |
+| [small-jobs-after-a-zone.md](small-jobs-after-a-zone.md) | Calls and uploads step a third of the list of placers, and a delay that has passed excuses nothing. |
 | [history.md](history.md) | The directory remembers which rows changed, and sketches each archive's readers, so that history and merges cost little. |
 | [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
 | [ledger-alone.md](ledger-alone.md) | Why the ledger misses 8 times PostgreSQL at one task a request, and the trials that did not change that. |
