@@ -72,7 +72,7 @@ CI runs the module on three tiny models, with every set of instructions and in t
 The whole of `capline try` was also run once under QEMU, on three mails with MiniLM, and gave amd64's bytes. So did amd64's three sets on 1,000 mails with MiniLM and 60 with SmolLM2.
 
 ## Other models
-Eight more published models and 26 made-up ones were converted: cased BERT and RoBERTa in sharded 16-bit files, poolings, dense layers, scalings of positions, biases, chat templates and `.bin` weights.
+Eight more published models and 26 made-up ones were tried: cased BERT and RoBERTa in sharded 16-bit files, poolings, dense layers, scalings of positions, biases, chat templates and `.bin` weights.
 
 | what | it did | now |
 |---|---|---|
@@ -101,7 +101,17 @@ Only a beginning of a long document is tokenized. A mail takes 60 µs natively, 
 | **committed, and embedded in `capline`** | costs the repository 0.96 MB for each change. CI checks that it is what its source builds to |
 
 The converter compares through `capline try`, so it checks the very code that volunteers run. It leaves a decoder's weights mapped, and widens each only while it is used:
-a Llama of 8 billion weights, all zero, was written in 72 s and run in PyTorch within 2.7 GB of its own memory. That file is past the limit on data, so `capline` has not run it.
+a Llama of 8 billion weights, all zero, was written in 72 s and run in PyTorch within 2.7 GB of its own memory.
+
+## Eight billion weights
+`experiments/models/random_llama.py` makes such a Llama with random weights. All this is one run, on a host with a load of 500 to 900, so its times are far too long.
+
+| step | what came of it |
+|---|---|
+| `convert`, at 512 tokens | 8.6 GB, in 20 minutes, mostly PyTorch's. Scores differed from floats by 0.017 on average, and 0.032 at most |
+| `plan`, and `submit` | 106 s, and 165 s. The interpreter finished no document of the trial |
+| two real workers, with the default disk and memory | fetched it from placers, and labelled ten mails. The audit passed, and the rows were `try`'s, byte for byte |
+| one worker's sandboxes were killed in a task | it checked the file again, and carried on from its saved document, with no further draw |
 
 ## Parameters
 | where | what is wrong with it |
