@@ -154,21 +154,13 @@ func (b *Book) Unlisted() (jobs []ident.Job) {
 
 // Add copies in the list of a job that has opened.
 func (b *Book) Add(l List) error {
-	data, err := l.bytes()
-	if err != nil {
+	if err := safefile.WriteWith(b.listPath(l.Job), l.copyTo); err != nil {
 		return err
 	}
-	return b.save(l.Job, data)
+	return b.load(l.Job)
 }
 
 func (b *Book) listPath(job ident.Job) string { return filepath.Join(b.dir, listsDir, job.String()) }
-
-func (b *Book) save(job ident.Job, data []byte) error {
-	if err := safefile.Write(b.listPath(job), data); err != nil {
-		return err
-	}
-	return b.load(job)
-}
 
 func (b *Book) load(job ident.Job) error {
 	l, err := ReadList(b.listPath(job), job)

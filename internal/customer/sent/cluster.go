@@ -8,6 +8,8 @@ import (
 	"crypto/hpke"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
 	"path/filepath"
 	"slices"
 	"time"
@@ -34,9 +36,12 @@ func partInfo(job ident.Job, number int) []byte {
 }
 
 // eachLaterPart works on all parts of a list but the first, side by side.
-func eachLaterPart(ctx context.Context, list []byte, work func(ctx context.Context, number int, part []byte) error) error {
+func eachLaterPart(ctx context.Context, list iter.Seq[[]byte], work func(ctx context.Context, number int, part []byte) error) error {
 	parts, ctx := errgroup.WithContext(ctx)
-	for number, part := range slices.Collect(slices.Chunk(list, api.ListPartBytes)) {
+	count := 0
+	for part := range list {
+		number := count
+		count++
 		if number == 1 { // On a slow link, parts that shared it would all run out of time.
 			began := time.Now()
 			if err := work(ctx, number, part); err != nil {
@@ -87,14 +92,32 @@ func (b *Book) publishAt(ctx context.Context, l List, at place) error {
 		}
 		return err
 	}
-	data, err := l.bytes()
-	if err == nil {
-		err = eachLaterPart(ctx, data, put)
-	}
-	if err != nil {
+	return l.putParts(ctx, put)
+}
+
+// putParts holds only the parts that are on their way. The first goes last, and none goes of a list that is damaged.
+func (l List) putParts(ctx context.Context, put func(ctx context.Context, number int, part []byte) error) error {
+	if err := l.copyTo(io.Discard); err != nil {
 		return err
 	}
-	return put(ctx, 0, data[:min(len(data), api.ListPartBytes)])
+	from, to := io.Pipe()
+	defer func() { _ = from.Close() }() // That ends the copy.
+	go func() { to.CloseWithError(l.copyTo(to)) }()
+	var unread error
+	next := func() (part []byte) {
+		part, unread = io.ReadAll(io.LimitReader(from, api.ListPartBytes))
+		return part
+	}
+	first := next()
+	err := eachLaterPart(ctx, func(yield func([]byte) bool) {
+		for part := first; unread == nil && len(part) > 0 && yield(part); {
+			part = next()
+		}
+	}, put)
+	if err = cmp.Or(err, unread); err != nil {
+		return err
+	}
+	return put(ctx, 0, first)
 }
 
 // BringIn publishes the lists that the folder has and the cluster lacks: an earlier release's, or those of a store that was lost.
@@ -257,7 +280,7 @@ func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byt
 	}
 	data := make([]byte, len(line)+entry.bodyBytes())
 	copy(data, first)
-	err = eachLaterPart(ctx, data, func(ctx context.Context, number int, into []byte) error {
+	err = eachLaterPart(ctx, slices.Chunk(data, api.ListPartBytes), func(ctx context.Context, number int, into []byte) error {
 		part, err := get(ctx, number)
 		copy(into, part)
 		return err

@@ -36,8 +36,7 @@ func encoded(t *testing.T, listVersion int, key api.Secret, fates []Fate, docs .
 		table.forms = nil
 	}
 	must.Get(0, e.write(path, table, Contents{Fates: fates}.fateOf))
-	data := must.Get(os.ReadFile(path))
-	return e.withChecksum(data[:len(data)-4], bytes.IndexByte(data, '\n')+1)
+	return must.Get(os.ReadFile(path))
 }
 
 func saved(t *testing.T, data []byte) (List, error) {
