@@ -53,7 +53,7 @@ func TestAMattersBatchesGiveOneOverlayUnderTheInputsNames(t *testing.T) {
 func TestAFileIsNeverWrittenInAFormatThatItsNameBelies(t *testing.T) {
 	t.Parallel()
 	p, input := newPerson(t), folderOf(t, documents(1))
-	for _, name := range []string{"out.xlsx", "out.parquet", "out.csv.gz"} {
+	for _, name := range []string{"out.xlsx", "out.avro", "out.csv.gz"} {
 		p.exits(2, "--format", "try", input, "-o", filepath.Join(p.home, name))
 		p.exits(2, "--format", "results", "any", "-o", filepath.Join(p.home, name))
 	}

@@ -22,11 +22,14 @@ func (a *app) emit(value any, text func(p *page)) error {
 	return err
 }
 
-// notef tells the person at the terminal something that is not the result. With --json it is silent.
+// notef tells the person at the terminal something that is not the result. With --json it needs --progress.
+// A note that cannot be shown is no reason to fail the command.
 func (a *app) notef(format string, args ...any) {
+	text := terminal.PrintableLines(fmt.Sprintf(format, args...))
 	if !a.json {
-		// A note that cannot be shown is no reason to fail the command.
-		_, _ = fmt.Fprintln(a.stderr, terminal.PrintableLines(fmt.Sprintf(format, args...)))
+		_, _ = fmt.Fprintln(a.stderr, text)
+	} else if a.progress {
+		_ = terminal.WriteJSON(a.stderr, map[string]string{"note": text})
 	}
 }
 

@@ -15,10 +15,11 @@ import (
 )
 
 // A progressLine shows how far a long step has come, on standard error: redrawn in place on a terminal, as a
-// line every few seconds elsewhere, and not at all with --json. It is safe for concurrent use.
+// line every few seconds elsewhere, and with --json only as --progress asks. It is safe for concurrent use.
 type progressLine struct {
 	out      io.Writer
 	terminal bool
+	json     bool
 
 	mu    sync.Mutex
 	next  time.Time
@@ -33,6 +34,8 @@ const (
 
 func (a *app) progressLine() *progressLine {
 	switch {
+	case a.json && a.progress:
+		return &progressLine{out: a.stderr, json: true}
 	case a.json:
 		return &progressLine{out: io.Discard}
 	case terminal.Is(a.stderr):
@@ -50,10 +53,14 @@ func (l *progressLine) showf(format string, args ...any) {
 		return
 	}
 	text := terminal.Printable(fmt.Sprintf(format, args...))
-	if l.terminal {
+	switch {
+	case l.json:
+		l.next = now.Add(redrawEvery)
+		_ = terminal.WriteJSON(l.out, map[string]string{"progress": text}) // As below.
+	case l.terminal:
 		l.next = now.Add(redrawEvery)
 		l.draw([]rune(text))
-	} else {
+	default:
 		l.next = now.Add(logLineEvery)
 		_, _ = fmt.Fprintln(l.out, text) // Progress that cannot be shown is no reason to stop.
 	}

@@ -35,7 +35,11 @@ func chooseSource(asked string) (*source, error) {
 	case file != "" && os.Getenv("AWS_ACCESS_KEY_ID") == "":
 		return &source{Provider: &credentials.FileAWSCredentials{Filename: file}, name: file}, nil
 	}
-	return &source{Provider: new(credentials.EnvAWS), name: "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"}, nil
+	return environmentSource(), nil
+}
+
+func environmentSource() *source {
+	return &source{Provider: new(credentials.EnvAWS), name: "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"}
 }
 
 func (s *source) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {

@@ -1,4 +1,4 @@
-// Package export writes rows as CSV, TSV, DAT or JSON Lines, so that they read back as they were and no spreadsheet runs one.
+// Package export writes rows as CSV, TSV, DAT, JSON Lines or Parquet, so that they read back as they were and no spreadsheet runs one.
 // It replaces only files that could be made again.
 package export
 
@@ -91,12 +91,12 @@ func (f Options) FormatFor(jsonFlag bool) (Format, error) {
 	extension := strings.ToLower(filepath.Ext(f.Path))
 	named, isKnown := FormatOfExtension[extension]
 	switch {
-	case slices.Contains([]Format{CSV, TSV, DAT, JSONLines}, Format(f.Format)):
+	case slices.Contains([]Format{CSV, TSV, DAT, JSONLines, Parquet}, Format(f.Format)):
 		return Format(f.Format), nil
 	case f.Format != "":
-		return "", api.Errorf(api.Invalid, "--format must be csv, tsv, dat or jsonl, not %q", f.Format)
+		return "", api.Errorf(api.Invalid, "--format must be csv, tsv, dat, jsonl or parquet, not %q", f.Format)
 	case !isKnown:
-		return "", api.Errorf(api.Invalid, "capline does not write %s files: end the name in .csv, .tsv, .dat or .jsonl, or choose one of those with --format", extension)
+		return "", api.Errorf(api.Invalid, "capline does not write %s files: end the name in .csv, .tsv, .dat, .jsonl or .parquet, or choose one of those with --format", extension)
 	case f.Path == "" && jsonFlag:
 		return JSONLines, nil
 	}
@@ -110,6 +110,10 @@ type Source struct {
 	// IDColumn is what the input called its IDs, if anything.
 	IDColumn             string
 	FamilyOf, FunctionOf func(results.Label) string
+	// IDType types Parquet's column of IDs.
+	IDType intake.IDType
+	// ScratchDir is where rows may wait, if not in the system's temporary folder.
+	ScratchDir string
 	// ids, if set, has the rows' IDs beforehand. It leaves errors to each.
 	IDs iter.Seq[string]
 	// Each passes every row to write, and adds the function's own summary of them to the report.
@@ -130,6 +134,17 @@ func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) 
 	}
 	r.Summary.Counts = map[string]uint64{}
 	widenPipe(w)
+	each := func(write func(results.Label) error) error {
+		return source.Each(r, func(label results.Label) error {
+			if r.count(label); flags.SummaryOnly {
+				return nil
+			}
+			return write(label)
+		})
+	}
+	if chosen == Parquet {
+		return columns.writeParquet(w, source, each)
+	}
 	buffer := bufio.NewWriterSize(w, writeBytes)
 	printer := rowPrinter{columns, chosen, Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}}
 	header, err := printer.header()
@@ -137,14 +152,7 @@ func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) 
 		return err
 	}
 	_, _ = buffer.Write(header) // An error recurs.
-	guarded, err := printer.writeRows(buffer, func(write func(results.Label) error) error {
-		return source.Each(r, func(label results.Label) error {
-			if r.count(label); flags.SummaryOnly {
-				return nil
-			}
-			return write(label)
-		})
-	})
+	guarded, err := printer.writeRows(buffer, each)
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,9 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 		return source, api.Errorf(api.Invalid, "job %s was read with no family column: leave %s out of --with", words.ShortID(jobs[0].ID()), WithFamily)
 	}
 	origins, idColumns := make([]jobdir.Origin, len(jobs)), []string{}
+	source.IDType, source.ScratchDir = intake.AnyIntegerIDs, jobs[0].Dir()
 	for i, local := range jobs {
+		source.IDType &= local.IDType()
 		program, err := local.Program(ctx)
 		if err != nil {
 			return source, err

@@ -24,6 +24,7 @@ const (
 	TSV       Format = "tsv"
 	DAT       Format = "dat"
 	JSONLines Format = "jsonl"
+	Parquet   Format = "parquet"
 )
 
 // isForSheets reports whether a spreadsheet may open the rows.
@@ -31,7 +32,7 @@ func (f Format) isForSheets() bool { return f == CSV || f == TSV }
 
 // FormatOfExtension includes the names that promise no format.
 var FormatOfExtension = map[string]Format{
-	".csv": CSV, ".tsv": TSV, ".tab": TSV, ".dat": DAT,
+	".csv": CSV, ".tsv": TSV, ".tab": TSV, ".dat": DAT, ".parquet": Parquet,
 	".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSONLines, "": CSV, ".txt": CSV,
 }
 

@@ -20,7 +20,7 @@ type container struct {
 var containers = []container{
 	{"a mailbox", "export each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), isMailbox},
 	{"an archive", "unpack it", strings.Fields(".zip .7z .rar .tar .tgz .gz .bz2 .xz .zst .lz4 .warc"), hasMagic("\x1f\x8b\x08", "7z\xbc\xaf", "Rar!\x1a")},
-	{"a table of data", "save it as JSON Lines or CSV, and pass that", strings.Fields(".parquet .avro .orc .arrow .feather .sqlite"), func(_ string, content []byte) bool { return dataFormatOf(content) != "" }},
+	{"a table of data", "pass it by itself, as Parquet, JSON Lines or CSV", strings.Fields(".avro .orc .arrow .feather .sqlite"), func(_ string, content []byte) bool { return dataFormatOf(content) != "" }},
 	{"a load file for images", "pass the load file that names the texts, with --root for this folder", strings.Fields(".opt .lfp .dii"), nil},
 	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isLoadFile},
 	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList},

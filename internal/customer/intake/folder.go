@@ -24,7 +24,8 @@ func (s *source) openFolder(ctx context.Context) error {
 		if err := s.list(ctx, w, ""); err != nil {
 			return err
 		}
-		if err := s.checkShardsAreEvident(); err != nil {
+		s.isParquet = len(s.shards) > 0 && s.shards[0].isParquet
+		if err := cmp.Or(s.checkPartsAreAlone(), s.checkShardsAreEvident()); err != nil {
 			return err
 		}
 		if err := s.listEmptyShards(w); err != nil {
@@ -33,12 +34,8 @@ func (s *source) openFolder(ctx context.Context) error {
 		offset := s.listingEnd
 		for i := range s.shards {
 			s.shards[i].start = offset
-			err := s.readShard(s.shards[i].name, func(text io.Reader) error {
-				n, err := s.shards[i].copyTo(w, text)
-				offset += n
-				return cmp.Or(err, ctx.Err())
-			})
-			if err != nil {
+			n, err := s.copyShard(ctx, w, s.shards[i])
+			if offset += n; err != nil {
 				return err
 			}
 		}
@@ -51,7 +48,7 @@ func (s *source) openFolder(ctx context.Context) error {
 }
 
 func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
-	entries, skipped, err := readFolder(ctx, filepath.Join(s.path, prefix))
+	entries, skipped, err := s.readFolder(ctx, prefix)
 	if s.skipped += skipped; err != nil {
 		return err
 	}
@@ -78,6 +75,7 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 }
 
 func (s *source) listFile(w io.Writer, path string) error {
+	s.firstListed = cmp.Or(s.firstListed, path)
 	s.listingEnd += int64(len(path)) + 1
 	_, err := io.WriteString(w, path+"\x00")
 	return err
@@ -113,6 +111,21 @@ func (e *folderEntries) has(name string) bool {
 	return found
 }
 
+func (e *folderEntries) add(name string, isFolder bool) {
+	e.starts = append(e.starts, len(e.names))
+	if e.names = append(e.names, name...); isFolder {
+		e.names = append(e.names, '/')
+	}
+	e.names = append(e.names, 0)
+}
+
+func (s *source) readFolder(ctx context.Context, prefix string) (entries folderEntries, skipped int, err error) {
+	if s.bucket != nil {
+		return s.bucket.readFolder(prefix)
+	}
+	return readFolder(ctx, filepath.Join(s.path, prefix))
+}
+
 func readFolder(ctx context.Context, path string) (entries folderEntries, skipped int, err error) {
 	folder, err := os.Open(path)
 	if err != nil {
@@ -135,11 +148,7 @@ func readFolder(ctx context.Context, path string) (entries folderEntries, skippe
 				}
 				continue
 			}
-			entries.starts = append(entries.starts, len(entries.names))
-			if entries.names = append(entries.names, entry.Name()...); entry.IsDir() {
-				entries.names = append(entries.names, '/')
-			}
-			entries.names = append(entries.names, 0)
+			entries.add(entry.Name(), entry.IsDir())
 		}
 	}
 	return entries, skipped, ctx.Err()
@@ -158,9 +167,13 @@ func countLeftOut(path string) (files int, _ error) {
 		return nil
 	})
 	if files > 0 && (isFolder("cur") || isFolder("new")) {
-		return 0, fmt.Errorf("%s is a folder of mail, and would be left out for the dot in its name: rename it to have it read, or move it away", path)
+		return 0, errHiddenMail(path)
 	}
 	return files, nil
+}
+
+func errHiddenMail(path string) error {
+	return fmt.Errorf("%s is a folder of mail, and would be left out for the dot in its name: rename it to have it read, or move it away", path)
 }
 
 // marker matches the notes that Spark, Hadoop and Databricks leave beside a job's output.

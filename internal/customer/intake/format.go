@@ -15,6 +15,10 @@ func (in *Input) Format() string {
 	s, parts := in.source, []string{"JSON Lines"}
 	charset := s.fileCharset
 	switch {
+	case s.isParquet && in.Shards > 0:
+		parts = []string{"Parquet", "in " + words.Count(in.Shards, "part")}
+	case s.isParquet:
+		parts[0] = "Parquet"
 	case s.table != nil:
 		parts = s.table.format()
 		if s.isTableInParts() {

@@ -59,7 +59,7 @@ func within(folders []string, path string) bool {
 
 func (r roots) outside(what string) error {
 	if len(r.named) == 0 {
-		return fmt.Errorf("a piped input has no folder to find %s in: name one with --root", what)
+		return fmt.Errorf("a piped input has no folder to find %s in, nor has one in a bucket: name one with --root", what)
 	}
 	return fmt.Errorf("%s lies outside %s: if it is meant to be sent, name a folder that holds it with --root", what, r.named[len(r.named)-1])
 }

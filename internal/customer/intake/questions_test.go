@@ -143,8 +143,8 @@ func TestAFunctionThatReadsTextGetsNoOtherFile(t *testing.T) {
 		expectError(t, inputOf(t, files{"load": "id,Native\n1," + name, name: content}), Options{PathColumn: "Native"}, name, "not text")
 	}
 	expectError(t, write(t, ".", files{"a.mp3": "ID3\x00\xff"}), Options{}, "a binary file")
-	expectError(t, loadFile(t, "PAR1\x15\x00\x15"), Options{}, "is a Parquet file")
-	expectError(t, write(t, ".", files{"part-0": "PAR1\x15\x00\xff"}), Options{}, "is a Parquet file")
+	expectError(t, loadFile(t, "Obj\x01\x00\x15"), Options{}, "is an Avro file")
+	expectError(t, write(t, ".", files{"a": "one", "part-0": "PAR1\x15\x00\xff"}), Options{}, "is a Parquet file")
 }
 
 func TestWhatToolsLeaveBesideDocumentsIsCountedAndLeftOut(t *testing.T) {

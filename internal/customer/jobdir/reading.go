@@ -18,17 +18,26 @@ type reading struct {
 	Natives int `json:"natives,omitempty"`
 	// NoFamilyColumn tells that the input was read with none.
 	NoFamilyColumn bool `json:"no_family_column,omitempty"`
+	// IDType tells whether the IDs were integers.
+	IDType intake.IDType `json:"id_type,omitempty"`
 }
 
 // NoteReading records how a job's input was read, so that a later function is held to it.
 func (j *Job) NoteReading(in *intake.Input) error {
-	return j.SaveValue(reading{in.Unasked, in.Natives, !in.HasFamilyColumn}, readingFile)
+	return j.SaveValue(reading{in.Unasked, in.Natives, !in.HasFamilyColumn, in.IDType}, readingFile)
 }
 
 // LacksFamilyColumn reports whether a job's input is known to have been read with none.
 func (j *Job) LacksFamilyColumn() bool {
 	var read reading
 	return j.Input().LoadValue(&read, readingFile) == nil && read.NoFamilyColumn
+}
+
+// IDType is text for a job that kept none.
+func (j *Job) IDType() intake.IDType {
+	var read reading
+	_ = j.Input().LoadValue(&read, readingFile) // Text loses nothing of an ID.
+	return read.IDType
 }
 
 // CheckReading refuses a function for which the input would not have been taken as it was. What the job's own function

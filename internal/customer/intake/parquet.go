@@ -1,0 +1,111 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+
+	"capline/internal/customer/intake/parquetrows"
+)
+
+func isParquet(file io.ReaderAt) bool {
+	head := make([]byte, len(parquetrows.Magic))
+	_, _ = file.ReadAt(head, 0) // An error recurs.
+	return string(head) == parquetrows.Magic
+}
+
+// copyParquet writes a file's rows as JSON Lines. name is its path within a folder, if it is in one.
+func (s *source) copyParquet(ctx context.Context, w io.Writer, content *io.SectionReader, name string) (int64, error) {
+	file, err := parquetrows.Open(content, content.Size(), partitionsOf(name))
+	if err != nil || file.IsEmpty() {
+		return 0, err
+	}
+	names := file.Columns()
+	for _, name := range s.options.namedColumns() {
+		if top, _, _ := strings.Cut(name, "."); slices.Contains(names, top) && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	h, err := readHeader(names, s.options)
+	if err != nil {
+		return 0, err
+	}
+	var needed []string
+	for _, i := range slices.Concat(h.columns[:]...) {
+		needed = append(needed, names[i])
+	}
+	return file.WriteLines(ctx, w, needed)
+}
+
+// convertParquet replaces the source's file with its rows.
+func (s *source) convertParquet(ctx context.Context) error {
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	content := io.NewSectionReader(s.file, 0, info.Size())
+	s.isParquet, s.newParser = true, func() parser { return &jsonParser{options: s.options} }
+	return s.convert(func(w io.Writer) (int64, error) { return s.copyParquet(ctx, w, content, "") })
+}
+
+// partitionsOf returns the columns that a partitioned table has only in its folders' names, as in year=2024/part-0.parquet.
+func partitionsOf(name string) map[string]string {
+	unescape := func(text string) string {
+		plain, _ := url.PathUnescape(text) // It is empty if a % stands for itself.
+		return cmp.Or(plain, text)
+	}
+	columns := map[string]string{}
+	for folder := range strings.SplitSeq(path.Dir(name), "/") {
+		if key, value, found := strings.Cut(folder, "="); found {
+			columns[unescape(key)] = unescape(strings.TrimSuffix(value, "__HIVE_DEFAULT_PARTITION__"))
+		}
+	}
+	return columns
+}
+
+// isParquetPart opens a file only if it may be one under any name, as Hive's and Athena's are.
+// That spares a folder of documents a further call for each.
+func (s *source) isParquetPart(name string) (is bool) {
+	if s.options.WholeFiles {
+		return false
+	} else if strings.EqualFold(path.Ext(name), ".parquet") {
+		return true
+	} else if s.firstListed == "" {
+		_ = s.readListed(name, func(content *io.SectionReader) error { // An error recurs when it is read as a document.
+			is = isParquet(content)
+			return nil
+		})
+	}
+	return is
+}
+
+func (s *source) isOwnParquet(name string) (is bool) {
+	_ = s.readListed(name, func(content *io.SectionReader) error { // An error recurs when its rows are read.
+		file, err := parquetrows.Open(content, content.Size(), nil)
+		is = err == nil && file.IsResults()
+		return err
+	})
+	return is
+}
+
+// checkPartsAreAlone refuses Parquet beside other files. Those may be the log of a table whose parts include deleted rows.
+func (s *source) checkPartsAreAlone() error {
+	part, other := "", s.firstListed
+	for _, file := range s.shards {
+		if file.isParquet {
+			part = cmp.Or(part, file.name)
+		} else {
+			other = cmp.Or(other, file.name)
+		}
+	}
+	if part == "" || other == "" {
+		return nil
+	}
+	return fmt.Errorf("in %s, %q is a Parquet file and %q is not: pass one file, or a folder with only a table's parts. "+
+		"Export a Delta or Iceberg table first, since its parts may hold deleted rows. --whole-files takes every file as one document", s.path, part, other)
+}

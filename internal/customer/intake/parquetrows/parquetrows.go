@@ -1,0 +1,150 @@
+// Package parquetrows writes a Parquet file's rows as JSON Lines, so that one set of rules reads both.
+package parquetrows
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	// Magic is how a file starts: its mark, and the first field of a page's header or of the footer.
+	Magic = "PAR1\x15"
+	// ResultsKey is in the metadata of every file of results that Capline writes.
+	ResultsKey = "capline.results"
+
+	batchRows = 64
+)
+
+// A File is an open Parquet file.
+type File struct {
+	file *parquet.File
+	// constants are further columns, with one value for all rows.
+	constants map[string]string
+}
+
+// Open reads the footer. It adds those of the constant columns that the file lacks.
+func Open(content io.ReaderAt, size int64, constants map[string]string) (_ *File, err error) {
+	defer recoverDamage(&err)
+	file, err := parquet.OpenFile(content, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	if err != nil {
+		return nil, damaged(err)
+	}
+	constants = maps.Clone(constants)
+	maps.DeleteFunc(constants, func(name, _ string) bool { return file.Root().Column(name) != nil })
+	return &File{file, constants}, nil
+}
+
+func damaged(cause any) error {
+	return fmt.Errorf("the Parquet file is cut short or damaged: %v", cause)
+}
+
+// recoverDamage is needed because the library trusts a file's types and lengths.
+func recoverDamage(err *error) {
+	if cause := recover(); cause != nil {
+		*err = damaged(cause)
+	}
+}
+
+// IsResults reports whether Capline wrote the file.
+func (f *File) IsResults() bool {
+	_, found := f.file.Lookup(ResultsKey)
+	return found
+}
+
+// IsEmpty reports whether the file has no row.
+func (f *File) IsEmpty() bool { return f.file.NumRows() == 0 }
+
+// Columns names the keys of every line.
+func (f *File) Columns() (names []string) {
+	for _, column := range f.file.Root().Columns() {
+		names = append(names, column.Name())
+	}
+	return append(names, slices.Sorted(maps.Keys(f.constants))...)
+}
+
+// WriteLines writes a line for each row, and counts the bytes. Bytes that are not UTF-8 are an error only in the needed columns.
+func (f *File) WriteLines(ctx context.Context, w io.Writer, needed []string) (written int64, err error) {
+	defer recoverDamage(&err)
+	if err := f.checkCodecs(); err != nil {
+		return 0, err
+	}
+	out := &lineWriter{to: w, root: newNode(f.file.Root(), nil, needed)}
+	for _, name := range slices.Sorted(maps.Keys(f.constants)) {
+		out.ending = appendText(append(appendText(append(out.ending, ','), name), ':'), f.constants[name])
+	}
+	out.ending = append(out.ending, '}', '\n')
+	for _, group := range f.file.RowGroups() {
+		if err := out.writeGroup(ctx, group); err != nil {
+			return out.written, err
+		}
+	}
+	if out.rows != f.file.NumRows() {
+		err = damaged(fmt.Sprintf("it has %d rows, and its footer says %d", out.rows, f.file.NumRows()))
+	}
+	return out.written, err
+}
+
+func (f *File) checkCodecs() error {
+	for _, group := range f.file.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			if codec := chunk.MetaData.Codec; codec == format.LZO || codec == format.Lz4 {
+				return fmt.Errorf("the Parquet file is compressed with Hadoop's %s: write it with snappy, zstd, gzip, brotli or lz4_raw", codec)
+			}
+		}
+	}
+	return nil
+}
+
+type lineWriter struct {
+	to            io.Writer
+	root          *node
+	ending        []byte
+	line          line
+	rows, written int64
+}
+
+func (w *lineWriter) writeGroup(ctx context.Context, group parquet.RowGroup) error {
+	if group.NumRows() == 0 {
+		return nil
+	}
+	rows, batch := rowsOf(group), make([]parquet.Row, batchRows)
+	defer func() { _ = rows.Close() }() // They were only read.
+	for ctx.Err() == nil {
+		n, end := rows.ReadRows(batch)
+		if end != nil && !errors.Is(end, io.EOF) {
+			return damaged(end)
+		}
+		for _, row := range batch[:n] {
+			if err := w.writeRow(row); err != nil {
+				return err
+			}
+		}
+		if end != nil || n == 0 {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *lineWriter) writeRow(row parquet.Row) error {
+	l := &w.line
+	l.text, l.leaves = l.text[:0], l.leaves[:0]
+	for _, values := range row.Range {
+		l.leaves = append(l.leaves, values)
+	}
+	w.rows++
+	if l.addValue(w.root); l.notText != "" {
+		return fmt.Errorf("in row %d, %q has bytes that are not UTF-8: decode that column to text", w.rows, l.notText)
+	}
+	l.text = append(l.text[:len(l.text)-1], w.ending...)
+	n, err := w.to.Write(l.text)
+	w.written += int64(n)
+	return err
+}
