@@ -110,6 +110,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [intake.md](intake.md) | Rows are indexed, not buffered, and encodings are never guessed. |
 | [conflicting-evidence.md](conflicting-evidence.md) | An input is refused when its rows contradict its names, and the largest documents are held in few copies. Its search for families is gone. |
 | [reading-by-rule.md](reading-by-rule.md) | Families come from a flag or a known heading, and a file with two readings needs a flag. |
+| [parquet-and-buckets.md](parquet-and-buckets.md) | Parquet and buckets are read through one nameless scratch file, and results' types are learnt from all rows. |
+| [python-client.md](python-client.md) | The Python package runs the program, and has no rule of its own. |
 | [overlays.md](overlays.md) | Results go back under the input's own names, and owners' names must look different. |
 | [client.md](client.md) | A pack is noted before it is uploaded. [upload-while-dealing.md](upload-while-dealing.md) has since changed how it resumes, and [summary-from-rows.md](summary-from-rows.md) its final fold. |
 | [summary-from-rows.md](summary-from-rows.md) | The summary is made from the rows, a module's own too, and combines are only compared with it. |

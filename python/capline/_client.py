@@ -1,0 +1,172 @@
+"""The program's commands, as methods. Any further keyword is one of the command's flags: id_column="n" is --id-column=n."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Self, TypeAlias
+
+from . import _models
+from ._errors import BadInput, Error
+from ._models import Task
+from ._program import Call, FilePath, Flag, find
+from ._reports import Audit, Report, Status
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+Params: TypeAlias = Mapping[str, object] | FilePath | None
+Names: TypeAlias = str | Iterable[str]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Client:
+    """One customer's view of a cluster. What is left out is found as the program finds it."""
+
+    home: FilePath | None = None
+    """The profile, which keeps the login and jobs' secrets."""
+    token: str | None = field(default=None, repr=False)
+    program: FilePath | None = None
+    progress: bool = True
+    """Whether notes and progress go to standard error."""
+
+    def submit(
+        self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, cap: str | float | None = None,
+        name: str | None = None, exclude: Names = (), require: Names = (), id_column: str | None = None, text_column: str | None = None,
+        family_column: str | None = None, only_new: bool = False, **flags: Flag,
+    ) -> Job:  # fmt: skip
+        """Seals and uploads documents. Repeated, it carries on an upload that broke off, or returns the job that exists.
+
+        documents is a pandas, Polars or Arrow table, a dict of columns, a path or an s3:// URL.
+        model is a converted file, or a Hugging Face name or folder. params is a dict, or a file.
+        """
+        flags |= dict(cap=cap, name=name, exclude=exclude, require=require, only_new=only_new)
+        flags |= dict(id_column=id_column, text_column=text_column, family_column=family_column)
+        with self._call() as call:
+            return self._start(call, "submit", call.path_of_documents(documents), flags | self._function(call, model, task, params))
+
+    def plan(self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, **flags: Flag) -> Report:
+        """What a submit would need. It raises Held if the fleet is too small."""
+        with self._call() as call:
+            return call.report("plan", [call.path_of_documents(documents)], flags | self._function(call, model, task, params))
+
+    def run_locally(self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, **flags: Flag) -> pa.Table:
+        """`capline try`: the rows that a job would give, with no cluster."""
+        with self._call() as call:
+            return call.table("try", [call.path_of_documents(documents)], flags | self._function(call, model, task, params))
+
+    def job(self, name: str) -> Job:
+        """Opens a job by its name, its ID or the start of that."""
+        return self._job_of(self._report("status", [name]))
+
+    def jobs(self) -> list[Job]:
+        """All of the customer's, oldest first."""
+        return [self._job_of(status) for status in self._report("jobs", [])["jobs"] or ()]
+
+    def results(self, *jobs: Job | str, **flags: Flag) -> pa.Table:
+        """One table for several jobs, such as batches. with_="run" adds the job that made each row."""
+        with self._call() as call:
+            return call.table("results", _ids(jobs), flags)
+
+    def audit(self, *jobs: Job | str, **flags: Flag) -> Audit:
+        """One audit for several jobs: the most that an owner could read of them all."""
+        return Audit(self._report("audit", _ids(jobs), **flags))
+
+    def converted(
+        self, source: FilePath, *, task: Task | None = None, max_tokens: int | None = None, prefix: str | None = None, bits: int | None = None
+    ) -> Path:
+        """The file for model=, from a Hugging Face name or folder. It is kept in the user's cache."""
+        return _models.converted(os.path.expanduser(source), find(self.program), task, max_tokens, prefix, bits)
+
+    def _call(self) -> Call:
+        given = {"CAPLINE_HOME": self.home, "CAPLINE_TOKEN": self.token}  # Other users can read a command line.
+        environment = dict(os.environ) | {name: os.path.expanduser(value) for name, value in given.items() if value is not None}
+        return Call(find(self.program), environment, self.progress)
+
+    def _report(self, command: str, arguments: list[str], /, **flags: Flag) -> Report:
+        with self._call() as call:
+            return call.report(command, arguments, flags)
+
+    def _function(self, call: Call, model: FilePath | None, task: Task | None, params: Params) -> dict[str, Flag]:
+        if isinstance(model, str):
+            model = os.path.expanduser(model)
+        if model is not None and not _models.is_converted(model):
+            model = self.converted(model, task=task)
+        elif model is None and task is not None:
+            raise BadInput("task= says what to convert a model for, so it needs model=")
+        if isinstance(params, Mapping):  # The same parameters are the same job, in any order.
+            params = call.path_of_bytes(json.dumps(dict(params), sort_keys=True, ensure_ascii=False).encode())
+        return {"model": model, "params": params}
+
+    def _start(self, call: Call, command: str, argument: str, flags: Mapping[str, Flag]) -> Job:
+        try:
+            return self._job_of(call.report(command, [argument], flags))
+        except Error as error:
+            error.job = self._job_of(error.report) if error.report else None
+            raise
+
+    def _job_of(self, status: Mapping[str, str]) -> Job:
+        return Job(status["id"], status.get("name", ""), self)
+
+
+def _ids(jobs: Iterable[Job | str]) -> list[str]:
+    return [job.id if isinstance(job, Job) else job for job in jobs]
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job on the cluster. It goes on without this object, and `capline.job(name)` opens it again."""
+
+    id: str
+    name: str = field(default="", compare=False)
+    client: Client = field(default=Client(), compare=False, repr=False)
+
+    def status(self) -> Status:
+        return Status(self.client._report("status", [self.id]))
+
+    def wait(self, timeout: float | timedelta | None = None) -> Self:
+        """Follows the job until it ends, for at most so many seconds. It raises unless every document has a sound result."""
+        if isinstance(timeout, int | float):
+            timeout = timedelta(seconds=timeout)
+        self.client._report("status", [self.id], follow=True if timeout is None else timeout)
+        return self
+
+    def results(self, *, partial: bool = False, **flags: Flag) -> pa.Table:
+        """A row for each document: id, label, problem and the function's fields. partial takes what a job has so far."""
+        return self.client.results(self, partial=partial, **flags)
+
+    def save(self, path: FilePath, **flags: Flag) -> Report:
+        """Writes the rows to a file of the format that its name says, and returns their summary. They need not fit in memory."""
+        return self.client._report("results", [self.id], output=os.path.expanduser(path), **flags)
+
+    def audit(self, **flags: Flag) -> Audit:
+        """Verifies the cap from the signed record."""
+        return self.client.audit(self, **flags)
+
+    def rerun(self, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, failed: bool = False, **flags: Flag) -> Job:
+        """Runs the documents again, under the same cap. failed runs only those that lack a sound result."""
+        if flags.get("dry_run"):
+            raise BadInput("a dry run makes no job: use `capline rerun --dry-run`")
+        with self.client._call() as call:
+            return self.client._start(call, "rerun", self.id, flags | {"failed": failed} | self.client._function(call, model, task, params))
+
+    def finish(self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, **flags: Flag) -> pa.Table:
+        """Runs on this machine what the job lacks, and returns all rows. It takes the documents that were submitted."""
+        with self.client._call() as call:
+            return call.table("finish", [self.id, call.path_of_documents(documents)], flags | self.client._function(call, model, task, params))
+
+    def resume(self, **flags: Flag) -> None:
+        """Lets a held job go on."""
+        self.client._report("resume", [self.id], **flags)
+
+    def cancel(self) -> None:
+        """Stops the job, and keeps its results so far."""
+        self.client._report("cancel", [self.id])
+
+    def delete(self, *, with_reruns: bool = False) -> None:
+        """Removes the job's documents, results and secret for good. Its documents stay known as sent."""
+        self.client._report("delete", [self.id], yes=True, with_reruns=with_reruns)

@@ -1,0 +1,53 @@
+"""Dataframes go to the program as Parquet, and rows come back so. No library is imported before it is needed."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Mapping
+from typing import IO, TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+
+def write_frame(frame: object, file: IO[bytes]) -> None:
+    import pyarrow.parquet as pq
+
+    pq.write_table(as_table(frame), file, compression="none", use_dictionary=False, write_statistics=False)
+
+
+def read_table(file: IO[bytes]) -> pa.Table:
+    import pyarrow.parquet as pq
+
+    return pq.ParquetFile(file).read()
+
+
+def is_a(frame: object, module: str, name: str) -> bool:
+    return isinstance(frame, getattr(sys.modules.get(module), name, ()))
+
+
+def as_table(frame: Any) -> pa.Table:
+    import pyarrow as pa
+
+    if is_a(frame, "pandas", "DataFrame"):
+        return from_pandas(frame)
+    if is_a(frame, "polars", "DataFrame") or is_a(frame, "polars", "LazyFrame"):
+        frame = frame.lazy().collect().to_arrow()  # Its stream has views of strings, which not every pyarrow writes.
+    if hasattr(frame, "__arrow_c_stream__") or isinstance(frame, Mapping):
+        return pa.table(frame)
+    raise TypeError(f"documents are a path, a dict of columns, or a pandas, Polars or Arrow table with an ID and a text, not {type(frame).__name__}")
+
+
+def from_pandas(frame: Any) -> pa.Table:
+    """An index with a name is a column, since it is often the ID."""
+    import pyarrow as pa
+
+    def as_array(column: Any) -> Any:
+        try:
+            return pa.array(column, from_pandas=True)
+        except (pa.ArrowException, OverflowError):  # A column of objects may mix their types.
+            return pa.array(column.astype("string"), from_pandas=True)
+
+    columns = [(name, frame.index.get_level_values(name)) for name in frame.index.names if name is not None and name not in frame.columns]
+    columns += frame.items()
+    return pa.Table.from_arrays([as_array(column) for _, column in columns], names=[str(name) for name, _ in columns])

@@ -1,0 +1,181 @@
+"""The client, against a real cluster."""
+
+import io
+import os
+import signal
+import subprocess
+import sys
+from contextlib import closing
+
+import capline
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+import tiny
+from cluster import CHECKOUT, CLASSIFIER, EMBEDDER, OWNERS, Cluster, bucket, documents
+from huggingface_hub.constants import HF_HOME
+
+pytestmark = pytest.mark.xdist_group("cluster")  # They share one.
+
+# With these terms one owner is left, who cannot check its own work.
+STUCK = {"cap": "100%", "exclude": OWNERS[1:]}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with closing(Cluster(tmp_path_factory.mktemp("cluster"))) as cluster:
+        cluster.found()
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with closing(Cluster(tmp_path)) as cluster:
+        cluster.found()
+        yield cluster
+
+
+@pytest.fixture
+def logged_in(cluster, monkeypatch):
+    monkeypatch.setenv("CAPLINE_HOME", str(cluster.home))
+
+
+def test_importing_loads_no_large_library():
+    code = "import capline, sys; assert not {'torch', 'numpy', 'pyarrow', 'pandas', 'polars'} & set(sys.modules)"
+    subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_a_pandas_frame_joins_its_results_and_is_known_in_any_form(cluster, logged_in, tmp_path, capsys):
+    frame = pd.DataFrame(documents("pandas", 40)).rename(columns={"id": "n", "text": "words"})
+    terms = {"cap": "100%", "id_column": "n", "text_column": "words", "exclude": "Acme Corp", "require": ["nda"], "no_combine": True}
+    job = capline.submit(frame, name="-mail", **terms).wait()
+    assert "Back that folder up" in capsys.readouterr().err
+    assert job.status().state == "finished" and job.audit().verified
+    assert job.results() == capline.run_locally(frame, id_column="n", text_column="words")
+    assert len(frame.merge(job.results(id_heading="n").to_pandas(), on="n")) == 40
+    assert not job.audit(owner=cluster.run("readers", "acme")["owners"][0]["number"])["given"]["groups"]
+    assert capline.job("-mail") == job and job in capline.jobs()
+
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    frame.to_parquet(tmp_path / "a.parquet")
+    for same in [tmp_path / "a.csv", str(tmp_path / "a.parquet"), pl.from_pandas(frame).reverse()]:
+        assert capline.submit(same, **terms) == job
+    with pytest.raises(capline.Held) as refusal:
+        capline.submit(frame, **terms, checks=2)
+    assert refusal.value.job == job
+    assert job.save(tmp_path / "rows.parquet")["labelled"] == 40
+    job.delete()
+    with pytest.raises(capline.NotFound):
+        job.status()
+
+
+def test_polars_batches_and_a_rerun(logged_in):
+    frame = pl.DataFrame(documents("polars", 30, first=100))
+    first = capline.submit(frame.head(20), model=EMBEDDER, cap="100%")
+    with pytest.raises(capline.Held, match="--only-new"):
+        capline.submit(frame, model=EMBEDDER, cap="100%")
+    second = capline.submit(frame, model=EMBEDDER, cap="100%", only_new=True)
+    joined = frame.join(pl.from_arrow(capline.results(first.wait(), second.wait())), on="id")
+    assert len(joined) == 30 and joined["embedding"].dtype == pl.List(pl.Float32)
+    assert capline.audit(first, second).verified
+
+    rerun = first.rerun(model=CLASSIFIER, params={"scores": True, "token_checksum": True}).wait()
+    assert first.rerun(model=CLASSIFIER, params={"token_checksum": True, "scores": True}) == rerun != first
+    types = rerun.results().select(["id", "score", "scores", "truncated"]).schema.types
+    assert types == [pa.int64(), pa.float64(), pa.list_(pa.float64()), pa.bool_()]
+
+
+def test_a_job_that_cannot_finish(logged_in):
+    frame = documents("stuck", 10, first=200)
+    job = capline.submit(frame, model=EMBEDDER, **STUCK)
+    with pytest.raises(TimeoutError):
+        job.wait(timeout=0.2)
+    with pytest.raises(capline.Incomplete):
+        job.results()
+    assert pl.from_arrow(job.results(partial=True)).select("problem", "embedding").rows() == [("no result", None)] * 10
+    job.cancel()
+    with pytest.raises(capline.Incomplete, match="cancelled"):
+        job.wait()
+    assert job.finish(frame) == capline.run_locally(frame, model=EMBEDDER)
+
+
+def test_an_interrupt_ends_the_program_and_leaves_the_job_and_no_file(logged_in, tmp_path):
+    code = f"import capline, sys; sys.modules['ipykernel'] = sys; capline.submit({documents('interrupt', 10, first=300)}, name='long', wait=True, **{STUCK})"
+    with subprocess.Popen(
+        [sys.executable, "-c", "import signal; signal.signal(signal.SIGINT, signal.default_int_handler);" + code],
+        stderr=subprocess.PIPE, text=True, env=os.environ | {"TMPDIR": str(tmp_path)},
+    ) as notebook:  # fmt: skip
+        assert any("Waiting for" in line for line in notebook.stderr)
+        assert not os.listdir(tmp_path)
+        notebook.send_signal(signal.SIGINT)
+        assert notebook.stderr.read().endswith("KeyboardInterrupt\n")
+    assert capline.job("long").status().state == "held"
+
+
+def test_mistakes_are_exceptions(cluster, logged_in, tmp_path):
+    frame = documents("mistakes", 10)
+    for words, given, options in [
+        ("unknown flag: --text-colum", frame, {"text_colum": "text"}),
+        ("nobody", frame, {"exclude": "nobody"}),
+        ("%", frame, {"cap": 0.5}),
+        ("missing.model", frame, {"model": "missing.model"}),
+        ("no ID column", {"text": ["a"]}, {}),
+        ('row 2: duplicate ID "1"', {"id": [1, 1], "text": ["a", "b"]}, {}),
+        ("not UTF-8", {"id": [1], "text": [b"\xff"]}, {}),
+        ("no documents", pd.DataFrame(frame).head(0), {}),
+    ]:
+        with pytest.raises(capline.BadInput, match=words):
+            capline.submit(given, **options)
+    with pytest.raises(capline.Held) as small:
+        capline.plan(frame, **STUCK)
+    assert small.value.report["terms"]["groups"] == 2
+    with pytest.raises(capline.Denied):
+        capline.Client(home=tmp_path).jobs()
+    assert capline.Client(home=tmp_path, token=(cluster.home / "customer.token").read_text()).jobs() == capline.jobs()
+    with pytest.raises(capline.Failed, match="PATH"):
+        capline.Client(program=tmp_path / "none").jobs()
+    with pytest.raises(capline.Failed, match="ended with code 1"):
+        capline.Client(program="false").jobs()
+
+
+def test_a_restore_and_a_merge(own_cluster, tmp_path):
+    client, frame = capline.Client(home=own_cluster.home), pl.DataFrame(documents("restore", 20))
+    terms = {"cap": "100%", "no_combine": True, "exclude": OWNERS[:3]}
+    job = client.submit(frame, **terms).wait()
+    rows = job.results()
+    own_cluster.run("backup", tmp_path / "backup", "--config", own_cluster.config)
+    own_cluster.stop_servers()
+    with pytest.raises(capline.Unreachable):
+        job.results(patience="1ms")
+    own_cluster.restore(tmp_path / "backup")
+    assert client.submit(frame.to_pandas(), patience="5m", **terms) == job and job.results() == rows
+
+    own_cluster.run("owners", "merge", OWNERS[0], OWNERS[-1])
+    with pytest.raises(capline.OverCap) as finding:
+        job.results()
+    assert finding.value.table == rows
+    with pytest.raises(capline.OverCap) as finding:
+        job.audit()
+    assert finding.value.report["verdict"] == "qualified"
+
+
+@pytest.mark.parametrize("kind, task, field", [("roberta", "classify", "score"), ("roberta", "embed", "embedding"), ("llama", "prompt", "reason")])
+def test_a_model_is_converted_once_for_what_it_was_saved_for(kind, task, field, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    folder = tiny.save(tmp_path / "saved", kind, task)
+    params = {"prompt": "Spam?", "labels": ["Yes", "No"], "reason": True} if task == "prompt" else None
+    assert field in capline.run_locally(documents("models", 2), model=folder, params=params).column_names
+    [kept] = (tmp_path / "capline/models").iterdir()
+    written = kept.stat().st_mtime_ns
+    assert capline.converted(folder) == kept and kept.stat().st_mtime_ns == written
+
+
+def test_the_example(logged_in, tmp_path):
+    reviews, file = ["A wonderful, moving film.", "Dull and far too long.", "I loved every minute.", "A waste of an evening."], io.BytesIO()
+    pl.DataFrame({"id": [901, 902, 903, 904], "text": reviews}).write_parquet(file)
+    with bucket("reviews/2026.parquet", file.getvalue()) as environment:
+        command = [sys.executable, CHECKOUT / "examples/pipeline.py", "s3://reviews/2026.parquet", "Acme Corp", "100%"]
+        printed = subprocess.check_output(command, cwd=tmp_path, text=True, env=os.environ | environment | {"XDG_CACHE_HOME": str(tmp_path), "HF_HOME": HF_HOME})
+    assert [line.split()[1:3] for line in printed.splitlines()[1:5]] == [["901", "POSITIVE"], ["902", "NEGATIVE"], ["903", "POSITIVE"], ["904", "NEGATIVE"]]
+    assert list(capline.jobs()[-1].status()["names"].values()) == ["Acme Corp"]
