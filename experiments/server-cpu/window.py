@@ -53,10 +53,14 @@ def scrape(servers: dict[str, str]) -> dict[str, dict[str, float]]:
     return {name: {key: float(value) for key, value in re.findall(r"^(\w+) (\S+)$", page, re.M)} for name, page in pages.items()}
 
 
-def shares(recording: pathlib.Path) -> dict[str, float]:
-    script = subprocess.run(["perf", "script", "-i", recording, "-F", "ip,sym", "--no-inline"], capture_output=True, text=True).stdout
-    found = collections.Counter(next(line for line, pattern in LINES.items() if re.search(pattern, stack)) for stack in script.split("\n\n"))
-    return {line: count / found.total() for line, count in found.most_common()}
+def samples(recording: pathlib.Path) -> list[tuple[int, str]]:
+    script = subprocess.run(["perf", "script", "-i", recording, "-F", "pid,ip,sym", "--no-inline"], capture_output=True, text=True).stdout
+    stacks = [stack for stack in script.split("\n\n") if stack.strip()]
+    return [(int(stack.split()[0]), next(line for line, pattern in LINES.items() if re.search(pattern, stack))) for stack in stacks]
+
+
+def shares(found: list[tuple[int, str]]) -> dict[str, float]:
+    return {line: count / len(found) for line, count in collections.Counter(line for _, line in found).most_common()}
 
 
 def record(drill: int, role: str, seconds: str, out: pathlib.Path) -> subprocess.Popen[bytes]:
@@ -88,7 +92,10 @@ def main(capline: str, path: str, after: str, seconds: str, out: pathlib.Path) -
         spent = [now[name]["process_cpu_seconds_total"] - before[name]["process_cpu_seconds_total"] for name in now if name.startswith(role)]
         each = sum(spent) * 1e6 / counts[0]
         print(f"{role}s {each:.1f} us, seconds", *(f"{s:.2f}" for s in spent))
-        print(", ".join(f"{line} {share * each:.1f}" for line, share in shares(out / role).items()))
+        found = samples(out / role)
+        print(", ".join(f"{line} {share * each:.1f}" for line, share in shares(found).items()))
+        pids = sorted({pid for pid, _ in found})
+        print("samples in each one's monitor/scheduler:", *(f"{found.count((pid, 'monitor'))}/{found.count((pid, 'scheduler'))}" for pid in pids))
 
 
 if __name__ == "__main__":

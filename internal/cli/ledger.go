@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/erase"
+	"capline/internal/base/processors"
 	"capline/internal/ledger"
 	"capline/internal/ledger/setup"
 )
@@ -20,6 +21,7 @@ func PrepareProcess() {
 	if cmd, _, err := new(app).rootCommand().Find(os.Args[1:]); err != nil || cmd.CommandPath() != "capline ledger" {
 		return
 	}
+	processors.RelaxTimers() // for all the threads of the program that now starts again
 	if err := erase.FreedMemory(); err != nil {
 		fmt.Fprintf(os.Stderr, "capline: a ledger cannot start itself again (%v): start it with GODEBUG=clobberfree=1\n", err)
 		os.Exit(exitFailed)
@@ -45,6 +47,7 @@ func (a *app) ledgerCommand() *cobra.Command {
 			defer cancel()
 			go ledger.PaceCollector(ctx)
 			go erase.Collect(ctx)
+			go processors.OneOrAll(ctx)
 			return ledger.Run(ctx, config, a.logger())
 		},
 	}

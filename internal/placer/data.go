@@ -2,12 +2,12 @@ package placer
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"capline/internal/base/processors"
 	"capline/internal/base/sleep"
 	"capline/internal/placer/bids"
 	"capline/internal/proto/ident"
@@ -28,7 +28,7 @@ const (
 )
 
 func newDataTurns() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/coresPerDataTurn)))
+	return semaphore.NewWeighted(int64(max(1, processors.Most()/coresPerDataTurn)))
 }
 
 // needs are those of all shards, each file once. The switchboard's lock guards them.

@@ -21,26 +21,30 @@ const (
 	calmSamples         = 4
 )
 
-// Fit adjusts GOMAXPROCS, between 1 and its present value, until ctx ends. GOMAXPROCS in the environment overrides it.
+var most = runtime.GOMAXPROCS(0)
+
+// Most is GOMAXPROCS as it was before any adjustment.
+func Most() int { return most }
+
+// Fit adjusts GOMAXPROCS, between 1 and Most, until ctx ends. GOMAXPROCS in the environment overrides it.
 // It is for a process that does nothing but serve.
-func Fit(ctx context.Context) {
-	if os.Getenv("GOMAXPROCS") != "" {
-		return
-	}
-	if _, measurable := CPUTime(); measurable {
-		fit(ctx, runtime.GOMAXPROCS(0), func() time.Duration { used, _ := CPUTime(); return used }, func(n int) { runtime.GOMAXPROCS(n) })
+func Fit(ctx context.Context) { adjust(ctx, (&governor{most: most, count: most}).sample) }
+
+func adjust(ctx context.Context, countFor func(cores float64) int) {
+	if _, measurable := CPUTime(); measurable && os.Getenv("GOMAXPROCS") == "" {
+		fit(ctx, countFor, func() time.Duration { used, _ := CPUTime(); return used }, func(n int) { runtime.GOMAXPROCS(n) })
 	}
 }
 
 // fit begins each sample once the last change is made. A change stops the world, which is slow in a starved process,
 // and a sample that it had cut short or been charged to would show many cores in use.
-func fit(ctx context.Context, most int, used func() time.Duration, set func(int)) {
-	for g := (governor{most: most, count: most}); ; {
+func fit(ctx context.Context, countFor func(cores float64) int, used func() time.Duration, set func(int)) {
+	for {
 		then, before := time.Now(), used()
 		if !sleep.For(ctx, sampleEvery) {
 			return
 		}
-		set(g.sample(float64(used()-before) / float64(time.Since(then))))
+		set(countFor(float64(used()-before) / float64(time.Since(then))))
 	}
 }
 

@@ -33,7 +33,7 @@ func TestAStarvedProcessRunsOnOneProcessorThoughChangesAreSlow(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		began, count, changes := time.Now(), 8, 0
-		fit(ctx, count, func() time.Duration { return time.Since(began) / 20 }, func(n int) {
+		fit(ctx, (&governor{most: count, count: count}).sample, func() time.Duration { return time.Since(began) / 20 }, func(n int) {
 			if n != count {
 				count, changes = n, changes+1
 				time.Sleep(5 * sampleEvery)
