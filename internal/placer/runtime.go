@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"capline/internal/base/collector"
+	"capline/internal/base/hugepages"
 	"capline/internal/base/processors"
 )
 
@@ -18,5 +19,6 @@ func TuneRuntime(ctx context.Context) {
 	go collector.Pace(ctx, time.Second/4, func(live, _ uint64) int {
 		return int(min(max(100*leastHeadroom/max(live, 1), leastPercent), mostPercent))
 	})
+	go hugepages.Gather(ctx)
 	processors.Fit(ctx)
 }
