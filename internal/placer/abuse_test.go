@@ -80,6 +80,22 @@ func TestABreachOfTheProtocolClosesOnlyThatConnection(t *testing.T) {
 	c.Await("nothing is left of the bad connections", func() bool { return p.Metric("machines") == 3 && p.Metric("requests_open") == 0 })
 }
 
+// After every server was down, each machine has a letter open at every shard, and the placer has heard from few of their leaders.
+func TestLettersForShardsThatHaveHadNoLeaderYetAreKept(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	c.Await("the placer is linked", func() bool { return p.Metric("ledgers_linked") == 2 })
+	conn, frames := c.Dial(p.Address), hello(99)
+	for shard := range ident.Shard(8) { // as many as twice these ledgers would have left behind
+		frames = append(frames, letter(edgetest.Shard+1+shard, []byte("sealed"), wire.Bid{})...)
+	}
+	write(t, conn, frames)
+	c.Await("the letters are read", func() bool { return p.Metric("requests_open") == 8 || p.Metric("machines_dropped_total") > 0 })
+	if p.Metric("machines_dropped_total") > 0 {
+		t.Error("the machine was dropped")
+	}
+}
+
 func TestAFloodIsSlowedWhileOthersWork(t *testing.T) {
 	c := edgetest.Start(t)
 	p := c.AddPlacer()
