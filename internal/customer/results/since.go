@@ -69,10 +69,11 @@ func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit 
 		return News{}, err
 	}
 	var batch []SealedResult
+	idsEach := int(status.Terms.Documents / uint64(j.Terms().Groups)) // The folder's terms were made before the documents were counted.
 	size, unchecked := 0, uncheckedPlaces(j, status.Dependent)
 	for page, err := range rd.settledPages(ctx, j, &at) {
 		for i := 0; i < len(page) && err == nil; i++ {
-			size += len(page[i].Sealed) + resultBytes + idBytes*int(j.Terms().Documents/uint64(j.Terms().Groups))
+			size += len(page[i].Sealed) + resultBytes + idBytes*idsEach
 			if batch = append(batch, page[i]); size >= idsAtOnce {
 				batch, size, err = nil, 0, rd.showRows(ctx, j, batch, unchecked, visit)
 			}
