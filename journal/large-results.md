@@ -27,7 +27,17 @@ A tenth of the drill, with no fault, and 550 MB of results (`measure.py`):
 The times do not differ by more than two runs of one build did. The log writes 2.2 times the bytes, since three replicas take them and two copies must still wait ten minutes for the store's later read.
 With five replicas it would be worse, and every small job of the shard would share those entries. So they go beside it. The price is that a deciding letter waits for a round, a write to the store and a sync.
 
-With its leader killed, the tenth took 65, 66 and 73 s, or 1.10 to 1.24 times its floor, in 400 MiB a ledger. The whole drill needs the whole host, and has not been run.
+With its leader killed, the tenth took 65, 66 and 73 s, or 1.10 to 1.24 times its floor, in 400 MiB a ledger.
+
+The whole drill passed both times that it was run, on a host at a load of 500 to 900:
+
+| disks | cores that it got | time, with a floor of 61.3 s | a ledger's peak | CPU s: ledgers, placers, fleet |
+|---|---|---|---|---|
+| one, shared | 2.5 | 388 s | 723 MiB | 273, 100, 581 |
+| memory | 7 | 105.5 s, or 1.72 times | 715 MiB | 156, 66, 524 |
+
+**1.5 times has not been shown at full size.** That takes about nine cores, of which the simulated fleet's sandboxes use six, and a disk that takes 180 MB/s.
+At a tenth, 30% of the ledgers' CPU is system calls and 9% SHA-256, and no other function has more.
 
 ## Whose bytes are stored
 
@@ -81,7 +91,39 @@ Then, on 300,000 embeddings, with the same bytes out (`scripts/read-embeddings` 
 
 `TestNumbersArePrintedAsStrconvDoes -number-step 1` compares all 134 million of those float32s with `strconv`.
 No other function now takes a tenth of the CPU. 300 MB/s needs 2.6 cores of the busy host. The command got 1.9, and wrote 400,000 at 216 MB/s to a pipe and 204 to a file, in 335 MiB.
-**300 MB/s has not been shown, nor have 3 million.** A third or more of that time is fetching, before the first row. `GOGC=300` saved an eighth of the CPU for twice the memory, and was left.
+`GOGC=300` saved an eighth of the CPU for twice the memory, and was left.
+
+### Three million
+
+They are 4.7 GB in the store and 14.2 GB as text. What no reader can avoid takes about 40 CPU s of the busy host: 15 to print, 12 in system calls, and 12 in TLS, the reply's seal, SHA-256 and AES-SIV.
+So the roofline is 350 MB/s a core. The job had 50 documents a group (`SUBMIT='--docs-per-group 50' scripts/read-embeddings 3000000 DIR`), since the host's disk could not make 600,000 groups in time.
+
+| to a pipe | time | MB/s | CPU s | memory, MiB |
+|---|---|---|---|---|
+| CSV, at `1ee4476b` | 48.4 s | 290 | 107 | 401 |
+| CSV | 26.3 s | **534** | 82 | 340 |
+| JSON Lines | 28.3 s | **501** | 91 | 333 |
+| DAT | 26.0 s | **541** | 85 | 347 |
+| `--since start`, as JSON Lines | 15.8 s | **897** | 77 | 425 |
+| `--summary`, which reads every row as the Go client does | 22.3 s | | 59 | 326 |
+
+The command got three to five cores of a busy host. In runs that got one, each format, TSV too, gave about 190 MB/s, so it is at half of its roofline. A file was not timed at this size.
+The first row comes after 16 s, since the input's order needs all results at hand, and that wait is now most of the time.
+With five documents a group, 710,000 rows took 37 CPU s as CSV before, and 27 after, in 483 MiB with the order of all 3 million.
+`--since` with nothing new takes 0.2 s, and `audit` 1.0 s and 103 MiB.
+
+| change | what it gains |
+|---|---|
+| Rows are printed in batches on all cores, and written in order | One core did all quoting and escaping, which bounded any number of cores |
+| A vector has no text until it is written, and then goes straight into its batch | The Go client, `--summary` and `rerun --failed` print no numbers, which were a quarter of the CPU. One core prints embeddings at 435 to 545 MB/s, in DAT, CSV and JSON Lines |
+| A string field is unquoted by `jsontext`, once | 265 MB of whole texts took 2.6 CPU s as CSV and 4.2 as DAT, and take 1.0 as either |
+| `--since` reads only the parts that have its IDs, and the file of families only if a column needs it | Those were 92 MB for each read of this job |
+| A batch of `--since` counts its IDs | The peak fell from 769 MiB to 425. The first try did nothing, since a folder's terms lack the count of documents |
+| Four slabs of 8 MiB are fetched side by side, in place of one of 24; a pipe is widened to 1 MiB on Linux | Neither could be told from the host's noise |
+| *Failed:* a `sync.Pool` for sealed replies | It allocated 2.3 GB in place of 2.7, since collections empty it |
+| *Failed:* `GOGC=400`, and `GOMAXPROCS=6` | The first saves a fifth of the CPU and passes 900 MiB. The second changed nothing |
+
+The first guess was that printing numbers was still the cost. It is a quarter, system calls are a sixth, and nothing else takes over 7%.
 
 ### Rows that wait
 
@@ -121,6 +163,19 @@ No lost, changed or unchecked result. Most faults were bounds that held for one 
 | `--since` gave no row for kept documents, and ended a cancelled job as it did a whole one | It gives them from `start`, and says so |
 | Whether results are large was part of what makes two commands the same. So a command that `73d01d6` had run with long lines looked new, and a rerun would cost its reads again | `Spec.AsAsked` leaves it out |
 
+## Room for uploads
+
+An upload reserved its whole length, so 64 owners who trickled could hold all 16 GiB.
+
+| option | against it |
+|---|---|
+| a least rate, or a time limit | A slow link never ends its upload |
+| count only the bytes that have come | Many honest uploads fill the room and none can end. A league sends all but the last byte, and waits |
+| reserve, and evict the slowest after a grace | A league begins again within each grace, and sends nothing |
+| **reserve half, and lend half by the byte, where the slowest is dropped** | Chosen. Under overload a borrower may send its bytes twice |
+
+Reserved uploads always end, so overload cannot stop all of them. A league can hold the other half only by sending faster than its victims, for as long as it wants to.
+
 ## What else was learned
 
 - The purge first deleted segments only if the job's terms said that it had any. But a deleted job's terms are gone by then. A scene in the simulator and the recorder both found it.
@@ -135,4 +190,3 @@ No lost, changed or unchecked result. Most faults were bounds that held for one 
 - A machine whose chunk is refused sends it again each second.
 - A job whose results come seldom has a segment for nearly each, and reading it costs a request for each. Nothing compacts them, though locations are in no signed digest, so that something could.
 - A segment that is lost after its ten minutes is found only when it is read.
-- An enrollment may have 256 MiB of unfinished uploads on a ledger, of 16 GiB. So 64 in league who hold large tasks, and trickle, can keep others' chunked results waiting.
