@@ -102,7 +102,7 @@ At `bbd3680`, tasks of 638 and 701 s were finished with two draws and no documen
 
 The script has an idle third machine, which at first was dealt a copy a second after the others were killed. Having it join after the reboot hid that, and was undone: a small job is always at its end, so every reboot cost it a read.
 The policy then waited for a quarter of a copy's time, and the script still failed. A machine that had not yet foreseen its task's end gave only its 44 s of work as the size, so the copy came after 11 s.
-Where nobody can tell the size, a machine now has as long as it has worked. With that the script passes at its full times: at `1ee4476b` each worker computed for 700 s, and the job ended 4 s after the servers came back.
+Where nobody can tell the size, a machine now has as long as it has worked. With that the script passes at its full times: at `1ee4476b` each worker computed for 700 s, and the job ended 4 s after the servers came back. It passed again at `d3c01da2`, with tasks of 1,279 and 1,424 s.
 Near a job's end, a reboot that takes longer than that, or than 120 s, still costs a read.
 
 Two real workers that were paused for 168 s in the middle of a task finished it with two reads, and computed no document twice.
