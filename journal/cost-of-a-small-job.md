@@ -76,6 +76,7 @@ But on a disk that others saturated, 5,400 waited in line, their calls timed out
 |---|---|---|
 | `two-thousand-jobs` | a third done after 240 s, and stopped | ready after 98 s, for 260 ms a job |
 | the same with 200 jobs, before the last row on lots | 284 ms a job | 245 |
+| `among-many-owners`, under the profiler | 371 ms a job at `73d01d6` | 142, with each job ready within 4.1 s. Of that, the policy has 8, agreeing on keys 14, the collector 12, and creating and syncing files 11 |
 | `beside-held-jobs`, which had about three cores | 69 s | 39 s |
 | `after-most-leave`, its slowest job | not run | 2.4 s |
 
