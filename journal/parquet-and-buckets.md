@@ -16,9 +16,10 @@ Each in a program that copies a file, over 5.2 MB for one that only imports `net
 `capline` grew from 53.3 to 60.4 MB. `--version` takes 31 ms before and after (medians of 25, on a busy host), and 1 MiB more.
 It is at v0.32.0, since v0.32.1 would also change the zstd that packs groups and the models' module.
 
-Two faults are in both versions:
+Three faults are in both versions:
 
 - It panics on a page of lists that has no values, which pyarrow 27 writes. A test with tiny pages found that. The reader passes over such a page, and checks each column's count of values.
+- It prints a warning on standard error, even with `--json`, for each page of text that fastparquet has padded. The rows are right, and it has no switch.
 - By its source, its LZ4 decoder doubles its buffer without end on a damaged page. That was not run, and is not mended: such a file should end the command for lack of memory, before anything is sent.
 
 ## Reading

@@ -26,6 +26,11 @@ None but the last was built, so there are no figures for the others.
 
 `import capline` takes 48 ms on a busy host. It loads neither PyTorch nor Arrow, and a test holds it to that.
 
+## Checked once
+
+`examples/pipeline.py` ran in a new virtual environment outside the checkout, on a prefix in SeaweedFS, with DistilBERT and five workers, and its audit was verified.
+pandas is a dependency for that script's sake. A Jupyter kernel showed progress, was interrupted in `wait()`, and still had its job.
+
 ## Not checked
 
-Windows, where parameters go through a named temporary file. A real notebook: the test stands in for one with a signal to the Python process alone.
+Windows, where parameters go through a named temporary file.
