@@ -29,14 +29,15 @@ With five replicas it would be worse, and every small job of the shard would sha
 
 With its leader killed, the tenth took 65, 66 and 73 s, or 1.10 to 1.24 times its floor, in 400 MiB a ledger.
 
-The whole drill passed both times that it was run, on a host at a load of 500 to 900:
+The whole drill passed all three times that it was run, on a host at a load of 400 to 900:
 
 | disks | cores that it got | time, with a floor of 61.3 s | a ledger's peak | CPU s: ledgers, placers, fleet |
 |---|---|---|---|---|
 | one, shared | 2.5 | 388 s | 723 MiB | 273, 100, 581 |
 | memory | 7 | 105.5 s, or 1.72 times | 715 MiB | 156, 66, 524 |
+| memory | 8 | 94.2 s, or 1.54 times | 730 MiB | 154, 65, 531 |
 
-**1.5 times has not been shown at full size.** That takes about nine cores, of which the simulated fleet's sandboxes use six, and a disk that takes 180 MB/s.
+**1.5 times has not been shown at full size.** By these figures it takes about nine cores, of which the simulated fleet's sandboxes use six, and a disk that takes 180 MB/s.
 At a tenth, 30% of the ledgers' CPU is system calls and 9% SHA-256, and no other function has more.
 
 ## Whose bytes are stored
