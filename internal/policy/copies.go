@@ -41,6 +41,8 @@ type round struct {
 	// running counts the lots, and the copies of slow attempts on quick machines.
 	// reserved is the reads that silent machines' attempts would take.
 	running, reserved int
+	// soonest is how long the job would still take with every attempt copied. One that ends by then holds nothing up.
+	soonest time.Duration
 }
 
 // grade rises by two each time that a time doubles.
@@ -54,12 +56,13 @@ func grade(left time.Duration) int {
 // Where machines have left, it first leaves up to a read a group for those. Some of a share is kept for the last groups.
 func (c *copies) shareLeft(kind evidence) int {
 	groups, forLast := int(c.job.terms.Groups), c.few()
+	unguessed := min(forLast, groups/200) + c.spent[slow] // guesses add little where machines tell
 	if c.job.unfinishedGroups() <= forLast {
-		forLast = 0
+		forLast, unguessed = 0, 0
 	}
 	switch kind {
 	case delayed:
-		return min(1+groups/100-c.spent[kind], int(c.budget.spare)-c.last.reserved) - min(forLast, groups/200)
+		return min(1+groups/100-c.spent[kind], int(c.budget.spare)-c.last.reserved) - unguessed
 	case abandoned:
 		return 1 + groups/100 + firstHold - c.spent[kind]
 	case slow:

@@ -51,6 +51,5 @@ func (f *fleet) graceFor(m *machine, j *liveJob) time.Duration {
 	} else if m.prompt {
 		return slack
 	}
-	_, work := m.load()
-	return slack + min(exchange.ResultsWait, f.now-m.reportedAt, max(0, work-j.usualTask(m.pace))) // or for the machine's other tasks
+	return slack + min(exchange.ResultsWait, f.now-m.reportedAt) // or for the machine's other tasks
 }

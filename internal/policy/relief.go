@@ -26,6 +26,7 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 		r.retries.review(h.task)
 	}
 	e := w.fleet.estimate(r, m, h)
+	r.copies.next.soonest = max(r.copies.next.soonest, min(e.left, scale(min(e.size, r.long), r.quickPace)+slack))
 	kind := w.evidence(r, m, h, late, e)
 	switch away = away && kind != delayed; {
 	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
@@ -81,7 +82,7 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		return h.neglected || h.awayFor >= wait
 	case kind == abandoned:
 		return true
-	case !timed || f.now < h.dealtAt+h.inputDelay:
+	case !timed || f.now < h.dealtAt+h.inputDelay || e.left <= r.copies.last.soonest && !e.overdue:
 		return false
 	case r.copies.isLast(h.task): // Any gain will do for the first copy. Each raises that, so that they do not use up a task's readers.
 		task, rise := r.tasks.state(h.task), float64(farOff)

@@ -62,7 +62,7 @@ func (s *stall) check(quiet bool) {
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
 	case f.areMostUnheardOf(j.pool()):
 		s.countMinute(false)
-	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && s.isLeft() && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
+	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && slices.ContainsFunc(j.pool().reachable, s.isFetching) && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
 		s.raiseLimit() // The hour is there for the margin, which this job has not got.
 	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) || f.isUnheard(e) }):
 		passing := s.isPassing()
