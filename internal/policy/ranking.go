@@ -57,15 +57,16 @@ func (ls *lots) usualWinner() float32 {
 	if j.awaited == 0 {
 		return f.stranger.pace
 	}
-	winner, ahead := &f.stranger, min(ls.leastShort(1, true), int(ls.budget.readers))/ls.quickNames()
+	ahead := min(ls.leastShort(1, true), int(ls.budget.readers)) / ls.quickNames()
 	for _, m := range f.quickest(j) {
+		if ls.hasRoom(m.owner) {
+			ahead--
+		}
 		if ahead < 0 {
-			break
-		} else if ls.hasRoom(m.owner) {
-			winner, ahead = &f.machines[m.id], ahead-1
+			return j.paceOf(&f.machines[m.id])
 		}
 	}
-	return j.paceOf(winner)
+	return f.stranger.pace
 }
 
 // provenPace is the least that a machine's paceAt can be, by the shard's own clock.

@@ -69,6 +69,7 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e estimate) bool {
 	f, takes := w.fleet, scale(e.size, r.quickPace)
 	long, timed := r.knownLongTask()
+	inputWait := min(h.inputDelay, max(f.said, f.saidBefore))
 	switch {
 	case w.isAway(m, h):
 		// A machine that restarts keeps its work. So it has as long as it has worked, up to a quarter of a copy's time, if anyone can tell that.
@@ -89,9 +90,9 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		if task.firstVote.isBelieved(f) {
 			rise = math.Sqrt2
 		}
-		return e.left > scale(takes+slack, float32(math.Pow(rise, float64(task.copies))))+h.inputDelay
+		return e.left > scale(takes+slack, float32(math.Pow(rise, float64(task.copies))))+inputWait
 	}
-	return e.left > max(r.lastsFor(f.now), copyGain*takes+slack)+h.inputDelay &&
+	return e.left > max(r.lastsFor(f.now), copyGain*takes+slack)+inputWait &&
 		r.retries.canSpareReader(h.task) && r.copies.isDue(kind, e.left, r.lots.leastShort(1, true)*5/4)
 }
 
