@@ -45,8 +45,11 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 	for i := uint8(0); i < task.copies && !task.firstVote.isBelieved(f); i++ {
 		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
+	// A large job gains only seconds from copies of usual tasks on usual machines, so those have the share for guesses.
+	last, unusual := r.copies.isLast(h.task), r.paceOf(m) >= farOff*r.quickPace || 2*e.size > 3*r.long
+	told := h.arrived && (last || away || unusual || r.terms.Groups <= smallJob || r.isOftenLeft())
 	// Input that waits, with no word from its placer, makes attempts overdue. It makes no machine silent, and none seem slow beforehand.
-	known := h.arrived || r.copies.isLast(h.task) && (away || !e.overdue)
+	known := told || last && (away || !e.overdue)
 	switch {
 	case w.isExcused(m, h):
 		return delayed
@@ -57,7 +60,7 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 	case away:
 		return abandoned
 	// One that is far later waits for the estimate only if another has sized its task, and its turn can come.
-	case h.arrived && task.firstVote.isBelieved(f) && r.copies.coversTheWorst(slow):
+	case told && task.firstVote.isBelieved(f) && r.copies.coversTheWorst(slow):
 		return slow
 	case late >= farOff:
 		return abandoned
@@ -87,7 +90,7 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		return false
 	case r.copies.isLast(h.task): // Any gain will do for the first copy. Each raises that, so that they do not use up a task's readers.
 		task, rise := r.tasks.state(h.task), float64(farOff)
-		if task.firstVote.isBelieved(f) {
+		if h.saidDueAt > 0 || task.firstVote.isBelieved(f) {
 			rise = math.Sqrt2
 		}
 		return e.left > scale(takes+slack, float32(math.Pow(rise, float64(task.copies))))+inputWait
