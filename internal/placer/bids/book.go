@@ -301,7 +301,7 @@ func (k *Book) employ(b *Bidder, at *table, now Moment) {
 		return
 	}
 	k.stints.deals++
-	if k.stints.deals >= k.stints.length(k.backlog, now) {
+	if k.stints.deals >= k.stints.length(k.backlog, min(at.credit.crowded(now), at.line.longestWait(now)), now) {
 		k.stints.deals = 0
 		k.forfeit(b)
 	}

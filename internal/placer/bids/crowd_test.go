@@ -1,6 +1,7 @@
 package bids
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -207,38 +208,62 @@ func TestFourTimesTheMachinesGetNearlyAsMuchDone(t *testing.T) {
 func hasHadNoWork(v *volunteer) bool { return v.seen == 0 && v.asking == 0 }
 
 func TestEveryMachineOfACrowdHasItsStint(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it models up to two hours")
-	}
 	c := newCrowd(4*carried, 2)
-	minutes := 0
-	for ; slices.ContainsFunc(c.volunteers, hasHadNoWork); minutes++ {
-		if minutes == 120 {
-			t.Fatal("a machine has had no work")
+	c.run(10 * time.Minute)
+	for i, v := range c.volunteers {
+		if v.seen == 0 {
+			t.Fatalf("machine %d has had no work", i)
 		}
-		c.run(time.Minute)
 	}
-	t.Logf("the last came after %d minutes", minutes)
 }
 
-func TestNoMachineHasASecondStintBeforeItsEqualsThoughTheLinesDifferInOrder(t *testing.T) {
+// The first minutes swing, which lets machines in by chance.
+func TestTurnsGoOnComingRoundInALongOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it models twenty minutes")
+	}
+	c := newCrowd(4*carried, 1)
+	c.run(10 * time.Minute)
+	waiting := map[*volunteer]uint32{}
+	for _, v := range c.volunteers {
+		if v.fresh() > 0 {
+			waiting[v] = v.seen
+		}
+	}
+	all := len(waiting)
+	c.run(10 * time.Minute)
+	maps.DeleteFunc(waiting, func(v *volunteer, seen uint32) bool { return v.seen > seen })
+	if len(waiting) > 0 || all < 2*carried {
+		t.Errorf("of %d machines in line, %d waited for ten minutes", all, len(waiting))
+	}
+}
+
+func TestEveryMachineHasItsStintInTurnThoughTheLinesDifferInOrder(t *testing.T) {
 	c := newCrowd(4*carried, 2)
 	for shard := range ident.Shard(crowdShards) {
 		order := slices.Clone(c.volunteers)
 		c.dice.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 		c.lineUp(shard+1, order)
 	}
-	c.run(10 * time.Minute)
-	ended, early := 0, 0
-	for _, v := range c.volunteers {
-		ended += min(v.stintsEnded, 1)
-		again := v.stintsEnded > 1 || v.stintsEnded == 1 && v.atWork
-		if again && slices.ContainsFunc(c.volunteers, func(other *volunteer) bool { return other.cores >= v.cores && hasHadNoWork(other) }) {
-			early++
+	ended := 0
+	for minute := range 10 {
+		c.run(time.Minute)
+		largestUnserved := 0
+		for _, v := range c.volunteers {
+			if hasHadNoWork(v) {
+				largestUnserved = max(largestUnserved, v.cores)
+			}
+		}
+		ended = 0
+		for i, v := range c.volunteers {
+			ended += min(v.stintsEnded, 1)
+			if again := v.stintsEnded > 1 || v.stintsEnded == 1 && v.atWork; again && v.cores <= largestUnserved {
+				t.Fatalf("in minute %d, machine %d came again out of turn", minute, i)
+			}
 		}
 	}
-	if early > 0 || ended < carried/2 {
-		t.Errorf("of %d machines whose stints ended, %d came again out of turn", ended, early)
+	if slices.ContainsFunc(c.volunteers, func(v *volunteer) bool { return v.seen == 0 }) || ended < carried/2 {
+		t.Errorf("%d stints have ended, which is too few or has left a machine with no work", ended)
 	}
 }
 

@@ -1,9 +1,12 @@
 package bids
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// mostCores bounds what a machine gains in a line by its cores, which are only its own word.
-const mostCores = 16
+// A machine's cores are only its own word, so what it gains by them is bounded: at most headStart for each further one, up to mostCores.
+const mostCores, headStart = 16, 10 * time.Second
 
 // A line holds the bidders that wait at one shard.
 type line struct {
@@ -25,9 +28,9 @@ func (l *line) push(b *Bidder, now Moment) {
 	*queue = append(*queue, waiter{b, l.tickets, now})
 }
 
-// next returns the queue whose head has its turn, in a line that is not empty. That is the machine whose cores have together
-// waited longest in the present overload, which has lasted for crowded, or else the first to have come.
-// A request costs a placer the same whatever it carries, so large machines get more done with what time it has.
+// next returns the queue whose head has its turn, in a line that is not empty. That is the first to have come, but for its head start
+// in the present overload, which has lasted for crowded. A request costs a placer the same whatever it carries,
+// so large machines get more done with what time it has.
 func (l *line) next(crowded, now Moment) (queue *[]waiter) {
 	var longest Moment
 	for i := range l.byCores {
@@ -35,12 +38,23 @@ func (l *line) next(crowded, now Moment) (queue *[]waiter) {
 			continue
 		}
 		head := l.byCores[i][0]
-		waited := Moment(i+1) * min(crowded, now-head.since)
+		waited := min(crowded, now-head.since)
+		waited += Moment(i) * min(waited, headStart)
 		if queue == nil || waited > longest || waited == longest && head.ticket < (*queue)[0].ticket {
 			queue, longest = &l.byCores[i], waited
 		}
 	}
 	return queue
+}
+
+// longestWait is that of any machine in the line.
+func (l *line) longestWait(now Moment) (longest time.Duration) {
+	for _, queue := range &l.byCores {
+		if len(queue) > 0 {
+			longest = max(longest, now-queue[0].since)
+		}
+	}
+	return longest
 }
 
 func (l *line) pop(queue *[]waiter) {

@@ -31,3 +31,12 @@ func TestSizeCountsInALineOnlyInAnOverloadAndWithinABound(t *testing.T) {
 		}
 	}
 }
+
+func TestNoClaimOfCoresPassesAMachineThatCameMinutesEarlier(t *testing.T) {
+	var l line
+	l.push(&Bidder{cores: 1}, 0)
+	l.push(&Bidder{cores: 255}, 150*time.Second)
+	if first := (*l.next(time.Hour, time.Hour))[0].bidder; first.cores != 1 {
+		t.Error("the claim came first")
+	}
+}

@@ -11,6 +11,8 @@ const (
 	// A stint is also no longer than longestBacklog divided by the wait to be read. Before that wait is so long,
 	// machines look for other placers, and turning them away would take what time is left.
 	longestBacklog = 32 * time.Second
+	// Stints also shorten, down to briefStint, as the longest wait in line nears turnWithin. So turns come round in a long overload.
+	turnWithin, briefStint = 9 * time.Minute, 8
 )
 
 // stints shed load by whole machines. Refusing a machine at work saves little at first, since its results come all the same.
@@ -34,6 +36,7 @@ func (s *stints) learn(late, backlogged bool, now Moment) {
 }
 
 // length is the deals in a stint.
-func (s *stints) length(backlog time.Duration, now Moment) int {
-	return int(min(longestStint*max(0, s.until-now)/stintsEndIn, longestBacklog/max(1, backlog)))
+func (s *stints) length(backlog, waited time.Duration, now Moment) int {
+	fair := max(briefStint, longestStint*(turnWithin-waited)/turnWithin)
+	return int(min(longestStint*max(0, s.until-now)/stintsEndIn, longestBacklog/max(1, backlog), fair))
 }
