@@ -33,7 +33,7 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 				return usageErrorf("placer %s is running: stop it first", args[0])
 			}
 			var failures []error
-			known := false
+			known := health.SignedOff(args[0]) // which leaves nothing to do at the ledgers that it reached
 			for _, node := range health.Nodes {
 				for placer := range node.Attendance {
 					if placer.String() == args[0] {
@@ -45,11 +45,9 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 					failures = append(failures, fmt.Errorf("ledger %d does not answer, and may still expect the placer: run this again when it is back", node.ID))
 				}
 			}
-			// A placer that was stopped has signed off, which leaves nothing to do. But while another is down, the address may be mistyped.
-			anyDown := slices.ContainsFunc(health.Placers(), func(p layout.Placer) bool { return len(p.Ledgers) == 0 })
 			if err := errors.Join(failures...); err != nil {
 				return exitErrorf(exitUnreachable, "%w", err)
-			} else if !known && anyDown {
+			} else if !known {
 				return exitErrorf(exitNotFound, "no ledger expects a placer at %q: `capline cluster status` lists them", args[0])
 			}
 			return a.emit(map[string]string{"forgotten": args[0]}, func(p *page) { p.linef("The ledgers no longer expect placer %s.", args[0]) })

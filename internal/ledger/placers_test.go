@@ -50,7 +50,18 @@ func TestAPlacerThatIsDownIsNamedUntilItReturnsOrIsForgotten(t *testing.T) {
 	r.capline("cluster", "forget", placer.Addr, config)
 	restart()
 	whole()
-	r.capline("cluster", "forget", placer.Addr, config) // as for one that has signed off
+	if out, code := r.try("cluster", "forget", placer.Addr, config); code == 0 || !strings.Contains(out, "no ledger expects") {
+		t.Errorf("forgetting an unknown placer, with none down, gave %d: %s", code, out)
+	}
+}
+
+func TestAPlacerThatHasSignedOffCanStillBeForgotten(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	placer, config := r.Placers[1], "--config="+r.Ledgers[0].Config
+	r.capline("cluster", "status", config, "--wait", patience.String())
+	check(t, placer.Signal(syscall.SIGTERM))
+	r.await("the placer to sign off", func() bool { return r.Health(t.Context()).SignedOff(placer.Addr) })
+	r.capline("cluster", "forget", placer.Addr, config)
 }
 
 func TestAClusterIsReadyWithoutTheServersThatOthersRun(t *testing.T) {

@@ -29,7 +29,7 @@ func (h Health) Unvisited() (placers []string) {
 // or lie behind a gateway that only outsiders can pass. A placer alone may be one of many behind one name.
 func (h Health) visitProblems() (problems []string) {
 	for _, visit := range h.Visits {
-		if visit.Error != "" && len(h.Unvisited()) > 0 && !h.signedOff(visit.Addr) {
+		if visit.Error != "" && len(h.Unvisited()) > 0 && !h.SignedOff(visit.Addr) {
 			problems = append(problems, fmt.Sprintf("no placer answers at %s (%s), and one that is running has had no customer or machine since it started: "+
 				"make it answer at its address, or, if only outsiders can reach that, run `capline login` outside", visit.Addr, visit.Error))
 		}
@@ -37,7 +37,8 @@ func (h Health) visitProblems() (problems []string) {
 	return problems
 }
 
-func (h Health) signedOff(addr string) bool {
+// SignedOff reports whether a ledger knows that the placer at an address has stopped on purpose.
+func (h Health) SignedOff(addr string) bool {
 	placer, _ := netip.ParseAddrPort(addr) // A name may stand for others too.
 	return slices.ContainsFunc(h.Nodes, func(n NodeHealth) bool { return slices.Contains(n.SignedOff, placer) })
 }
