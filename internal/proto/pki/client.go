@@ -26,6 +26,7 @@ type Client struct {
 	// names is nil in a client that tries only the address that it is given.
 	names resolver
 	dial  *Dialer
+	term  string
 }
 
 // A Dialer opens connections on some other network than the host's. Nil stands for the host's.
@@ -36,6 +37,12 @@ func (c Client) Via(dial Dialer) Client {
 	if dial != nil {
 		c.dial, c.names = &dial, nil
 	}
+	return c
+}
+
+// Offering returns a client that offers a further ALPN name in every handshake.
+func (c Client) Offering(term string) Client {
+	c.term = term
 	return c
 }
 
@@ -120,6 +127,9 @@ func (c Client) Handshake(ctx context.Context, raw net.Conn, role Role, protocol
 func (c Client) TLS(role Role, protocol string) *tls.Config {
 	config := baseConfig()
 	config.NextProtos = []string{protocol}
+	if c.term != "" {
+		config.NextProtos = append(config.NextProtos, c.term)
+	}
 	// This turns off only the check of host names against the system's roots. VerifyConnection does the work.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {

@@ -34,6 +34,10 @@ const (
 	OnlyIfFree = "capline-only-if-free"
 )
 
+// FromMachine is no protocol either. A machine offers it with its calls, and the name of every release's protocol for machines
+// begins with it. So a placer can tell a fleet from customers before any cryptography.
+const FromMachine = "capline-machine"
+
 // A Kind says which message a frame holds.
 type Kind uint8
 
