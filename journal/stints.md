@@ -170,5 +170,20 @@ they take an estimated 15% of a core for each 200,000 machines, which is the mos
 - When nothing at all is delivered, machines at work are dealt to for up to 8 s more, once each.
 - At a crowded placer a result that is not urgent waits up to 9 s, where it waited 5.
 - A large placer's machine that is turned away once pauses up to 6 s, or 22 s after time-outs. It looks for a placer that is not crowded after 4 to 8 minutes.
-- Turns come round slowly: in the model at four times capacity the last small machine waits 40 minutes. Stints of 24 make that 25, for 4% of the rate. It used to be under ten, but by the swings.
 - Each connection costs about half a heartbeat more, and placers see machines' cores.
+
+## What a review changed
+
+**Small machines starved.** With waits multiplied by cores, the model's last small machine waited 40 minutes, and the test's limit had been raised from 10 to 120. A false claim of cores cut a wait to a sixteenth.
+Now cores give a head start of 150 s at most, and stints shrink from 64 to 8 as the longest wait nears nine minutes. The limit is ten again, and a new test holds the second ten minutes to it too, when no swing helps.
+
+| results a second at four times capacity, by three seeds | minutes 0 to 3 | minutes 27 to 30 | every machine has had work by minute |
+|---|---|---|---|
+| cores multiply the wait | 2,057, 2,260, 2,265 | 2,502, 2,584, 2,530 | over 30, 9, 6 |
+| **a head start, and stints by the longest wait** | 2,019, 2,265, 2,281 | 2,184, 2,151, 2,171 | 5, 10, 8 |
+
+So a long overload pays 15%, some for changing machines and some for serving small ones at all. No drill runs long enough to show that.
+Stints of 24 throughout had cost 4%, and left a wait of 25 minutes. In a much larger crowd stints stay at 8, and the wait grows with the line.
+
+**The door closed customers' connections.** In `overload-recovery` at load 1.8, no call came through for 20 s after the restart. It spared only other placers, and now closes only what says that it is a machine's.
+An enrollment looked like a customer's call, so machines now offer `capline-machine` beside HTTP. That the door caused the stall of 25 s is still a guess.
