@@ -91,7 +91,7 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 	case r.copies.isLast(h.task): // Any gain will do for the first copy. Each raises that, so that they do not use up a task's readers.
 		task, rise := r.tasks.state(h.task), float64(farOff)
 		if h.saidDueAt > 0 || task.firstVote.isBelieved(f) {
-			rise = math.Sqrt2
+			rise = 1.15
 		}
 		return e.left > scale(takes+slack, float32(math.Pow(rise, float64(task.copies))))+inputWait
 	}
