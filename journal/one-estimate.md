@@ -83,9 +83,7 @@ In one run each, the model's `fast-and-slow` went from 1.46 floors to 1.50, and 
 **Copies still make a rise of the limit a little likelier.** Sixty jobs had a tenth to a fifth of their reads to spare, on machines that differed 80-fold and left every 12 minutes.
 The limit rose in 37, against 29 with the last release, and 3 were held for a time, against 7. All ended, at 4.83 reads a group against 4.71.
 
-**Open: a hold that does not last.** `go test ./internal/lab/sim -run TestSeeds -seeds 1034 -runs 12` fails on progress in about one run of four, with these fixes or without.
-In the run that was read, a hoarder that had been suspended kept a combine which no other owner could take. The job was held for owners at 145 s and at 505 s, each time for half a second,
-so its customer never answered. The cause is not known, nor whether the last release has it.
+[Later changes](last-groups.md) mend most of that, and a hold that did not last.
 
 ## What failed
 - **A pace against the job's mean time.** The first results are the fast machines', so the mean grew fourfold during a job, and a machine that was never timed passed for a fast one.
