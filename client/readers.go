@@ -14,8 +14,8 @@ type (
 	Readers = job.Readers
 	// A ReadersRequest names the tags that every reader must have, and the owners who may not read.
 	ReadersRequest = api.ReadersRequest
-	// ReadersFound has the cluster's tags, or the owners whom a search found.
-	ReadersFound = api.ReadersFound
+	// A TagCount counts the owners with a tag who were seen in the last day.
+	TagCount = api.TagCount
 	// A TagsRequest gives tags to enrollments and takes others away.
 	TagsRequest = api.TagsRequest
 	// A TagsReply names the enrollments that keep a merged owner from a tag that it was given.
@@ -28,9 +28,10 @@ func (c *Client) Readers(ctx context.Context, request ReadersRequest) (Readers, 
 	return api.NameReaders.Call(ctx, c.caller, request)
 }
 
-// FindReaders lists the owners, up to 20, whose names have each of some whole words. With none it lists the tags.
-func (c *Client) FindReaders(ctx context.Context, words string) (ReadersFound, error) {
-	return api.FindReaders.Call(ctx, c.caller, api.ReadersSearch{Words: words})
+// Tags lists, in order, those that some owner has.
+func (c *Client) Tags(ctx context.Context) ([]TagCount, error) {
+	list, err := api.ListTags.Call(ctx, c.caller, api.None{})
+	return list.Tags, err
 }
 
 // SetTags is the operator's. It returns once every shard obeys the change, and a restore would keep it.

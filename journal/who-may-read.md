@@ -45,8 +45,14 @@ The terms are in the sealed list of sent documents, which outlasts deletions and
 
 ## Names
 
-Customers were shown no volunteer's name, and names may be mail addresses. A list of all would end that. With nothing but exact names, a firm could not find the party that it must exclude.
-So a search takes whole words, and is refused past 20 matches. A patient customer can still find many names by guessing words. The manifest has numbers, since placers read it and the audit needs them.
+Customers are shown no volunteer's name, since names may be mail addresses. They can confirm a whole one, and the operator tells them whom to exclude.
+
+| tried | why it was taken out |
+|---|---|
+| a search by whole words, refused past 20 matches, so that a firm could find the other party | A list of first names would find most volunteers. And only the operator knows who is behind a name. |
+| a status that names the excluded owners | A job may exclude 1,000 owners by number, and numbers count from 1. So each job would list 1,000 names. Only operators get them now. |
+
+The manifest has numbers, since placers read it and the audit needs them. A plan must count only those who may read, so two plans still tell whether a known owner has a tag.
 
 ## What went wrong
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -49,8 +51,7 @@ func TestPlansAndHoldsCountOnlyTheOwnersWhoMayRead(t *testing.T) {
 	p.exits(4, "no owner is named", "owners", "tag", "nda", "w4", "nobody")
 	firm.exits(2, "no owner has the name", with("plan", "--exclude", "acme")...)
 	firm.exits(2, "no owner has the name", with("submit", "--exclude", "")...)
-	firm.prints(0, "Acme Corp  country:de", "readers", "acme")
-	if got := fmt.Sprint(ask[client.ReadersFound](firm, "readers").Tags); got != "[{country:de 0} {nda 4}]" {
+	if got := fmt.Sprint(ask[struct{ Tags []client.TagCount }](firm, "readers").Tags); got != "[{country:de 0} {nda 4}]" {
 		t.Errorf("the tags are %s", got)
 	}
 
@@ -63,8 +64,26 @@ func TestPlansAndHoldsCountOnlyTheOwnersWhoMayRead(t *testing.T) {
 	p.ok("owners", "tag", "nda", "w4")
 	firm.awaitJob(id, archived)
 	firm.expectUnread(id, "w0", "w5")
-	firm.prints(0, "only owners tagged nda, but never w0", "status", id)
+	firm.prints(0, "only owners tagged nda, but never owner number 1", "status", id)
 	firm.prints(0, "The terms on who may read were kept", "audit", id)
+}
+
+func TestACustomerConfirmsAWholeNameAndLearnsNoOther(t *testing.T) {
+	t.Parallel()
+	p := newEstate(t)
+	p.ok("invite", "Acme Corp", "ann@example.org")
+	firm := p.newCustomer("firm")
+	firm.prints(0, "owner number 1", "readers", "Acme Corp")
+	firm.exits(2, "whole name", "readers", "Acme")
+	id := firm.ok("submit", mailOf(t, 10), "--cap", "100%", "--exclude", "1", "--exclude", "number:2")
+	for _, args := range [][]string{{"readers"}, {"readers", "2"}, {"status", id}, {"jobs"}, {"audit", id}, {"given", id, "2"}} {
+		if got := firm.ok(append(args, "--json")...); strings.Contains(got, "Acme") || strings.Contains(got, "ann@") {
+			t.Errorf("capline %s names a volunteer: %s", args[0], got)
+		}
+	}
+	token, err := os.ReadFile(filepath.Join(p.founded, "servers", "operator.token"))
+	must(t, err)
+	p.prints(0, "never Acme Corp (number 1)", "status", id, "--token", strings.TrimSpace(string(token)))
 }
 
 func TestNoRepeatBatchOrRerunAdmitsMoreReadersByMistake(t *testing.T) {

@@ -52,44 +52,51 @@ func flagsFor(readers client.Readers) string {
 
 func (a *app) readersCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "readers [WORD...]",
-		Short: "List the tags for --require, or find an owner's name for --exclude",
-		Long: `List the tags that the operator has given to owners. With words, find the owners whose names have each of those whole.
-A search that matches more than 20 is refused. Only the operator knows who is behind a name, so ask if in doubt.`,
-		Example: "  capline readers\n  capline readers acme",
+		Use:   "readers [NAME]",
+		Short: "List the tags for --require, or confirm an owner's name for --exclude",
+		Long: `List the tags that the operator has given to owners. With an owner's whole name, give its number, by which jobs show it.
+Customers cannot list or search volunteers' names. Ask the operator, who alone knows who is behind each.`,
+		Example: "  capline readers\n  capline readers \"Acme Corp\"",
+		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, err := a.connect(profile.Customer, profile.Operator)
-			if err != nil {
-				return err
+			if len(args) == 0 {
+				return a.listTags(cmd.Context())
 			}
-			found, err := c.FindReaders(cmd.Context(), strings.Join(args, " "))
-			if err != nil {
-				return err
-			}
-			return a.emit(found, func(p *page) { printFound(p, found) })
+			return a.confirmOwner(cmd.Context(), args[0])
 		},
 	}
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func printFound(p *page, found client.ReadersFound) {
-	switch {
-	case len(found.Tags) > 0:
+func (a *app) listTags(ctx context.Context) error {
+	c, err := a.connect(profile.Customer, profile.Operator)
+	if err != nil {
+		return err
+	}
+	tags, err := c.Tags(ctx)
+	if err != nil {
+		return err
+	}
+	return a.emit(api.TagList{Tags: tags}, func(p *page) {
+		if len(tags) == 0 {
+			p.linef("No owner has a tag. The operator gives them with `capline owners tag`.")
+			return
+		}
 		p.row("TAG", "OWNERS SEEN IN THE LAST DAY")
-		for _, tag := range found.Tags {
+		for _, tag := range tags {
 			p.row(tag.Tag, words.Number(tag.Owners))
 		}
-	case len(found.Owners) > 0:
-		p.row("NUMBER", "NAME", "TAGS")
-		for _, owner := range found.Owners {
-			p.row(owner.Number, owner.Name, owner.Tags)
-		}
-	case found.Tags != nil:
-		p.linef("No owner has a tag. The operator gives them with `capline owners tag`.")
-	default:
-		p.linef("No owner's name has those words. Ask the operator, who knows who is behind each name.")
+	})
+}
+
+func (a *app) confirmOwner(ctx context.Context, name string) error {
+	readers, err := a.readers(ctx, readersFlags{client.ReadersRequest{Exclude: []string{name}}})
+	if err != nil {
+		return err
 	}
+	number := readers.Exclude.List()[0]
+	return a.emit(map[string]any{"number": number}, func(p *page) { p.linef("%s is owner number %d.", name, number) })
 }
 
 func (a *app) tagCommand(verb, short string, change func(tags []string) client.TagsRequest) *cobra.Command {

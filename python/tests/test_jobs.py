@@ -54,7 +54,7 @@ def test_a_pandas_frame_joins_its_results_and_is_known_in_any_form(cluster, logg
     assert job.status().state == "finished" and job.audit().verified
     assert job.results() == capline.run_locally(frame, id_column="n", text_column="words")
     assert len(frame.merge(job.results(id_heading="n").to_pandas(), on="n")) == 40
-    assert not job.audit(owner=cluster.run("readers", "acme")["owners"][0]["number"])["given"]["groups"]
+    assert not job.audit(owner=cluster.run("readers", "Acme Corp")["number"])["given"]["groups"]
     assert capline.job("-mail") == job and job in capline.jobs()
 
     frame.to_csv(tmp_path / "a.csv", index=False)

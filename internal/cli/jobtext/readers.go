@@ -1,7 +1,6 @@
 package jobtext
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -16,7 +15,11 @@ func Readers(s api.JobStatus) string {
 	}
 	var excluded []string
 	for _, e := range s.Terms.Readers.Exclude.List() {
-		excluded = append(excluded, fmt.Sprintf("%s (number %d)", cmp.Or(s.Names[e], "an owner"), e))
+		owner := fmt.Sprintf("owner number %d", e)
+		if name := s.Names[e]; name != "" {
+			owner = fmt.Sprintf("%s (number %d)", name, e)
+		}
+		excluded = append(excluded, owner)
 	}
 	if len(excluded) > 0 {
 		text += ", but never " + strings.Join(excluded, ", ")

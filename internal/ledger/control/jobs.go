@@ -55,7 +55,10 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		all, err = c.countAllRuns(ctx, &bound, query{}, found)
 		all.show(&status)
 	}
-	named := bound.Order.Terms.Readers.Exclude.List()
+	var named []ident.Enrollment
+	if c.role == directory.Operator { // A customer can exclude any numbers, and would so learn every volunteer's name.
+		named = bound.Order.Terms.Readers.Exclude.List()
+	}
 	for _, o := range status.Overruns {
 		named = append(named, o.Enrollments...)
 	}

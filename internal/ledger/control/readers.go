@@ -5,8 +5,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
-	"unicode"
 
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
@@ -64,7 +62,7 @@ func (c *caller) nameReaders(_ context.Context, request api.ReadersRequest) (rea
 		for i := 0; err == nil && i < len(excluded); i++ {
 			excluded[i], err = ownerNamed(state, request.Exclude[i], c.seen)
 			if api.CodeOf(err) == api.NotFound {
-				err = api.Errorf(api.Invalid, "no owner has the name or number %.140q: `capline readers WORD` finds owners by a word of their names", request.Exclude[i])
+				err = api.Errorf(api.Invalid, "no owner has the name or number %.140q: give each owner by itself, with its whole name just as the operator spells it", request.Exclude[i])
 			}
 		}
 	})
@@ -72,48 +70,14 @@ func (c *caller) nameReaders(_ context.Context, request api.ReadersRequest) (rea
 	return readers, err
 }
 
-func wordsOf(name string) []string {
-	return strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-}
-
-func (c *caller) findReaders(_ context.Context, search api.ReadersSearch) (found api.ReadersFound, _ error) {
-	if search.Words == "" {
-		found.Tags = []api.TagCount{}
-		c.directory.Inspect(func(state *directory.State) {
-			for _, tag := range state.Tags() {
-				found.Tags = append(found.Tags, api.TagCount{Tag: tag, Owners: c.Presence.CensusOf(state, job.Readers{Require: job.Tags(tag)}).Seen})
-			}
-		})
-		return found, nil
-	}
-	wanted := wordsOf(search.Words)
-	if len(wanted) == 0 || len(search.Words) > directory.MaxName {
-		return found, api.Errorf(api.Invalid, "a search must have a word, and at most %d bytes", directory.MaxName)
-	}
-	// The names are only copied under the directory's lock, so that a search holds nothing up.
-	var names []string
+func (c *caller) listTags(context.Context, api.None) (api.TagList, error) {
+	list := api.TagList{Tags: []api.TagCount{}}
 	c.directory.Inspect(func(state *directory.State) {
-		accounts := state.Accounts(directory.Owner)
-		names = make([]string, len(accounts))
-		for i := range accounts {
-			names[i] = accounts[i].Name
+		for _, tag := range state.Tags() {
+			list.Tags = append(list.Tags, api.TagCount{Tag: tag, Owners: c.Presence.CensusOf(state, job.Readers{Require: job.Tags(tag)}).Seen})
 		}
 	})
-	found.Owners = []api.FoundOwner{}
-	for i, name := range names {
-		if own := wordsOf(name); slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(own, word) }) {
-			continue
-		} else if len(found.Owners) == api.MaxFound {
-			return api.ReadersFound{}, api.Errorf(api.Invalid, "more than %d owners have %q in their names: add a word, or ask the operator", api.MaxFound, search.Words)
-		}
-		found.Owners = append(found.Owners, api.FoundOwner{Number: ident.Enrollment(i + 1), Name: name})
-	}
-	c.directory.Inspect(func(state *directory.State) {
-		for i, owner := range found.Owners {
-			found.Owners[i].Tags = state.CommonTags(state.MembersOf(owner.Number))
-		}
-	})
-	return found, nil
+	return list, nil
 }
 
 func (c *caller) checkKnown(readers job.Readers) (err error) {

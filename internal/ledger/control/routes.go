@@ -59,7 +59,7 @@ func routes() map[string]handler {
 	handle(h, api.Plan, quick, (*caller).plan)
 	handle(h, api.PlanRerun, slowPaged, (*caller).planRerun)
 	handle(h, api.NameReaders, quick, (*caller).nameReaders)
-	handle(h, api.FindReaders, paged, (*caller).findReaders)
+	handle(h, api.ListTags, paged, (*caller).listTags)
 	handle(h, api.Prepare, quick, (*caller).prepare)
 	handle(h, api.Submit, slow, (*caller).submit)
 	handle(h, api.Store, quick, (*caller).store)

@@ -149,9 +149,6 @@ func (s *State) MayRead(readers job.Readers, e ident.Enrollment) bool {
 	return readers.IsZero() || s.Admits(readers, s.owners.Members(e))
 }
 
-// MembersOf returns, in order, the enrollments of e's owner. The caller must not change them.
-func (s *State) MembersOf(e ident.Enrollment) []ident.Enrollment { return s.owners.Members(e) }
-
 // HasSuspended reports whether an owner has a suspended enrollment that was seen in the last day.
 func (s *State) HasSuspended(owner ident.Enrollment) bool {
 	return slices.ContainsFunc(s.owners.Members(owner), func(e ident.Enrollment) bool {

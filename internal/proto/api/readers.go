@@ -1,9 +1,6 @@
 package api
 
-import (
-	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
-)
+import "capline/internal/proto/job"
 
 // Calls about who may read a job.
 var (
@@ -11,8 +8,8 @@ var (
 	SetTags = Method[TagsRequest, TagsReply]{Name: "set-tags", Roles: operators, Dated: true}
 	// NameReaders turns tags and owners' names into a job's terms. It refuses any that the cluster does not know.
 	NameReaders = Method[ReadersRequest, job.Readers]{Name: "name-readers", Roles: watchers}
-	// FindReaders lists the tags, or else the owners with a word in their names.
-	FindReaders = Method[ReadersSearch, ReadersFound]{Name: "find-readers", Roles: watchers}
+	// ListTags counts owners, and names none.
+	ListTags = Method[None, TagList]{Name: "list-tags", Roles: watchers}
 )
 
 // A TagsRequest gives tags to the named enrollments and takes others away: for all of them or none.
@@ -34,29 +31,13 @@ type ReadersRequest struct {
 	Exclude []string `json:"exclude,omitempty"`
 }
 
-// MaxFound is the most owners that a search may match. One that matches more is refused, so that no call lists the volunteers.
-const MaxFound = 20
-
-// A ReadersSearch finds the owners whose names have each of these whole words, in either case. With none it asks for the tags.
-type ReadersSearch struct {
-	Words string `json:"words,omitempty"`
-}
-
-// ReadersFound answers a ReadersSearch.
-type ReadersFound struct {
-	Tags   []TagCount   `json:"tags,omitzero"`
-	Owners []FoundOwner `json:"owners,omitzero"`
+// A TagList has, in order, the tags that some enrollment has.
+type TagList struct {
+	Tags []TagCount `json:"tags"`
 }
 
 // A TagCount counts the owners with a tag who were seen in the last day.
 type TagCount struct {
 	Tag    string `json:"tag"`
 	Owners int    `json:"owners"`
-}
-
-// A FoundOwner is an enrollment, with the tags that its owner has.
-type FoundOwner struct {
-	Number ident.Enrollment `json:"number"`
-	Name   string           `json:"name"`
-	Tags   job.Tags         `json:"tags,omitempty"`
 }
