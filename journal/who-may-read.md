@@ -40,6 +40,9 @@ It errs toward reporting. An owner whose tag was retired after a job ended is re
 A run answers for what it gave out, by its own terms. If inherited reads counted, to exclude an owner from a rerun would hold that rerun at once and qualify a sound audit.
 The directory refuses a wider rerun, and keeps a deleted rerun's terms, or deleting it would widen the next.
 
+At first a run showed only the findings of the runs before it that were not deleted. So if the other party read in a rerun, the first job's audit still said "verified", and once the rerun was deleted nothing told of it, where an overrun stays.
+Now every run shows all. A deleted run's charges do not say which run gave what, so they are judged by the first run's terms, which bind every run. `cmd/capline/forbidden_runs_test.go` has the case.
+
 A later batch could inherit silently. But a script that shows no flag would then hide why a job is held, and would lose the terms with the first input that shares no document. So it is refused, with the flags to pass.
 The terms are in the sealed list of sent documents, which outlasts deletions and restores.
 

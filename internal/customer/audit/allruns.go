@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"capline/client"
 	"capline/internal/base/words"
@@ -27,7 +28,7 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 	if report.Incomplete = report.Incomplete || status.ExposureIncomplete; status.CountedIn == (ident.Job{}) {
 		return nil
 	}
-	all := &AllRuns{Runs: status.Runs, CountedIn: status.CountedIn, LargestExposure: status.LargestExposure, Overruns: status.Overruns}
+	all := &AllRuns{Runs: status.Runs, CountedIn: status.CountedIn, LargestExposure: status.LargestExposure, Overruns: job.OverCap(status.Overruns)}
 	other, _, _, err := oneRun(ctx, cluster, Known{Job: all.CountedIn, Cluster: known.Cluster})
 	switch {
 	case client.CodeOf(err) == client.NotFound:
@@ -40,11 +41,24 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 	default:
 		all.Audited, all.Recount, all.LargestExposure, all.Overruns = true, other.Recount, other.LargestExposure(), other.Overruns
 	}
-	all.Overruns = append(job.OverCap(all.Overruns), job.Forbidden(report.Overruns)...)
+	all.Overruns = job.WithForbidden(append(job.OverCap(all.Overruns), job.Forbidden(report.Overruns)...), all.Overruns)
 	if report.AllRuns = all; len(all.Overruns) > 0 {
 		report.Verdict = Qualified
 	}
 	return nil
+}
+
+// takeForbidden adds the forbidden readers that the status shows and no record at hand has, as when a run was deleted.
+func (report *Report) takeForbidden(status client.JobStatus) {
+	_, recorded := report.Exposure()
+	for _, shown := range job.Forbidden(status.Overruns) {
+		covers := func(o job.Overrun) bool {
+			return o.Forbidden && o.Owner == shown.Owner && len(o.Groups) >= len(shown.Groups)
+		}
+		if !slices.ContainsFunc(recorded, covers) {
+			report.ForbiddenElsewhere, report.Verdict = append(report.ForbiddenElsewhere, shown), Qualified
+		}
+	}
 }
 
 // countIn takes the exposure from an earlier run, for a rerun that has yet to inherit its charges.
@@ -71,14 +85,14 @@ func (report *Report) input() ident.Job {
 	return report.Job
 }
 
-// Exposure returns the most groups that one owner could read, and the owners over the cap, in all runs that are known.
+// Exposure returns the most groups that one owner could read, and the owners over the cap or forbidden, in all runs that are known.
 func (report *Report) Exposure() (largest uint32, overruns []job.Overrun) {
 	if all := report.AllRuns; all != nil {
-		return all.LargestExposure, all.Overruns
+		return all.LargestExposure, job.WithForbidden(all.Overruns, report.ForbiddenElsewhere)
 	} else if report.Recount == nil {
 		return 0, nil
 	}
-	return report.LargestExposure(), report.Overruns
+	return report.LargestExposure(), job.WithForbidden(report.Overruns, report.ForbiddenElsewhere)
 }
 
 // over says which runs Exposure counts.
@@ -108,6 +122,9 @@ func (report *Report) aboutOtherRuns() (findings, limits []string) {
 	} else if all != nil {
 		findings = append(findings, fmt.Sprintf("Other runs: job %v, whose record counted them all, was deleted. The conclusion gives the cluster's own count, which is not signed. This run's record gives %s.",
 			all.CountedIn, words.Count(report.LargestExposure(), "group")))
+	}
+	if len(report.ForbiddenElsewhere) > 0 {
+		findings = append(findings, "Not in the records at hand: some of what forbidden readers were given is the cluster's own word, which is not signed, as when a run was deleted.")
 	}
 	if report.lacksCharges() {
 		findings = append(findings, "Earlier runs not counted: this rerun had not taken over their charges, and gave nothing out. Only their own records show what owners could read.")

@@ -86,6 +86,9 @@ func allRuns(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundl
 	if err == nil && report.Violation == nil {
 		err = report.conclude(report.countAllRuns(ctx, cluster, known, status))
 	}
+	if err == nil && report.Violation == nil {
+		report.takeForbidden(status)
+	}
 	return report, bundle, err
 }
 

@@ -48,6 +48,8 @@ type Report struct {
 	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
 	AllRuns    *AllRuns `json:"all_runs,omitempty"`
 	Incomplete bool     `json:"exposure_incomplete,omitempty"`
+	// ForbiddenElsewhere has the forbidden readers that the cluster reports, and that no audited record shows in full.
+	ForbiddenElsewhere []job.Overrun `json:"forbidden_elsewhere,omitempty"`
 	// sawStatus tells that the job's status was at hand, and restored that it or the outcome says that a restore ended the job.
 	sawStatus, restored bool
 

@@ -7,7 +7,6 @@ import (
 	"capline/client"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
 )
 
 // checkCap holds each owner to the working limit, which is worked out here and not taken from the cluster.
@@ -96,11 +95,7 @@ func (t trial) checkOverruns() {
 	}
 	for _, status := range t.Statuses {
 		resumed := slices.ContainsFunc(t.Resumes, func(resume Span) bool { return resume.Sent < status.Answered })
-		own := len(status.Overruns)
-		if t.Earlier != nil { // A rerun shows the forbidden readers of the runs before it, and is not held for those.
-			own -= len(job.Forbidden(last(t.Earlier.Statuses).Overruns))
-		}
-		if own > 0 && status.State == client.Running && !resumed {
+		if slices.ContainsFunc(status.Overruns, t.isHeldFor) && status.State == client.Running && !resumed {
 			t.breach("at %v the job runs with an overrun that the customer has not answered", status.Span)
 		}
 	}

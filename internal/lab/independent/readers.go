@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A Tagging gave a tag to an enrollment. Taken is its removal, which is Never answered if there was none.
@@ -52,6 +53,22 @@ func (t trial) checkReaders() {
 			}
 		}
 	}
+}
+
+// isHeldFor is false only for a forbidden reader of an earlier run, whom this run gave no key before a merge of that owner.
+func (t trial) isHeldFor(overrun job.Overrun) bool {
+	if !overrun.Forbidden || t.Earlier == nil {
+		return true
+	}
+	for _, merge := range t.Merges {
+		readBefore := func(deal Deal) bool {
+			return len(deal.Grants) > 0 && slices.Contains(overrun.Enrollments, deal.Enrollment) && !deal.After(merge.Span)
+		}
+		if slices.Contains(overrun.Enrollments, merge.Enrollments[0]) && slices.ContainsFunc(t.Deals, readBefore) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkForbidden: if a merge shows that an owner may not read, every group that it has had is reported.

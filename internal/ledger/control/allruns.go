@@ -26,9 +26,11 @@ type count struct {
 	partial bool
 	// inherited is for the status of a rerun that completes another job.
 	inherited doubts
-	// forbidden has those findings of the runs before the job. Each run answers for them by its own terms, so no later one has them.
+	// forbidden has those findings of the other runs. Each run answers for them by its own terms, so none has them all.
 	forbidden []job.Overrun
 }
+
+var errBeingDeleted = api.Errorf(api.Unavailable, "a run of the job's documents is just being deleted")
 
 // countAllRuns goes to the latest run that has a record, since each inherits all that was given out before it.
 // own is what the job itself gave for the query.
@@ -40,7 +42,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
 			return all, err
 		}
-		if all.forbidden, err = c.forbiddenBefore(ctx, bound, runs); err != nil {
+		if all.forbidden, err = c.forbiddenInOtherRuns(ctx, bound, runs, merged); err != nil {
 			return all, err
 		}
 	}
@@ -65,7 +67,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		case errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged:
 			all.partial = true
 		case api.CodeOf(err) == api.NotFound:
-			return all, api.Errorf(api.Unavailable, "a run of the job's documents is just being deleted")
+			return all, errBeingDeleted
 		case err != nil || all.Status.Stored > 0:
 			return all, err
 		}
@@ -87,7 +89,7 @@ func (all *count) show(status *api.JobStatus) {
 			status.Reason = "earlier runs gave one owner more than the cap; the job can be resumed without that owner once the ledger has read their charges"
 		}
 	}
-	status.Overruns = slices.Concat(status.Overruns, all.forbidden)
+	status.Overruns = job.WithForbidden(status.Overruns, all.forbidden)
 }
 
 // maxCounted is how many deleted runs have their counts kept, so that listing jobs does not read their charges again.
@@ -182,14 +184,9 @@ func (c *caller) exposureInLaterRuns(ctx context.Context, bound *directory.Job, 
 	c.directory.Inspect(func(state *directory.State) {
 		runs, given.Enrollments = state.Runs(bound.Order.Input()), state.Union(merge)
 	})
-	for _, run := range slices.Backward(runs) {
-		if run.Order.ID == bound.Order.ID {
-			break
-		} else if found, err := c.givenBy(ctx, &run, &given); found || err != nil {
-			return max(own, uint32(len(given.Groups))), err
-		}
-	}
-	return own, nil
+	at := slices.IndexFunc(runs, func(run directory.Job) bool { return run.Order.ID == bound.Order.ID })
+	err := c.givenByLatest(ctx, runs[at+1:], &given)
+	return max(own, uint32(len(given.Groups))), err
 }
 
 // planRerun weighs a further run against the room that the owners seen in the last day have left.

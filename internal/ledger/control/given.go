@@ -44,12 +44,18 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 		return given, err
 	}
 	given.Runs = len(runs)
+	err = c.givenByLatest(ctx, runs, &given)
+	return given, err
+}
+
+// givenByLatest fills in the groups as of the last of some runs that has a record of them.
+func (c *caller) givenByLatest(ctx context.Context, runs []directory.Job, given *api.Given) error {
 	for _, run := range slices.Backward(runs) {
-		if found, err := c.givenBy(ctx, &run, &given); found || err != nil {
-			return given, err
+		if found, err := c.givenBy(ctx, &run, given); found || err != nil {
+			return err
 		}
 	}
-	return given, nil
+	return nil
 }
 
 // ownerNamed refuses text that is one owner's name and another's number.

@@ -100,18 +100,3 @@ func (c *caller) ownersFor(terms job.Terms, inputBytes uint64) (owners presence.
 	})
 	return owners, left, shutOut
 }
-
-// forbiddenBefore gathers what the runs before a job gave to owners who turned out to be none of their readers.
-func (c *caller) forbiddenBefore(ctx context.Context, bound *directory.Job, runs []directory.Job) (found []job.Overrun, _ error) {
-	for _, run := range runs {
-		if run.Order.EarlierRuns() >= bound.Order.EarlierRuns() || run.Order.Terms.Readers.IsZero() || run.Place != directory.Archived {
-			continue
-		}
-		_, answer, err := c.ask(ctx, run.Order.ID, query{})
-		if code := api.CodeOf(err); err != nil && code != api.NotFound && code != api.Damaged {
-			return nil, err
-		}
-		found = append(found, job.Forbidden(answer.Status.Overruns)...)
-	}
-	return found, nil
-}

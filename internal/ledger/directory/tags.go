@@ -149,6 +149,20 @@ func (s *State) MayRead(readers job.Readers, e ident.Enrollment) bool {
 	return readers.IsZero() || s.Admits(readers, s.owners.Members(e))
 }
 
+// ShutOutSince returns the owners whom a merge has left none of some readers, since a run began.
+// A restore does not keep the order of merges and jobs, so for a job from before one, any merge counts if its owner is shut out still.
+func (s *State) ShutOutSince(run *Job, readers job.Readers) map[ident.Enrollment]bool {
+	owners := map[ident.Enrollment]bool{}
+	for _, record := range s.MergeLog {
+		members := s.owners.Members(record.Enrollments[0])
+		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !s.MergeTags.Of(record.Enrollments).HasAll(readers.Require)
+		if shutOut && (record.Version > run.Bound || run.Bound <= s.Inherited && !s.Admits(readers, members)) {
+			owners[members[0]] = true
+		}
+	}
+	return owners
+}
+
 // HasSuspended reports whether an owner has a suspended enrollment that was seen in the last day.
 func (s *State) HasSuspended(owner ident.Enrollment) bool {
 	return slices.ContainsFunc(s.owners.Members(owner), func(e ident.Enrollment) bool {

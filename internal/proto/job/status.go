@@ -117,7 +117,7 @@ type Overrun struct {
 	Groups      []uint32           `json:"groups"`
 	// Acknowledged tells that the customer chose to go on without this owner.
 	Acknowledged bool `json:"acknowledged,omitempty"`
-	// Forbidden tells that the owner is excluded or lacks a tag. Groups then has what it was given in the run that found so.
+	// Forbidden tells that the owner is excluded or lacks a tag. Groups then has what it was given in the runs that found so.
 	Forbidden bool `json:"forbidden,omitempty"`
 }
 
@@ -129,6 +129,19 @@ func OverCap(overruns []Overrun) []Overrun {
 // Forbidden returns the others.
 func Forbidden(overruns []Overrun) []Overrun {
 	return slices.DeleteFunc(slices.Clone(overruns), func(o Overrun) bool { return !o.Forbidden })
+}
+
+// WithForbidden adds other runs' forbidden readers to a run's overruns. It lists each once, with its groups of all those runs.
+func WithForbidden(overruns, others []Overrun) (all []Overrun) {
+	for _, o := range slices.Concat(overruns, Forbidden(others)) {
+		at := slices.IndexFunc(all, func(listed Overrun) bool { return o.Forbidden && listed.Forbidden && listed.Owner == o.Owner })
+		if at < 0 {
+			all = append(all, o)
+			continue
+		}
+		all[at].Groups = slices.Compact(slices.Sorted(slices.Values(slices.Concat(all[at].Groups, o.Groups))))
+	}
+	return all
 }
 
 // An Exposure is how many distinct groups of a job one owner has been given keys to.
