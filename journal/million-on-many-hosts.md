@@ -31,3 +31,7 @@ This is inference.
 3. **Open files.** 770,000 machines stay online, so the two zones that are left need 44 placers, whose hosts would be about 60% busy.
 
 The directory is not among them: its leader's host was a quarter busy, and heartbeats took 1.3% of a core.
+
+## The whole
+The quarter left the question open, and added two. Does one shard keep up with a job of ten million groups? And do the three fixes for its late small jobs hold, two of whose causes were only inferred?
+The fewest hosts that its samples allow are 190, with 816 cores.
