@@ -25,7 +25,7 @@ The simulator's seed 1034 had another cause. With nobody who could help, all of 
 |---|---|---|
 | `real-work`, with the first four rows | 1.215, at 4.16 reads | It passes. The slowest small job took 76 s, and 57 of those that met no servers' fault |
 | `short-sessions` | 1.60 with four rows, and 1.45 with seven, at 4.44 reads | A run between them, in which the job took 17 s to open, took 2.41 |
-| `fast-and-slow` | 1.53, at 4.17 reads | With two elections that the host caused, 1.83. With a stall of 79 s, 2.07 |
+| `fast-and-slow` | 1.53 with seven rows, and 1.40 with all, at 4.18 reads | With two elections that the host caused, 1.83. With a stall of 79 s, 2.07 |
 | `real-fleet` | 1.22, at 65 µs a grant | Before the last change, so over its limit on reads. Most jobs ended by 1.17 |
 
 In the model, `short-sessions` takes 1.51, `fast-and-slow` 1.43 and `real-fleet` 1.17. Other fleets of the first two kinds took 1.39 and 1.45.
