@@ -62,6 +62,6 @@ The manifest has numbers, since placers read it and the audit needs them. A plan
 - A tag's holders were a map. Counting 500,000 for a plan took 372 ms under the directory's lock, in random order. A bit set, with a note of the last set of tags that passed, takes 10 ms, and 0.13 ms for a tag with 5,000 holders. Plans share the count until the fleet changes.
 - The feed had a row for each tagged enrollment, and a new or restored shard needs all within a poll's 3 s. Grouped by their tags, 500,000 take 3.5 MB and 120 ms. A fleet in which every owner has its own set gains nothing by that.
 - The policy kept its own copy of the list for lots. If an owner lost a tag and got it back between two surveys, only the kernel took it off, and a job of four owners was held with one combine left. Forty random histories and 16 storms missed that. It was found by reading, and the first test for it passed too, because it changed the tags before any list existed.
-- A job calls the roll only of the owners with its tags, but the test for an outage still counted the whole fleet. Most then seemed unheard, and the hour after which the limit rises never ran. That showed when a test of the opposite case passed without its fix. Both now go by the job's own owners.
+- A job calls the roll only of the owners with its tags, but the test for an outage still counted the whole fleet. Most then seemed unheard, and the hour after which the limit rises never ran. That showed when a test of the opposite case passed without its fix. Both now go by the job's own owners. With 30 hoarders among 93 tagged owners, and 300 others unheard, a modelled job takes 3 minutes, and took 68.
 
 The policy keeps one list of owners for each set of required tags, shared by jobs, and made again when the fleet is counted. Excluded owners stay in it with no room, so an exclusion costs a binary search for each name.

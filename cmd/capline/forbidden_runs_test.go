@@ -6,6 +6,9 @@ import (
 )
 
 func TestEveryRunReportsAForbiddenReaderOfAnyRunEvenADeletedOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has three runs and a restore")
+	}
 	t.Parallel()
 	e := newEstate(t)
 	e.addWorkers("w", 4)

@@ -71,9 +71,11 @@ func TestPlansAndHoldsCountOnlyTheOwnersWhoMayRead(t *testing.T) {
 func TestACustomerConfirmsAWholeNameAndLearnsNoOther(t *testing.T) {
 	t.Parallel()
 	p := newEstate(t)
-	p.ok("invite", "Acme Corp", "ann@example.org")
+	p.ok("invite", "Acme Corp", "ann@example.org", "M\u00fcller", "Zoe\u0308")
 	firm := p.newCustomer("firm")
 	firm.prints(0, "owner number 1", "readers", "Acme Corp")
+	firm.prints(0, "owner number 3", "readers", "Mu\u0308ller")
+	firm.prints(0, "owner number 4", "readers", "Zo\u00eb")
 	firm.exits(2, "whole name", "readers", "Acme")
 	id := firm.ok("submit", mailOf(t, 10), "--cap", "100%", "--exclude", "1", "--exclude", "number:2")
 	for _, args := range [][]string{{"readers"}, {"readers", "2"}, {"status", id}, {"jobs"}, {"audit", id}, {"given", id, "2"}} {
@@ -151,6 +153,9 @@ func TestTagsAndWhatAMergeShowedOfAnEndedJobOutlastARestore(t *testing.T) {
 		e.exits(8, "excluded or lacks a required tag", "results", id)
 	}
 	expectFindings()
+	if list := e.ok("jobs"); !strings.Contains(list, "forbidden reader") || strings.Contains(list, "OVER") {
+		t.Errorf("a job within its cap is listed as\n%s", list)
+	}
 
 	// By today's tags, each of the two merges would be judged the other way.
 	e.ok("owners", "tag", "nda", "stranger", "w3", "w4")
@@ -161,4 +166,28 @@ func TestTagsAndWhatAMergeShowedOfAnEndedJobOutlastARestore(t *testing.T) {
 	e.awaitJob(later, archived)
 	e.expectUnread(later, "w0", "w1", "w5")
 	e.ok("audit", later)
+}
+
+func TestAJobThatGoesOnAfterASalvageKeepsItsReaders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a restored cluster waits before it deals")
+	}
+	t.Parallel()
+	e := newEstate(t)
+	e.addWorkers("w", 6)
+	e.ok("owners", "tag", "nda", "w0", "w1", "w2")
+	id := e.ok("submit", batchFrom(t, 0), "--cap", "100%", "--no-combine", "--checks", "2", "--require", "nda", "--exclude", "w0")
+	e.ok("owners", "untag", "nda", "w1")
+	e.up.interrupt()
+	backup := filepath.Join(t.TempDir(), "backup")
+	disks, err := filepath.Glob(filepath.Join(e.founded, "servers", "ledger-?"))
+	must(t, err)
+	e.ok("backup", backup, "--salvage", strings.Join(disks, ","))
+	e.restoreAndWait(backup)
+	e.ok("owners", "tag", "nda", "w3", "w4")
+	if status := e.awaitJob(id, archived); status.State != client.Finished {
+		t.Errorf("the job is %+v", status)
+	}
+	e.expectUnread(id, "w0", "w1", "w5")
+	e.ok("audit", id)
 }

@@ -196,7 +196,7 @@ func printJobs(p *page, jobs []client.JobStatus) {
 		if j.ExposureIncomplete {
 			exposure = "at least " + exposure
 		}
-		if len(j.Overruns) > 0 {
+		if j.IsOverCap() {
 			exposure += " OVER"
 		}
 		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(groupsToRun(j)), jobtext.Done(j.Status), exposure, words.Ago(j.OpenedMs), j.Name)

@@ -129,3 +129,35 @@ func TestTheLimitRisesAtOnceIfTooFewOwnersKeepTheTag(t *testing.T) {
 		t.Errorf("the job is %+v", s)
 	}
 }
+
+func TestNoLimitRisesWhileMostOwnersWithTheTagAreUnheardAmongOthersWhoAreHeard(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		f, all := tightFleet(t, seed)
+		f.enroll(3*len(all), 1)
+		asked := terms(400, 200)
+		asked.Readers.Require = "nda"
+		f.tag(all, "nda")
+		j := f.submit(asked)
+		f.watchLimit(j, 100)
+		f.runFor(time.Duration(10+f.random.IntN(40)) * f.step)
+		cutOff(all[f.random.IntN(len(all)/2):])
+		f.runFor(time.Duration(150+f.random.IntN(300)) * time.Second)
+		away(f, all, false)
+		f.ends(j, 10*time.Minute)
+	}
+}
+
+func TestTheLimitRisesForHoardersThoughOwnersWithoutTheTagAreUnheard(t *testing.T) {
+	t.Parallel()
+	f, asked := newFleet(t, 1), terms(400, 40)
+	f.step, asked.Readers.Require = 200*time.Millisecond, "nda"
+	cutOff(f.enroll(300, 1)) // They work for other shards.
+	f.takes(2*time.Second, 2*time.Second)
+	ms := f.enroll(93, 1)
+	f.tag(ms, "nda")
+	f.misbehave(ms[:30], 1, hoard)
+	if s := f.finish(f.submit(asked), 20*time.Minute); !s.Lifted {
+		t.Errorf("the job is %+v", s)
+	}
+}

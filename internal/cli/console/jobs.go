@@ -59,8 +59,11 @@ func jobsView(jobs []api.JobStatus, search, show string) view {
 		{Key: "held", Title: "Held", Tone: "warn", live: true, counts: func(j api.JobStatus) bool { return j.State == job.Held }},
 		{Key: "finished", Title: "Finished", counts: func(j api.JobStatus) bool { return j.State == job.Finished }},
 		{Key: "in-doubt", Title: "In doubt", Tone: "warn", counts: func(j api.JobStatus) bool { return jobtext.InDoubt(j.Status) }},
-		{Key: "over-the-cap", Title: "Over the cap", Tone: "bad", counts: func(j api.JobStatus) bool { return len(j.Overruns) > 0 }},
+		{Key: "over-the-cap", Title: "Over the cap", Tone: "bad", counts: func(j api.JobStatus) bool { return j.IsOverCap() }},
 	}}
+	if hasForbidden := func(j api.JobStatus) bool { return len(job.Forbidden(j.Overruns)) > 0 }; slices.ContainsFunc(jobs, hasForbidden) {
+		page.Tallies = append(page.Tallies, tally{Key: "forbidden", Title: "Forbidden reader", Tone: "bad", counts: hasForbidden})
+	}
 	for _, j := range jobs {
 		if j.Problem != "" {
 			page.Unread++

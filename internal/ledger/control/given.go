@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/archive"
@@ -65,8 +67,11 @@ func ownerNamed(state *directory.State, owner string, seen uint64) (ident.Enroll
 	if number, err := strconv.ParseUint(digits, 10, 32); err == nil && state.Names([]ident.Enrollment{ident.Enrollment(number)})[0] != "" {
 		numbered = ident.Enrollment(number)
 	}
-	if ids, err := state.Find(directory.Owner, []string{owner}, seen); err == nil && (!isNumber || numbered == 0) {
-		named = ident.Enrollment(ids[0])
+	// A customer has no list to copy a name from, and cannot see how its accents are encoded.
+	for _, name := range []string{owner, norm.NFC.String(owner), norm.NFD.String(owner)} {
+		if ids, err := state.Find(directory.Owner, []string{name}, seen); err == nil && (!isNumber || numbered == 0) {
+			named = cmp.Or(named, ident.Enrollment(ids[0]))
+		}
 	}
 	switch {
 	case named == 0 && numbered == 0:

@@ -126,7 +126,10 @@ func OverCap(overruns []Overrun) []Overrun {
 	return slices.DeleteFunc(slices.Clone(overruns), func(o Overrun) bool { return o.Forbidden })
 }
 
-// Forbidden returns the others.
+// IsOverCap reports whether an owner has passed the cap, which a forbidden reader need not have.
+func (s Status) IsOverCap() bool { return len(OverCap(s.Overruns)) > 0 }
+
+// Forbidden returns those of some overruns that are.
 func Forbidden(overruns []Overrun) []Overrun {
 	return slices.DeleteFunc(slices.Clone(overruns), func(o Overrun) bool { return !o.Forbidden })
 }
