@@ -160,6 +160,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [cost-of-a-small-job.md](cost-of-a-small-job.md) | A small job samples the fleet, keeps its counts of entrants, and has larger combines and slower rounds. Serving jobs in batches gained nothing. |
 | [small-jobs-after-a-zone.md](small-jobs-after-a-zone.md) | Calls and uploads step a third of the list of placers, and a delay that has passed excuses nothing. |
 | [history.md](history.md) | The directory remembers which rows changed, and sketches each archive's readers, so that history and merges cost little. |
+| [cost-of-waking.md](cost-of-waking.md) | With long tasks a grant cost ten times as much, mostly in waking threads and in requests of one result. Fourteen changes took two fifths off. |
 | [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
 | [ledger-alone.md](ledger-alone.md) | Why the ledger misses 8 times PostgreSQL at one task a request, and the trials that did not change that. |
 | [other-operations.md](other-operations.md) | Sealing, enrollment, merge, restart, download and audit all grow with their job and no faster. |
