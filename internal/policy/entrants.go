@@ -42,15 +42,17 @@ type tallies map[int]tally
 type tally struct {
 	owners, grants int
 	limit          uint32
+	version        uint64
 	at             Moment
 }
 
 // upTo is the lesser of wanted and a count. A grant leaves at most one more owner without the room,
-// so a count that is ample spares the lots that follow a pass over their entrants.
+// so a count that is ample spares the lots that follow a pass over their entrants. News from the directory may take any number.
 func (n *entrants) upTo(wanted int, last tallies, room int, recount func() int) int {
 	t, grants, limit := last[room], int(n.job.Counts().Grants), n.job.JobView.Limit()
-	if age := n.fleet.now - t.at; t.limit != limit || age >= 2*slack || age >= surveyEvery && t.owners-(grants-t.grants) < wanted {
-		t = tally{recount(), grants, limit, n.fleet.now}
+	isAmple := t.version == n.fleet.version && t.owners-(grants-t.grants) >= wanted
+	if age := n.fleet.now - t.at; t.limit != limit || age >= 2*slack || age >= surveyEvery && !isAmple {
+		t = tally{recount(), grants, limit, n.fleet.version, n.fleet.now}
 		last[room] = t
 	}
 	return min(wanted, t.owners)
