@@ -27,11 +27,17 @@ func claimKey(id ident.Job) string { return fmt.Sprintf("clusters/claims/%x", sh
 
 func (s *Sweeper) root() ident.Hash { return ident.Hash(s.Vault.Root()) }
 
+func (s *Sweeper) claimant(ctx context.Context, id ident.Job) (holder ident.Hash, _ error) {
+	if err := s.Blobs.ReadAt(ctx, claimKey(id), holder[:], 0); err != nil {
+		return holder, fmt.Errorf("the blob store does not say whose job this is: %w", err)
+	}
+	return holder, nil
+}
+
 // checkClaim returns nil if a job is claimed by this cluster's root or by holder, blob.ErrNotFound if by nobody, and otherwise errClaimed.
 func (s *Sweeper) checkClaim(ctx context.Context, id ident.Job, holder ident.Hash) error {
-	var found ident.Hash
-	if err := s.Blobs.ReadAt(ctx, claimKey(id), found[:], 0); err != nil {
-		return fmt.Errorf("the blob store does not say whose job this is: %w", err)
+	if found, err := s.claimant(ctx, id); err != nil {
+		return err
 	} else if found != holder && found != s.root() {
 		return errClaimed
 	}

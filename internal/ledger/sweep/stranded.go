@@ -11,8 +11,8 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// An upload that a restore interrupted has its notes under an incarnation that sweeps no more. This one cannot tell it
-// from a job that was read and then forgotten, so it removes the documents and the use of data, and never the list.
+// An upload that a restore interrupted has its notes under an incarnation that sweeps no more. This one removes it only if
+// it can claim the job, which then never opened. The list stays even so, since a store that went back has lost claims too.
 
 // sweepStranded leaves alone the jobs with notes of this incarnation's own, which are swept by those.
 func (s *Sweeper) sweepStranded(ctx context.Context, d *dirlog.Log, now clock.Span, own map[ident.Job]uploadNote) (failures error) {
@@ -41,7 +41,8 @@ func (s *Sweeper) sweepStranded(ctx context.Context, d *dirlog.Log, now clock.Sp
 	return failures
 }
 
-// removeStranded spares a job that has gone to another cluster, or has an archive, which a better backup would bring back.
+// removeStranded spares a job that may have opened anywhere. A better backup would bring back one that this cluster has forgotten,
+// and its audit needs its manifest. Early releases made no claims, so an archive also shows that a job opened.
 func (s *Sweeper) removeStranded(ctx context.Context, id ident.Job, ended []ident.Hash) error {
 	for _, err := range s.Blobs.List(ctx, archive.Prefix(id)) {
 		return err
@@ -49,6 +50,9 @@ func (s *Sweeper) removeStranded(ctx context.Context, id ident.Job, ended []iden
 	if err := s.claimToAbandon(ctx, id, ended...); errors.Is(err, errClaimed) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if holder, err := s.claimant(ctx, id); err != nil || holder == s.root() {
 		return err
 	}
 	s.Logger.Info("removing an upload that a restore interrupted", "job", id)
