@@ -34,14 +34,23 @@ func (m *Runner) blame(r *run, now loop.Moment) {
 	}
 	if t.hasSaved && r.doneBytes > t.doneAtFault {
 		t.doneAtFault = r.doneBytes
-		m.Drop(t)
-		m.Enqueue(t)
+		m.startAgain(t)
 	} else {
 		t.Holder.Finished(exchange.Report{Failure: exchange.Disowned}, now)
 	}
 	if ctx := m.loop.Ctx; m.restFrom(t.Job, fault) {
 		m.supplies.Recheck(t.Function.Data)
 		m.loop.Go(func() { m.CheckSandbox(ctx) })
+	}
+}
+
+// startAgain has a large record fetched anew, since a run lets go of that once it is open.
+func (m *Runner) startAgain(t *Task) {
+	if t.HasInput() {
+		m.Drop(t)
+		m.Enqueue(t)
+	} else {
+		t.Holder.Evicted()
 	}
 }
 

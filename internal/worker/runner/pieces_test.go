@@ -73,18 +73,27 @@ func (h *held) Finished(report exchange.Report, now loop.Moment) {
 }
 
 func (h *held) Missing(now loop.Moment) { h.Finished(exchange.Report{Failure: exchange.Disowned}, now) }
-func (h *held) Evicted()                {}
 func (h *held) Withheld()               {}
 func (h *held) Resumed()                {}
+
+func (h *held) Evicted() {
+	h.bench.Drop(&h.Task)
+	h.bench.FreeRecord(&h.Task)
+	h.fetch()
+}
+
+func (h *held) fetch() {
+	h.bench.Reserve(&h.Task)
+	h.Record.Bytes = append(h.Record.Bytes, h.sample.record...)
+	h.bench.Enqueue(&h.Task)
+}
 
 func (b *bench) give(s sample) *held {
 	h := &held{sample: s, ended: make(chan struct{}), bench: b}
 	h.Task = Task{Grant: exchange.Grant{Key: s.keys.Group(0)}, Job: s.id, Input: s.input, Function: s.function, Machine: s.machine, Holder: h, Size: int64(len(s.record))}
 	b.loop.Change(func() {
 		b.Admit(&h.Task)
-		b.Reserve(&h.Task)
-		h.Record.Bytes = append(h.Record.Bytes, s.record...)
-		b.Enqueue(&h.Task)
+		h.fetch()
 	})
 	return h
 }

@@ -20,6 +20,7 @@ import (
 	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 	"capline/internal/worker/saved"
+	"capline/internal/worker/scratch"
 )
 
 // life is one process of a machine with one core, which is given a task and crashes after some time.
@@ -223,15 +224,17 @@ func TestATaskOutlivesItsSandboxWhileItGetsOn(t *testing.T) {
 	t.Parallel()
 	wasm, loader := functiontest.Reactor(t, functiontest.Alone), new(function.Loader)
 	for name, test := range map[string]struct {
+		bytes  int
 		killed []int
 		calls  int
 		want   exchange.Failure
 	}{
-		"twice, with a document between": {[]int{2, 4}, 6, exchange.NoFailure},
-		"twice in one document":          {[]int{2, 3}, 3, exchange.Disowned},
-		"with nothing to lose":           {[]int{1}, 1, exchange.Disowned},
+		"twice, with a document between": {1, []int{2, 4}, 6, exchange.NoFailure},
+		"twice, in a large group":        {scratch.LargestPooled, []int{2, 4}, 6, exchange.NoFailure},
+		"twice in one document":          {1, []int{2, 3}, 3, exchange.Disowned},
+		"with nothing to lose":           {1, []int{1}, 1, exchange.Disowned},
 	} {
-		s, calls := newSample(1, 1, 1, 1), 0
+		s, calls := newSample(test.bytes, 1, 1, 1), 0
 		s.function = function.ModuleSpec(wasm)
 		s.function.Format = spec.OneByOne
 		var m *bench

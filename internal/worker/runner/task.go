@@ -54,7 +54,7 @@ type Holder interface {
 	Finished(report exchange.Report, now loop.Moment)
 	// Missing tells that the task's input was not at hand after all.
 	Missing(now loop.Moment)
-	// Evicted tells that another task needs the memory of this one's record, which the holder must free.
+	// Evicted tells that the memory of the task's record goes to other work. The holder must free it, and fetch it again.
 	Evicted()
 	// Withheld tells that Config.Attempt keeps the task from being reported.
 	Withheld()
