@@ -88,7 +88,7 @@ var bugs = []bug{
 	}},
 	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
 		{"ledger/clock/agreed.go", "if now, agreed := c.Now(); agreed {", "@ if BUG { now.Earliest = c.Own() }"},
-		{"ledger/sweep/uploads.go", "givenUp = min(age, calendar.Since(note.all...)) > abandonAfter", "@; if BUG { givenUp = age > abandonAfter }"},
+		{"ledger/sweep/uploads.go", "calendar, err := seeHour(ctx, d, now.Latest)", "@; if BUG { return err == nil && n.age(now) > abandonAfter, err }"},
 	}},
 	{"retries are not charged", "cap:|audit:", []change{
 		{"kernel/deal.go", "j.accounts.Add(owner, charge)", "if !BUG || from != Won { @ }"}, unguarded,
