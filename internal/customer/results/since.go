@@ -68,21 +68,10 @@ func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit 
 	if err != nil {
 		return News{}, err
 	}
-	var batch []SealedResult
 	idsEach := int(status.Terms.Documents / uint64(j.Terms().Groups)) // The folder's terms were made before the documents were counted.
-	size, unchecked := 0, uncheckedPlaces(j, status.Dependent)
-	for page, err := range rd.settledPages(ctx, j, &at) {
-		for i := 0; i < len(page) && err == nil; i++ {
-			size += len(page[i].Sealed) + resultBytes + idBytes*idsEach
-			if batch = append(batch, page[i]); size >= idsAtOnce {
-				batch, size, err = nil, 0, rd.showRows(ctx, j, batch, unchecked, visit)
-			}
-		}
-		if err != nil {
-			return News{}, err
-		}
-	}
-	if err := rd.showRows(ctx, j, batch, unchecked, visit); err != nil {
+	unchecked := uncheckedPlaces(j, status.Dependent)
+	show := func(batch []SealedResult) error { return rd.showRows(ctx, j, batch, unchecked, visit) }
+	if err := inBatches(rd.settledPages(ctx, j, &at), idsEach, show); err != nil {
 		return News{}, err
 	}
 	return News{cursorAt(j.ID(), at), status.State.Ended(), status.State == job.Cancelled}, nil
@@ -101,6 +90,24 @@ func showKept(j *jobdir.Job, visit func(Label) error) error {
 
 // resultBytes is about what a result takes in memory beside its sealed bytes, and idBytes what each of its IDs does.
 const resultBytes, idBytes = 128, 32
+
+// inBatches shows the pages' results, which have so many IDs each, about idsAtOnce bytes at a time.
+func inBatches(pages iter.Seq2[[]SealedResult, error], idsEach int, show func([]SealedResult) error) error {
+	var batch []SealedResult
+	size := 0
+	for page, err := range pages {
+		for i := 0; i < len(page) && err == nil; i++ {
+			size += len(page[i].Sealed) + resultBytes + idBytes*idsEach
+			if batch = append(batch, page[i]); size >= idsAtOnce {
+				batch, size, err = nil, 0, show(batch)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return show(batch)
+}
 
 func (rd *Reader) showRows(ctx context.Context, j *jobdir.Job, batch []SealedResult, unchecked map[uint32]bool, visit func(Label) error) error {
 	if len(batch) == 0 {

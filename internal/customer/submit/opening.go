@@ -79,12 +79,16 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 	}
 }
 
-// openOffered repeats the offer if the store has lost some of that. It asks once more even if that fails,
-// since a job takes no offer once an earlier call, whose answer never came, has had it admitted.
 func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared, offer func() error) (api.JobStatus, error) {
+	return offeringAgain(func() (api.JobStatus, error) { return e.open(ctx, j, manifest, compared) }, offer)
+}
+
+// offeringAgain repeats the offer if the store has lost some of that. It asks once more even if that fails,
+// since a job takes no offer once an earlier call, whose answer never came, has had it admitted.
+func offeringAgain(open func() (api.JobStatus, error), offer func() error) (api.JobStatus, error) {
 	var refusal error
 	for losses := 0; ; losses++ {
-		status, err := e.open(ctx, j, manifest, compared)
+		status, err := open()
 		if api.CodeOf(err) != api.Incomplete {
 			return status, err
 		} else if refusal != nil || losses == upload.MostLosses {

@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/ledger/custody"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/ident"
+)
+
+func TestASalvageTakesEveryCopyOrFails(t *testing.T) {
+	disks, want := []setup.LedgerConfig{{Data: t.TempDir()}, {Data: t.TempDir()}}, map[string]string{}
+	for i := range 150 {
+		name, dir := fmt.Sprint(i), disks[i%2].CopiesDir()
+		want[name] = fmt.Sprintf("capline-copy 1 archives/%s %020d %x\n%[1]s", name, len(name), sha256.Sum256([]byte(name)))
+		must.Get(0, os.MkdirAll(dir, 0o700))
+		must.Get(0, os.WriteFile(filepath.Join(dir, name), []byte(want[name]), 0o600))
+	}
+	f := folder{dir: t.TempDir(), vault: custody.NewVault(custody.Secret{1}, ident.Hash{1})}
+	must.Get(0, f.saveCopies(disks))
+	var mu sync.Mutex
+	got := map[string]string{}
+	err := f.eachCopy(func(name string, content io.Reader) error {
+		read, err := io.ReadAll(content)
+		mu.Lock()
+		defer mu.Unlock()
+		got[name] = string(read)
+		return err
+	})
+	if err != nil || !maps.Equal(got, want) {
+		t.Fatalf("it gave %d copies, or other bytes: %v", len(got), err)
+	}
+
+	must.Get(0, os.Rename(f.copyNamed("1").path, f.copyNamed("0").path))
+	if f.checkCopies() == nil {
+		t.Error("one damaged copy passed among the sound ones")
+	}
+	f.dir = t.TempDir()
+	must.Get(0, os.MkdirAll(filepath.Join(f.copyNamed("70").path, "in the way"), 0o700))
+	if f.saveCopies(disks) == nil {
+		t.Error("one copy that could not be written was passed over")
+	}
+}
