@@ -17,7 +17,8 @@ type loss struct {
 	at                       int64
 	lost, undeleted, starved []string
 	// unused are the lost segments that no result lies in.
-	unused []string
+	unused  []string
+	annexes annexes
 }
 
 var (
@@ -53,8 +54,9 @@ func loseWrites() {
 	}
 	each(down, (*server).kill)
 	l := loss{at: now()}
-	l.lost, l.undeleted = store.revert(before)
-	l.starved = starvedBy(l.lost)
+	dropped := store.revert(before)
+	l.lost, l.undeleted = dropped.without(before), before.without(dropped)
+	l.starved, l.annexes = starvedBy(l.lost), annexesAmong(l.lost, dropped)
 	rec("loss", since, M{"lost": l.lost, "undeleted": l.undeleted, "starved": l.starved})
 	say("the store lost %d blobs and %d deletions, and %d servers lost power", len(l.lost), len(l.undeleted), len(down))
 	lossesMu.Lock()
@@ -98,8 +100,7 @@ func (l loss) untouched(keys []string) []string {
 // superseded reports whether the store has a newer archive of the same job, newer charges of the same upload, or a newer whole register.
 func (l loss) superseded(lost string) bool {
 	if under(lost, "archives/owners/") {
-		incarnation, _, _ := strings.Cut(path.Base(lost), "-")
-		return slices.ContainsFunc(l.laterRegisters(), func(key string) bool { return strings.Contains(key, incarnation) })
+		return slices.Contains(l.annexes.covered(), lost)
 	}
 	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
 		if under(key, "register/") {
@@ -107,13 +108,6 @@ func (l loss) superseded(lost string) bool {
 		}
 		isArchive := path.Dir(path.Dir(key)) == "p/archives" && !under(key, "archives/ended/")
 		return (isArchive || under(key, "archives/charges/")) && store.touched(key, l.at) && !slices.Contains(l.lost, key)
-	})
-}
-
-// laterRegisters are the whole pieces of the register that were first written after the loss.
-func (l loss) laterRegisters() []string {
-	return slices.DeleteFunc(store.keys("p/register/"), func(key string) bool {
-		return !strings.HasSuffix(key, "-"+strings.Repeat("0", 20)) || !store.touched(key, l.at) || slices.Contains(l.lost, key) || slices.Contains(l.undeleted, key)
 	})
 }
 
@@ -159,7 +153,7 @@ func awaitMending() {
 		l.unused = l.unusedSegments()
 		await(12*time.Minute, l.seemsMended) // Samples mostly find a loss in seconds. Only the read after ten minutes is sure to.
 		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted,
-			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "unused": l.unused, "registers": l.laterRegisters()})
+			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "unused": l.unused, "covered": l.annexes.covered()})
 		mended++
 	}
 }

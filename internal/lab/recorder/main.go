@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/ledger/setup"
 	"capline/internal/worker/datacache"
 )
 
@@ -50,8 +51,10 @@ func main() {
 	flag.Parse()
 	dice = rand.New(&lockedSource{source: rand.NewPCG(*seed, 0)})
 	prepareFolder()
-	var err error
 	operatorToken = found(*ledgerCount, 3)
+	ledger, err := setup.LoadLedger(config())
+	must(err)
+	vault = ledger.Vault()
 	operator, err = client.New(operatorToken, client.Options{Patience: 30 * time.Second})
 	must(err)
 	whole("60s")

@@ -104,17 +104,20 @@ func (s *S3) written(sub string) M {
 func (s *S3) snapshot() contents {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return contents{maps.Clone(s.objs), maps.Clone(s.tags), maps.Clone(s.at)}
+	return s.clone()
 }
 
-// revert undoes every write and deletion since a snapshot. It returns the keys that go, and those that come back.
-func (s *S3) revert(to contents) (lost, undeleted []string) {
+// revert undoes every write and deletion since a snapshot. It returns what the store had until then.
+func (s *S3) revert(to contents) (dropped contents) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	lost, undeleted = s.without(to), to.without(s.contents)
-	s.contents = to
+	dropped, s.contents = s.contents, to.clone()
 	clear(s.parts)
-	return lost, undeleted
+	return dropped
+}
+
+func (c contents) clone() contents {
+	return contents{maps.Clone(c.objs), maps.Clone(c.tags), maps.Clone(c.at)}
 }
 
 func (c contents) without(other contents) []string {

@@ -56,8 +56,8 @@ def check_mending(h: History) -> None:
         for key in e["lost"]:
             if key.startswith("p/archives/manifests/") and not h.statuses.get(key.split("/")[3][:10]):
                 continue  # That job never opened.
-            if key.startswith("p/archives/owners/") and any(key.split("/")[-1].split("-")[0] in whole for whole in e.get("registers") or []):
-                continue  # A later whole piece of its incarnation has every account. An annex whose write was cut off has no copy.
+            if key in (e.get("covered") or []):
+                continue  # The register's pieces have every account of this annex. One whose write was cut off has no copy.
             if key in (e.get("unused") or []):
                 continue  # A list of all the job's results, taken after the loss, had none in this segment.
             if key.startswith(WRITTEN_AGAIN) and not any(goes_with(key, j) for j in unwanted):
