@@ -32,6 +32,7 @@ These are for 700 jobs. The kernel's time is the yardstick for the host's load.
 
 **No bound was traded.** A grant takes at most one owner out of a count, so the count less the grants since is a lower bound. It is made again as soon as that is below what the lot needs, or after 3 s.
 To count only every so many grants was not built, since a list of the quickest has only a sixteenth to spare.
+That argument overlooked the directory: after a change of tags, lots went on among 34 owners where the bound needs 250. So its news ends a count too, within 0.1 s as before. The table was timed without that.
 
 **Locality was a wrong guess.** Two thousand jobs take turns card by card, so serving them in batches seemed sure to spare misses.
 Sorting the jobs once an entry, then also forming combines 64 at a time, and then serving jobs in order of age, gave 3.5, 3.8 and 3.6 times the kernel's time, against 3.6. Each was two lines, and none was kept.
@@ -59,10 +60,19 @@ Three more were found by reading, since no drill of 20,000 owners shows them:
 
 ## Fewer combines and entries in a large fleet
 - **Where three owners in four will never read the job, a combine is as large as the limit,** and not half of the usual room. A job of `among-many-owners` has 100 combines in place of 250, and 1,200 grants in place of 1,500.
-  Each group's chance of going to a given owner is bounded as before. More of the readers end at the limit, so a merge of three of them is likelier to pass the cap, which the margin never ruled out.
+  Each group's chance of going to a given owner is bounded as before. More of the readers end at the limit, so a merge of three of them is likelier to pass the cap, which the margin never ruled out. The table below has the price.
 - **A job with fewer cards than owners has rounds of 42 ms, not 5.** No machine need come back for more, so it waits for about a dozen rounds in all. A job that cannot start no longer shortens them either.
 
 With 200 jobs among 20,000 owners, the first with rounds of 21 ms and the changes to lots took a job from 177 ms to 142, and a ledger's entries from 2,179 to 1,461.
+
+These are from one seed of the policy's test fleet, with 20,000 owners. The chance is that owners who are drawn at random and merged pass one job's cap. For two it is zero either way.
+
+| groups, cap, cores | grants | three owners, in a million | ten owners, in a million |
+|---|---|---|---|
+| 500, 10, one | 1,500 → 1,200 | 0.35 → 16 | 97 → 1,500 |
+| 500, 10, up to eight | 1,500 → 1,200 | 8.3 → 12 | 950 → 1,300 |
+| 1,000, 40, one | 2,224 → 2,100 | 0.06 → 7.6 | 7.9 → 630 |
+| 1,000, 40, up to eight | 2,224 → 2,100 | 0.12 → 2.4 | 18 → 260 |
 
 ## Syncs of copies
 In the whole of `two-thousand-jobs`, syncing copies took 24 s of the ledgers' 458, a quarter of it for their folder. Each sync holds a thread, which the process keeps, and reading the processor time of so many took another 19 s.

@@ -58,7 +58,7 @@ Three more lost saved work.
 
 | what happened | the rule now |
 |---|---|
-| A sandbox was killed from outside, as a system that is short of memory does first. The task was given back | It starts again from its saved work, while it finishes a document between two faults. So a module that ends its own sandbox gains one try for each document that it has finished |
+| A sandbox was killed from outside, as a system that is short of memory does first. The task was given back | It starts again from its saved work, while it finishes a document between two faults. So a module that ends its own sandbox gains one try for each document that it has finished. A record of over 1 MiB is fetched again, since the run had let go of it: at first it was taken for damaged |
 | A task was granted again while its files were being deleted | The newest hold owns the files, and writes only after a deletion that is under way |
 | A piece ended just after its task was shelved, and the run's end deleted all | A closed task saves nothing |
 

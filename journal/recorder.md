@@ -96,14 +96,17 @@ Ten ordinary runs at `1ee4476b` flagged the spare twice, a segment and an annex.
 | `backup --salvage` was still running after 200 s, with the cluster down. | It synced each copy of a segment in turn: 730 of them, at 0.26 s each on a busy disk. | It and `restore` do 64 at once. |
 | A job could never be audited, and its submit failed for good. | The store lost its header as it was admitted. A repeat of the call saw no job yet, was refused, and discarded the spare manifest with its copies. | No refusal discards one: it goes with the upload. Such a repeat waits for the job, and a client whose header is refused asks once more. |
 | A restore could end a deletion's wait for packs early. Found by reading. | The register did not keep that the job was being uploaded. | It does. Waiting after every restored deletion would hold up repeats of old ones. |
-| An upload that a restore interrupted was never swept. | Its notes lay under the ended incarnation. | Its heir sweeps them after the week. It cannot tell that upload from a job that it forgot, so it keeps the list, and spares one with an archive. |
+| An upload that a restore interrupted was never swept. | Its notes lay under the ended incarnation. | Its heir sweeps them after the week. It keeps the list, and spares a job with an archive or a claim to open. At first only an archive counted, so a forgotten job lost the manifest that its audit would need after a better restore. The price is that the header of a submit that was refused before the restore may stay. |
 
 | in the recorder | now |
 |---|---|
 | A deletion was excused any write that was given up and landed after it was asked for. | The write must also have been sent before the last look into that job's folder, and have landed after it. |
 | Any exit of a moved ledger's old host passed, even a panic. | It must exit with 1, and say that its number has moved. |
 | It wanted back segments whose writer died before it made copies. All 450,000 rows were read without them. | A lost segment is excused if a list of all the job's results, taken afterwards, has none in it. |
-| It wanted back an annex whose write, by its time, an election had cut off. | A later whole piece of the register stands for an annex, as for an earlier piece. This is looser: it also passes a confirmed annex that is not written again. |
+| It wanted back an annex whose write, by its time, an election had cut off. | A lost annex is excused if the stored pieces have each of its accounts. The recorder opens both. The first rule took any whole piece that landed after the loss, though a slow one may be older than the accounts. |
+
+The last two rules were tried on a run whose store dropped twelve blobs for good, after which every ledger restarted.
+It flagged the five segments that held results, and an annex with an account that no piece had. It excused five segments with no result, and an annex of a saved account.
 
 ## What is left
 
