@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -51,21 +50,6 @@ func (s *source) convertParquet(ctx context.Context) error {
 	content := io.NewSectionReader(s.file, 0, info.Size())
 	s.isParquet, s.newParser = true, func() parser { return &jsonParser{options: s.options} }
 	return s.convert(func(w io.Writer) (int64, error) { return s.copyParquet(ctx, w, content, "") })
-}
-
-// partitionsOf returns the columns that a partitioned table has only in its folders' names, as in year=2024/part-0.parquet.
-func partitionsOf(name string) map[string]string {
-	unescape := func(text string) string {
-		plain, _ := url.PathUnescape(text) // It is empty if a % stands for itself.
-		return cmp.Or(plain, text)
-	}
-	columns := map[string]string{}
-	for folder := range strings.SplitSeq(path.Dir(name), "/") {
-		if key, value, found := strings.Cut(folder, "="); found {
-			columns[unescape(key)] = unescape(strings.TrimSuffix(value, "__HIVE_DEFAULT_PARTITION__"))
-		}
-	}
-	return columns
 }
 
 // isParquetPart opens a file only if it may be one under any name, as Hive's and Athena's are.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 
 	"capline/internal/base/must"
 	"capline/internal/customer/intake/parquetrows"
@@ -104,4 +106,76 @@ func TestStandardInput(t *testing.T) {
 	if _, err := Scan(ctx, StandardInput, Options{Stdin: silent}); !errors.Is(err, context.Canceled) {
 		t.Errorf("an interrupt gave %v", err)
 	}
+}
+
+// Random values matter: a codec takes another path for a page that hardly shrinks.
+func TestEveryCodecGivesBackValuesThatDoNotCompress(t *testing.T) {
+	random, rows := rand.New(rand.NewPCG(3, 4)), make([]parquetRow, 3000)
+	for i := range rows {
+		rows[i] = parquetRow{random.Int64(), fmt.Sprintf("the invoice %x", random.Uint64())}
+	}
+	want := scan(t, loadFile(t, parquetOf(rows)), Options{})
+	for _, codec := range []compress.Codec{&parquet.Snappy, &parquet.Gzip, &parquet.Brotli, &parquet.Zstd, &parquet.Lz4Raw} {
+		if got := scan(t, loadFile(t, parquetOf(rows, parquet.Compression(codec))), Options{}); got.Fingerprint != want.Fingerprint {
+			t.Errorf("%s gave other documents", codec)
+		}
+	}
+}
+
+func TestADamagedLZ4PageIsRefusedBeforeItIsDecoded(t *testing.T) {
+	for version := 1; version <= 2; version++ {
+		file := parquetOf([]parquetRow{{1, "<" + strings.Repeat("abcdefgh", 50)}}, parquet.Compression(&parquet.Lz4Raw), parquet.DataPageVersion(version))
+		// The first repeat now lies before the page's start.
+		expectError(t, loadFile(t, strings.Replace(file, "h\x08\x00", "h\x08\x70", 1)), Options{}, "damaged", "lz4")
+	}
+}
+
+func TestParquetValuesThatWouldComeBackChangedAreRefused(t *testing.T) {
+	type row[ID, Parent any] struct {
+		ID     ID      `parquet:"id"`
+		Parent Parent  `parquet:"parent_id,optional"`
+		Text   string  `parquet:"text"`
+		Size   float64 `parquet:"size"`
+	}
+	const large = 1234567890123456789
+	expectError(t, loadFile(t, parquetOf([]row[int64, float64]{{1, 0, "a", 0}, {2, 1, "b", 0}, {large, 0, "c", 0}, {4, large, "d", 0}})), Options{}, `row 4, "parent_id"`, "lost digits")
+	expectError(t, loadFile(t, parquetOf([]row[float64, int64]{{1 << 53, 0, "a", 0}})), Options{}, `"id"`, "lost digits")
+	expectError(t, loadFile(t, parquetOf([]row[float32, int64]{{1 << 24, 0, "a", 0}})), Options{}, `"id"`, "lost digits")
+	expectError(t, loadFile(t, parquetOf([]row[[2]byte, int64]{{[2]byte{0, '<'}, 0, "a", 0}})), Options{}, `"id"`, "cast")
+	expectError(t, loadFile(t, parquetOf([]row[int64, map[string]float64]{{1, map[string]float64{"n": large}, "a", 0}})), Options{FamilyColumn: "parent_id.n"}, "lost digits")
+	expectGroups(t, scan(t, loadFile(t, parquetOf([]row[float64, int64]{{1<<53 - 1, 0, "a", large}})), Options{NoFamilies: true}), "9007199254740991=a")
+}
+
+func TestIDsAndFamiliesAreFoundWhereverATableKeepsThem(t *testing.T) {
+	type scaled struct {
+		ID     int64  `parquet:"id"`
+		Family int64  `parquet:"family,optional,decimal(2:18)"`
+		Text   string `parquet:"text"`
+	}
+	type indexed struct {
+		Number int64  `parquet:"doc_no"`
+		Family int64  `parquet:"family,optional"`
+		Text   string `parquet:"text"`
+	}
+	index := parquet.KeyValueMetadata("pandas", `{"index_columns": [{"kind": "range", "name": "id", "start": 5, "stop": 10, "step": 2}]}`)
+	want := scan(t, loadFile(t, "id,family,text\n5,,a\n7,5,b\n9,,c\n"), Options{})
+	for name, path := range map[string]string{
+		"whole decimals": loadFile(t, parquetOf([]scaled{{5, 0, "a"}, {7, 500, "b"}, {9, 0, "c"}})),
+		"a pandas index": loadFile(t, parquetOf([]indexed{{101, 0, "a"}, {102, 5, "b"}, {103, 0, "c"}}, index)),
+		"partitions of JSON Lines": write(t, ".", files{
+			"content=mail/family=5/part-0.json":                          `{"id":5,"text":"a"}` + "\n\n" + ` {"id":7,"text":"b"` + strings.Repeat(" ", 9000) + `,"more":{}}`,
+			"content=mail/family=__HIVE_DEFAULT_PARTITION__/part-0.json": `{"id":9,"contents":"c"}` + "\n",
+		}),
+	} {
+		if got := scan(t, path, Options{}); got.Fingerprint != want.Fingerprint || len(got.families.ends) != len(want.families.ends) {
+			t.Errorf("%s gave other IDs or families, from the columns %+v", name, got.Columns)
+		}
+	}
+	// A part of a frame keeps the whole frame's note.
+	expectGroups(t, scan(t, loadFile(t, parquetOf([]indexed{{101, 0, "a"}}, index)), Options{}), "101=a")
+}
+
+func TestRowGroupsWithDifferentCodecsAreRefusedAsSuch(t *testing.T) {
+	file := parquetOf([]parquetRow{{1, "a"}, {2, "b"}}, parquet.MaxRowsPerRowGroup(1), parquet.Compression(&parquet.Snappy))
+	expectError(t, loadFile(t, strings.Replace(file, "\x18\x02id\x15\x02", "\x18\x02id\x15\x00", 1)), Options{}, "one compression")
 }

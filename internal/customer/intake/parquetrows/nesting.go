@@ -1,6 +1,7 @@
 package parquetrows
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -44,15 +45,19 @@ func logicalType(c *parquet.Column) any {
 	return c.Type().LogicalType().Value
 }
 
-func newNode(c, parent *parquet.Column, needed []string) *node {
+// newNode takes all of a map for needed if one member is, since its members share their leaves.
+func newNode(c, parent *parquet.Column, needed []string, inNeeded bool) *node {
 	n := &node{Column: c, key: append(appendText(nil, c.Name()), ':')}
+	path := strings.Join(c.Path(), ".")
+	_, isMap := logicalType(c).(*format.MapType)
+	n.isNeeded = inNeeded || slices.ContainsFunc(needed, func(name string) bool { return c.Leaf() && name == path || isMap && strings.HasPrefix(name, path+".") })
 	if c.Leaf() {
 		n.shape, n.first, n.end = leaf, c.Index(), c.Index()+1
-		n.scalar, n.isNeeded = scalarOf(c), slices.Contains(needed, strings.Join(c.Path(), "."))
+		n.scalar = scalarOf(c)
 		return n
 	}
 	for _, column := range c.Columns() {
-		if child := newNode(column, c, needed); child.end > 0 { // A group with no leaves has no values.
+		if child := newNode(column, c, needed, n.isNeeded); child.end > 0 { // A group with no leaves has no values.
 			n.children = append(n.children, child)
 			n.first, n.end = n.children[0].first, child.end
 		}
@@ -88,8 +93,8 @@ func (n *node) isFloats() bool {
 type line struct {
 	text   []byte
 	leaves [][]parquet.Value
-	// notText names a needed column whose value is opaque.
-	notText string
+	// problem tells why a needed column's value is opaque.
+	problem error
 }
 
 // addField adds a node's value, its list of values, or null. Whatever is missing has one value in each leaf, whose level tells so.
@@ -135,10 +140,10 @@ func (l *line) skip(n *node, standIn string) {
 func (l *line) addValue(n *node) {
 	switch start := len(l.text); n.shape {
 	case leaf:
-		var isWritten bool
-		if l.text, isWritten = n.scalar(l.text, l.leaves[n.first][0]); !isWritten {
+		var err error
+		if l.text, err = n.scalar(l.text, l.leaves[n.first][0]); err != nil {
 			if l.text = append(l.text[:start], opaque...); n.isNeeded {
-				l.notText = n.Name()
+				l.problem = fmt.Errorf("%q %w", strings.Join(n.Path(), "."), err)
 			}
 		}
 		l.leaves[n.first] = l.leaves[n.first][1:]

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
 )
 
 const (
@@ -27,6 +26,7 @@ type File struct {
 	file *parquet.File
 	// constants are further columns, with one value for all rows.
 	constants map[string]string
+	index     rangeIndex
 }
 
 // Open reads the footer. It adds those of the constant columns that the file lacks.
@@ -38,7 +38,7 @@ func Open(content io.ReaderAt, size int64, constants map[string]string) (_ *File
 	}
 	constants = maps.Clone(constants)
 	maps.DeleteFunc(constants, func(name, _ string) bool { return file.Root().Column(name) != nil })
-	return &File{file, constants}, nil
+	return &File{file, constants, rangeIndexOf(file)}, nil
 }
 
 func damaged(cause any) error {
@@ -66,16 +66,19 @@ func (f *File) Columns() (names []string) {
 	for _, column := range f.file.Root().Columns() {
 		names = append(names, column.Name())
 	}
+	if f.index.Name != "" {
+		names = append(names, f.index.Name)
+	}
 	return append(names, slices.Sorted(maps.Keys(f.constants))...)
 }
 
-// WriteLines writes a line for each row, and counts the bytes. Bytes that are not UTF-8 are an error only in the needed columns.
+// WriteLines writes a line for each row, and counts the bytes. A value that has no exact text is an error only in the needed columns.
 func (f *File) WriteLines(ctx context.Context, w io.Writer, needed []string) (written int64, err error) {
 	defer recoverDamage(&err)
 	if err := f.checkCodecs(); err != nil {
 		return 0, err
 	}
-	out := &lineWriter{to: w, root: newNode(f.file.Root(), nil, needed)}
+	out := &lineWriter{to: w, root: newNode(f.file.Root(), nil, needed, false), index: f.index}
 	for _, name := range slices.Sorted(maps.Keys(f.constants)) {
 		out.ending = appendText(append(appendText(append(out.ending, ','), name), ':'), f.constants[name])
 	}
@@ -91,20 +94,10 @@ func (f *File) WriteLines(ctx context.Context, w io.Writer, needed []string) (wr
 	return out.written, err
 }
 
-func (f *File) checkCodecs() error {
-	for _, group := range f.file.Metadata().RowGroups {
-		for _, chunk := range group.Columns {
-			if codec := chunk.MetaData.Codec; codec == format.LZO || codec == format.Lz4 {
-				return fmt.Errorf("the Parquet file is compressed with Hadoop's %s: write it with snappy, zstd, gzip, brotli or lz4_raw", codec)
-			}
-		}
-	}
-	return nil
-}
-
 type lineWriter struct {
 	to            io.Writer
 	root          *node
+	index         rangeIndex
 	ending        []byte
 	line          line
 	rows, written int64
@@ -140,10 +133,10 @@ func (w *lineWriter) writeRow(row parquet.Row) error {
 		l.leaves = append(l.leaves, values)
 	}
 	w.rows++
-	if l.addValue(w.root); l.notText != "" {
-		return fmt.Errorf("in row %d, %q has bytes that are not UTF-8: decode that column to text", w.rows, l.notText)
+	if l.addValue(w.root); l.problem != nil {
+		return fmt.Errorf("in row %d, %w", w.rows, l.problem)
 	}
-	l.text = append(l.text[:len(l.text)-1], w.ending...)
+	l.text = append(w.index.appendTo(l.text[:len(l.text)-1], w.rows-1), w.ending...)
 	n, err := w.to.Write(l.text)
 	w.written += int64(n)
 	return err

@@ -1,6 +1,7 @@
 package parquetrows
 
 import (
+	"errors"
 	"math"
 	"math/big"
 	"strconv"
@@ -12,8 +13,14 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// A scalar appends a value as JSON, if it has such a form.
-type scalar func(text []byte, v parquet.Value) (_ []byte, ok bool)
+// A scalar appends a value as JSON, or says why it cannot be an ID, a text or a family.
+type scalar func(text []byte, v parquet.Value) ([]byte, error)
+
+var (
+	errNotUTF8 = errors.New("has bytes that are not UTF-8: decode that column to text")
+	errRounded = errors.New("has a float so large that it may have lost digits: make that column again from its source, as text or as integers (in pandas, Int64)")
+	errNoText  = errors.New("has a type that Capline cannot spell: cast that column to text, or to integers of 64 bits")
+)
 
 const (
 	secondsADay = 24 * 60 * 60
@@ -36,60 +43,74 @@ func scalarOf(c *parquet.Column) scalar {
 		}
 	case *format.DecimalType:
 		unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(uint8(logical.Scale))), nil)
-		return func(text []byte, v parquet.Value) ([]byte, bool) {
-			return append(text, new(big.Rat).SetFrac(unscaled(v), unit).FloatString(int(uint8(logical.Scale)))...), true
+		return func(text []byte, v parquet.Value) ([]byte, error) {
+			number := new(big.Rat).SetFrac(unscaled(v), unit)
+			if number.IsInt() { // It must match the same number in a column of another scale.
+				return number.Num().Append(text, 10), nil
+			}
+			return append(text, number.FloatString(int(uint8(logical.Scale)))...), nil
 		}
 	case *format.UUIDType:
-		return func(text []byte, v parquet.Value) ([]byte, bool) {
-			return appendText(text, uuid.UUID(v.ByteArray()).String()), true
+		return func(text []byte, v parquet.Value) ([]byte, error) {
+			return appendText(text, uuid.UUID(v.ByteArray()).String()), nil
 		}
 	case *format.DateType:
-		return func(text []byte, v parquet.Value) ([]byte, bool) {
-			return appendTime(text, time.Unix(int64(v.Int32())*secondsADay, 0), time.DateOnly), true
+		return func(text []byte, v parquet.Value) ([]byte, error) {
+			return appendTime(text, time.Unix(int64(v.Int32())*secondsADay, 0), time.DateOnly), nil
 		}
+	case *format.TimeType:
+		return func(text []byte, _ parquet.Value) ([]byte, error) { return text, errNoText }
 	case *format.TimestampType:
 		unit := logical.Unit.Value.Duration()
 		aSecond := int64(time.Second / unit)
-		return func(text []byte, v parquet.Value) ([]byte, bool) {
-			return appendTime(text, time.Unix(v.Int64()/aSecond, v.Int64()%aSecond*int64(unit)), timeLayout), true
+		return func(text []byte, v parquet.Value) ([]byte, error) {
+			return appendTime(text, time.Unix(v.Int64()/aSecond, v.Int64()%aSecond*int64(unit)), timeLayout), nil
 		}
 	}
 	return appendPhysical
 }
 
-func appendPhysical(text []byte, v parquet.Value) ([]byte, bool) {
+func appendPhysical(text []byte, v parquet.Value) ([]byte, error) {
 	switch v.Kind() {
 	case parquet.Boolean:
-		return strconv.AppendBool(text, v.Boolean()), true
+		return strconv.AppendBool(text, v.Boolean()), nil
 	case parquet.Int32:
-		return strconv.AppendInt(text, int64(v.Int32()), 10), true
+		return strconv.AppendInt(text, int64(v.Int32()), 10), nil
 	case parquet.Int64:
-		return strconv.AppendInt(text, v.Int64(), 10), true
+		return strconv.AppendInt(text, v.Int64(), 10), nil
 	case parquet.Int96:
-		return appendTime(text, time.Unix((int64(v.Int96()[2])-unixJulianDay)*secondsADay, v.Int96().Int64()), timeLayout), true
+		return appendTime(text, time.Unix((int64(v.Int96()[2])-unixJulianDay)*secondsADay, v.Int96().Int64()), timeLayout), nil
 	case parquet.Float:
-		return appendFloat(text, float64(v.Float()), 32), true
+		return appendFloat(text, float64(v.Float()), 32, 1<<24)
 	case parquet.Double:
-		return appendFloat(text, v.Double(), 64), true
+		return appendFloat(text, v.Double(), 64, 1<<53)
+	case parquet.FixedLenByteArray: // Half floats, intervals and Polars' Int128 are such bytes, and may happen to be UTF-8.
+		return text, errNoText
 	default:
 		text, err := jsontext.AppendQuote(text, v.ByteArray())
-		return text, err == nil
+		if err != nil {
+			return text, errNotUTF8
+		}
+		return text, nil
 	}
 }
 
-func appendUnsigned(text []byte, v parquet.Value) ([]byte, bool) {
+func appendUnsigned(text []byte, v parquet.Value) ([]byte, error) {
 	if v.Kind() == parquet.Int32 {
-		return strconv.AppendUint(text, uint64(v.Uint32()), 10), true
+		return strconv.AppendUint(text, uint64(v.Uint32()), 10), nil
 	}
-	return strconv.AppendUint(text, v.Uint64(), 10), true
+	return strconv.AppendUint(text, v.Uint64(), 10), nil
 }
 
 // appendFloat gives a whole number no point, since pandas makes floats of the integers in a column with a gap.
-func appendFloat(text []byte, number float64, bits int) []byte {
+// From exactBelow on, several integers become one float.
+func appendFloat(text []byte, number float64, bits int, exactBelow float64) ([]byte, error) {
 	if math.IsNaN(number) || math.IsInf(number, 0) {
-		return append(text, "null"...)
+		return append(text, "null"...), nil
+	} else if math.Abs(number) >= exactBelow {
+		return text, errRounded
 	}
-	return strconv.AppendFloat(text, number, 'f', -1, bits)
+	return strconv.AppendFloat(text, number, 'f', -1, bits), nil
 }
 
 func appendTime(text []byte, t time.Time, layout string) []byte {
