@@ -29,25 +29,36 @@ def is_a(frame: object, module: str, name: str) -> bool:
 def as_table(frame: Any) -> pa.Table:
     import pyarrow as pa
 
-    if is_a(frame, "pandas", "DataFrame"):
-        return from_pandas(frame)
+    columns = columns_of(frame)
+    return pa.Table.from_arrays([as_array(column) for _, column in columns], names=[str(name) for name, _ in columns])
+
+
+def columns_of(frame: Any) -> list[tuple[object, Any]]:
+    import pyarrow as pa
+
+    if is_a(frame, "pandas", "DataFrame"):  # An index with a name is a column, since it is often the ID.
+        indexes = [name for name in frame.index.names if name is not None and name not in frame.columns]
+        return [*((name, frame.index.get_level_values(name)) for name in indexes), *frame.items()]
+    if isinstance(frame, Mapping):
+        return list(frame.items())
     if is_a(frame, "polars", "DataFrame") or is_a(frame, "polars", "LazyFrame"):
         frame = frame.lazy().collect().to_arrow()  # Its stream has views of strings, which not every pyarrow writes.
-    if hasattr(frame, "__arrow_c_stream__") or isinstance(frame, Mapping):
-        return pa.table(frame)
+    if hasattr(frame, "__arrow_c_stream__"):
+        table = pa.table(frame)
+        return list(zip(table.column_names, table.columns, strict=True))
     raise TypeError(f"documents are a path, a dict of columns, or a pandas, Polars or Arrow table with an ID and a text, not {type(frame).__name__}")
 
 
-def from_pandas(frame: Any) -> pa.Table:
-    """An index with a name is a column, since it is often the ID."""
+def as_array(column: Any) -> Any:
+    """A column that Parquet cannot hold, such as one of mixed objects or of intervals, goes as text."""
     import pyarrow as pa
+    import pyarrow.parquet as pq
 
-    def as_array(column: Any) -> Any:
-        try:
-            return pa.array(column, from_pandas=True)
-        except (pa.ArrowException, OverflowError):  # A column of objects may mix their types.
-            return pa.array(column.astype("string"), from_pandas=True)
+    try:
+        array = column if isinstance(column, pa.Array | pa.ChunkedArray) else pa.array(column, from_pandas=True)
+        pq.write_table(pa.table({"sample": array[:1]}), pa.BufferOutputStream())
+        return array
+    except (pa.ArrowException, OverflowError):
+        import pandas as pd
 
-    columns = [(name, frame.index.get_level_values(name)) for name in frame.index.names if name is not None and name not in frame.columns]
-    columns += frame.items()
-    return pa.Table.from_arrays([as_array(column) for _, column in columns], names=[str(name) for name, _ in columns])
+        return pa.array(pd.Series(column, dtype=object).astype("string"), from_pandas=True)

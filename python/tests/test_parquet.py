@@ -115,6 +115,25 @@ def test_ids_come_back_whole(given, returned):
     assert rows["id"].combine_chunks() == (returned or given)
 
 
+def test_columns_that_parquet_cannot_hold_are_no_obstacle():
+    columns = {"id": [1, 2], "text": ["invoice", float("nan")], "meta": [{}, {}], "hash": [2**70, None]}
+    relation = duckdb.sql("SELECT *, INTERVAL 1 DAY AS age FROM (VALUES (1, 'invoice'), (2, NULL)) t(id, text)")
+    for frame in [columns, pd.DataFrame(columns).assign(size=pd.cut([1, 2], 2)), relation]:
+        assert quiet.run_locally(frame, text_column="text", no_families=True) == quiet.run_locally({"id": [1, 2], "text": ["invoice", None]})
+
+
+@pytest.mark.parametrize("writer", ["arrow lz4", "polars lz4"])
+def test_lz4_gives_back_ids_that_do_not_compress(writer, tmp_path):
+    ids = random.Random(2).sample(range(2**62), 3000)
+    WRITERS[writer](pa.table(documents("lz4", 3000) | {"id": ids}), tmp_path / "written")
+    assert quiet.run_locally(tmp_path / "written")["id"].to_pylist() == ids
+
+
+def test_an_index_that_pandas_stores_as_a_range_is_a_column(tmp_path):
+    pd.DataFrame({"doc_no": [7, 8], "text": ["a", "b"]}, pd.RangeIndex(5, 1, -3, name="id")).to_parquet(tmp_path / "written")
+    assert quiet.run_locally(tmp_path / "written")["id"].to_pylist() == [5, 2]
+
+
 def test_a_member_of_a_struct_or_a_map_can_be_named():
     tags = pa.array([[("a", "b"), ("thread", "T")]], pa.map_(pa.string(), pa.string()))
     rows = rows_of({"mail": [{"key": "k", "body": "words"}], "tags": tags}, id_column="mail.key", text_column="mail.body", family_column="tags.thread")
