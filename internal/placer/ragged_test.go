@@ -1,10 +1,12 @@
 package placer_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,19 +39,23 @@ func (c *raggedConn) Write(p []byte) (int, error) {
 }
 
 func TestRecordsCutAnywhereAreAnsweredAndRudeEndsLeaveNothingBehind(t *testing.T) {
-	const machines, lanes, visits = 8, 40, 5
+	const machines, lanes, visits, tries = 8, 40, 5, 20
 	c := edgetest.Start(t)
 	p := c.AddPlacer()
 	startFleet(c, machines)
 	job := c.Upload(2000, 100, nil)
 	c.Ledger.Open(job)
 	ping := wire.KindPing.Append(nil)
+	// On a busy host the door turns machines away, and they try again. It must have counted each handshake that failed.
+	var unshaken atomic.Int64
+	errHandshake := errors.New("the handshake failed")
 	visit := func(dice *rand.Rand) error {
 		raw := &raggedConn{TCPConn: must.Get(net.Dial("tcp", p.Address)).(*net.TCPConn), dice: dice}
 		defer func() { _ = raw.Close() }()
 		conn, err := c.Token().Cluster.CA.Client().Handshake(t.Context(), raw, pki.Placer, wire.MachineProtocol)
 		if err != nil {
-			return err
+			unshaken.Add(1)
+			return errors.Join(errHandshake, err)
 		}
 		pings := 1 + dice.IntN(50)
 		stream := append(hello(ident.Machine(1000+dice.IntN(1000))), slices.Repeat(ping, pings)...)
@@ -78,13 +84,18 @@ func TestRecordsCutAnywhereAreAnsweredAndRudeEndsLeaveNothingBehind(t *testing.T
 		visitors.Go(func() {
 			dice := rand.New(rand.NewPCG(seed, 0))
 			for range visits {
-				if err := visit(dice); err != nil {
+				err := visit(dice)
+				for try := 1; try < tries && errors.Is(err, errHandshake); try++ {
+					err = visit(dice)
+				}
+				if err != nil {
 					t.Errorf("seed %d: %v", seed, err)
 				}
 			}
 		})
 	}
 	visitors.Wait()
+	c.Await("the door accounts for the failed handshakes", func() bool { return p.Metric("turned_away_total") >= float64(unshaken.Load()) })
 	job.AwaitResults(builtIn)
 	c.Await("only the fleet is left", func() bool { return p.Metric("machines") == machines })
 }
