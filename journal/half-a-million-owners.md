@@ -17,6 +17,9 @@ The host was at a load of 200 to 800 throughout, so counts and sizes below are s
 In the first rehearsal no job opened for 100 s after the servers came back, and in the second for 21 s, of which 11 passed before any key.
 The second had the last two changes, but also its files in memory, since other programs had jammed the disk. So neither gain is known by itself.
 
+A piece that overtakes the whole one is as safe as any other. It starts at the last acknowledged version, a restore refuses a gap, and facts may come twice.
+Only a life's first piece carries what a restore inherited, and that one is awaited. `whole_register_test.go` restores with the whole piece missing, and with it late.
+
 Counting owners as they change would beat a slower pass, in the directory and in the policy. It was not built, since merges, suspensions and tags would each have to keep the counts right.
 The cost is that an owner who returns after two minutes may wait 5 s to be in lots again.
 

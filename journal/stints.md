@@ -187,3 +187,17 @@ Stints of 24 throughout had cost 4%, and left a wait of 25 minutes. In a much la
 
 **The door closed customers' connections.** In `overload-recovery` at load 1.8, no call came through for 20 s after the restart. It spared only other placers, and now closes only what says that it is a machine's.
 An enrollment looked like a customer's call, so machines now offer `capline-machine` beside HTTP. That the door caused the stall of 25 s is still a guess.
+
+**Recovery has not grown slower.** The aim of 30 s was met at load 1, and the 50 s above are at load 1.8, where the placers have little time to spare for handshakes.
+These are seconds until groups were accepted at 90% of their rate for good, at two placers, with the restart alone. Each is one run on a busy host, read in steps of 5 s.
+
+| | load 1 | load 1.8 |
+|---|---|---|
+| `73d01d6` | 30 | 40 or more, with 82% connected after 50 |
+| **now** | **15** | **45**, with 94% |
+| a first pause of up to 4 s for a machine that queued for a second in vain (`pause-by-queue.patch`) | 10 | over 50, with 57% |
+
+The longer pause cut the first refusals by a third or more, but the host's share varied as much, and no gain was shown where it is needed.
+
+**A slow or hung store** broke nothing. With every request 2 s late for 15 s, and then hung for 20 s, a job took 4.015 reads a group and no owner passed half the cap.
+Keys stopped within 3 s of the hang, since they wait for the marks.
