@@ -14,13 +14,13 @@ func (in *Input) withCopies(g Grouping) iter.Seq2[[]uint32, bool] {
 	if g.Copies < 2 {
 		return in.units(g)
 	}
-	var loose []uint32
+	loose := make([]uint32, 0, len(in.families.ends))
 	for rows, isFamily := range in.units(g) {
 		if !isFamily && in.text(rows[0]) != 0 { // A blank document has nothing to expose.
 			loose = append(loose, rows[0])
 		}
 	}
-	sortBy(loose, in.text)
+	loose = sortAlike(loose, in.text)
 	// Each run of copies is under its first row, and the others have nil.
 	copies := map[uint32][]uint32{}
 	for alike := range runs(loose, in.text) {
@@ -49,23 +49,18 @@ func (in *Input) withCopies(g Grouping) iter.Seq2[[]uint32, bool] {
 
 // Repeats counts the texts that are in more than one group, and the groups of the one that is in most.
 func (in *Input) Repeats() (texts, mostGroups int) {
-	all := make([]uint64, 0, in.Documents)
+	// all has a row for each text of each group.
+	all := make([]uint32, 0, in.Documents)
+	var room []keyedRow
 	for group := range in.Groups {
 		start := len(all)
-		for _, row := range in.layout.rowsOf(group) {
-			if text := in.text(row); text != 0 {
-				all = append(all, text)
-			}
-		}
-		slices.Sort(all[start:])
-		all = all[:start+len(slices.Compact(all[start:]))]
+		all = append(all, in.layout.rowsOf(group)...)
+		room = sortBucket(all[start:], in.text, room)
+		all = all[:start+len(slices.CompactFunc(all[start:], func(a, b uint32) bool { return in.text(a) == in.text(b) }))]
 	}
-	slices.Sort(all)
-	for i, groups := 1, 1; i < len(all); i++ {
-		if groups++; all[i] != all[i-1] {
-			groups = 1
-		} else if mostGroups = max(mostGroups, groups); groups == 2 {
-			texts++
+	for alike := range runs(sortAlike(all, in.text), in.text) {
+		if len(alike) > 1 && in.text(alike[0]) != 0 {
+			texts, mostGroups = texts+1, max(mostGroups, len(alike))
 		}
 	}
 	return texts, mostGroups

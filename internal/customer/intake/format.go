@@ -57,7 +57,7 @@ func (t *table) format() []string {
 	}
 	if t.isNumbered {
 		parts = append(parts, "no header")
-	} else if later := len(t.later.starts); later > 0 {
+	} else if later := len(t.later.all()); later > 0 {
 		parts = append(parts, words.Count(later+1, "header"))
 	}
 	return parts

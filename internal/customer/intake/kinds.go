@@ -19,6 +19,9 @@ type kindKey struct {
 type kinds struct {
 	all   []*kind
 	byKey map[kindKey]*kind
+	// last is the kind of the last row, and nearly always of the next.
+	last    *kind
+	lastKey kindKey
 }
 
 func kindOf(r record) kindKey {
@@ -28,12 +31,14 @@ func kindOf(r record) kindKey {
 	return kindKey{id: r.columns[idRole], content: r.columns[textRole] + r.columns[pathRole]}
 }
 
-func (k *kinds) add(row uint32, r record, size int, isEmpty bool) {
+func (k *kinds) add(row uint32, r *record, size int, isEmpty bool) {
 	if r.isListed || size >= hugeBytes {
 		return
 	}
-	key := kindOf(r)
-	own := k.byKey[key]
+	key, own := kindOf(*r), k.last
+	if key != k.lastKey {
+		own = k.byKey[key]
+	}
 	if own == nil {
 		if len(k.all) == maxKinds {
 			return
@@ -43,6 +48,7 @@ func (k *kinds) add(row uint32, r record, size int, isEmpty bool) {
 		own = new(kind)
 		k.all, k.byKey[key] = append(k.all, own), own
 	}
+	k.last, k.lastKey = own, key
 	if isEmpty && len(own.empty) < sampledRows {
 		own.empty = append(own.empty, row)
 	} else if !isEmpty && len(own.first) < sampledRows {

@@ -48,10 +48,7 @@ func (s *scanner) id(row uint32) uint64     { return s.names.at(row).id }
 func (s *scanner) family(row uint32) uint64 { return s.names.at(row).family }
 
 func (s *scanner) rowsBy(key func(uint32) uint64) []uint32 {
-	rows := make([]uint32, s.in.Documents)
-	for i := range rows {
-		rows[i] = uint32(i)
-	}
+	rows := inOrder(make([]uint32, s.in.Documents))
 	sortBy(rows, key)
 	return rows
 }
@@ -62,16 +59,6 @@ func (s *scanner) rowOf(byID []uint32, id uint64) (row uint32, found bool) {
 		return 0, false
 	}
 	return byID[i], true
-}
-
-// sortBy orders rows by key, and rows with the same key as in the file.
-func sortBy(rows []uint32, key func(uint32) uint64) {
-	slices.SortFunc(rows, func(a, b uint32) int {
-		if order := cmp.Compare(key(a), key(b)); order != 0 {
-			return order
-		}
-		return cmp.Compare(a, b)
-	})
 }
 
 // runs yields each stretch of rows with the same key.
@@ -88,8 +75,9 @@ func runs(rows []uint32, key func(uint32) uint64) iter.Seq[[]uint32] {
 	}
 }
 
-func (s *scanner) findDuplicates(byID []uint32) {
-	for alike := range runs(byID, s.id) {
+// findDuplicates takes room for every row.
+func (s *scanner) findDuplicates(room []uint32) {
+	for alike := range runs(sortAlike(inOrder(room), s.id), s.id) {
 		if len(alike) == 1 {
 			continue
 		}
@@ -137,13 +125,20 @@ func (s *scanner) followParents(byID []uint32) {
 // gather lists the families in the order of their first documents. A document with none is a family of one.
 // It takes over rows, and uses the family hashes as working space.
 func (s *scanner) gather(rows []uint32) {
-	sortBy(rows, s.family)
-	for family := range runs(rows, s.family) {
+	isPlaced, families := make([]bool, len(rows)), len(rows)
+	for family := range runs(sortAlike(inOrder(rows), s.family), s.family) {
 		for _, row := range family {
-			s.names.at(row).family = uint64(family[0])
+			s.names.at(row).family, isPlaced[row] = uint64(family[0]), true
+		}
+		families -= len(family) - 1
+	}
+	for _, row := range inOrder(rows) {
+		if !isPlaced[row] {
+			s.names.at(row).family = uint64(row)
 		}
 	}
 	sortBy(rows, s.family)
+	s.in.families.ends = make([]uint32, 0, families)
 	s.in.families.rows = rows
 	end := 0
 	for family := range runs(rows, s.family) {

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"unicode"
 )
 
@@ -14,27 +15,32 @@ import (
 const maxNameBytes = 100
 
 // sections are the exports that were joined end to end in one load file, each under its own header. The first pass
-// finds them in order. It is safe for concurrent use.
-type sections struct {
-	mu      sync.RWMutex
-	starts  []int64
-	headers []*header
+// finds them in order, while others may look them up. They take no lock, since all cores do so for every row.
+type sections struct{ found atomic.Pointer[[]section] }
+
+type section struct {
+	start  int64
+	header *header
+}
+
+func (s *sections) all() []section {
+	if found := s.found.Load(); found != nil {
+		return *found
+	}
+	return nil
 }
 
 func (s *sections) add(start int64, h *header) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.starts) == 0 || start > s.starts[len(s.starts)-1] {
-		s.starts, s.headers = append(s.starts, start), append(s.headers, h)
+	if all := s.all(); len(all) == 0 || start > all[len(all)-1].start {
+		s.found.Store(new(append(all, section{start, h})))
 	}
 }
 
 // at returns the header of the row at an offset.
 func (s *sections) at(offset int64, first *header) *header {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if after, _ := slices.BinarySearch(s.starts, offset); after > 0 {
-		return s.headers[after-1]
+	all := s.all()
+	if after := sort.Search(len(all), func(i int) bool { return all[i].start >= offset }); after > 0 {
+		return all[after-1].header
 	}
 	return first
 }
@@ -56,15 +62,8 @@ const (
 // next returns the header that a row is, or nil if it is a document. A header that cannot be read is an error.
 // One that would also do as a document is in doubt.
 func (h *header) next(fields [][]byte, around neighbours, options Options) (_ *header, inDoubt bool, _ error) {
-	repeated, namesAnID := 0, false
-	for _, field := range fields {
-		if field = bytes.TrimSpace(field); len(field) <= maxNameBytes {
-			if namesAnID = namesAnID || isIDName(field, options); h.isName[string(field)] {
-				repeated++
-			}
-		}
-	}
-	if !namesAnID && repeated < 2 {
+	repeated, mayBeHeader := h.namesIn(fields, options)
+	if !mayBeHeader {
 		return nil, false, nil
 	}
 	names, id := trimmed(fields), h.columns[idRole][0]
@@ -94,6 +93,19 @@ func (h *header) next(fields [][]byte, around neighbours, options Options) (_ *h
 	default:
 		return nil, false, fmt.Errorf("the row is the header of another export, which starts here: %w. Rename its columns, pass each export by itself%s", err, orIrregular)
 	}
+}
+
+// namesIn counts the names that a row repeats. One that cannot be a header is a document, whatever its neighbours.
+func (h *header) namesIn(fields [][]byte, options Options) (repeated int, mayBeHeader bool) {
+	namesAnID := false
+	for _, field := range fields {
+		if field = bytes.TrimSpace(field); len(field) <= maxNameBytes {
+			if namesAnID = namesAnID || isIDName(field, options); h.isName[string(field)] {
+				repeated++
+			}
+		}
+	}
+	return repeated, namesAnID || repeated >= 2
 }
 
 func (h *header) isKnownName(cell []byte, options Options) bool {
