@@ -130,6 +130,15 @@ func TestRowsAreSortedByKeyAndThenAsInTheFile(t *testing.T) {
 			if sortBy(rows, func(row uint32) uint64 { return keys[row] }); !slices.Equal(rows, want) {
 				t.Errorf("%d rows with keys of %d bits are out of order", count, keyBits)
 			}
+			uses := map[uint64]int{}
+			for _, key := range keys {
+				uses[key]++
+			}
+			isAlone := func(row uint32) bool { return uses[keys[row]] == 1 }
+			alike := sortAlike(inOrder(rows), func(row uint32) uint64 { return keys[row] })
+			if !slices.Equal(slices.DeleteFunc(alike, isAlone), slices.DeleteFunc(want, isAlone)) {
+				t.Errorf("of %d rows with keys of %d bits, those that are alike were not found", count, keyBits)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -14,6 +15,21 @@ const (
 	// fewRows are sorted sooner than they are shared out.
 	fewRows = 1 << 15
 )
+
+// shares are some rows in a part for each core.
+type shares [][]uint32
+
+func sharesOf(rows []uint32) shares {
+	return slices.Collect(slices.Chunk(rows, max(fewRows, 1+len(rows)/runtime.GOMAXPROCS(0))))
+}
+
+func (s shares) each(do func(i int)) {
+	var all sync.WaitGroup
+	for i := range s {
+		all.Go(func() { do(i) })
+	}
+	all.Wait()
+}
 
 // sortBy orders rows by key, and rows with the same key as in the file. It calls key from all cores.
 //
@@ -24,16 +40,9 @@ func sortBy(rows []uint32, key func(uint32) uint64) {
 		sortBucket(rows, key, nil)
 		return
 	}
-	shares := slices.Collect(slices.Chunk(rows, max(fewRows, 1+len(rows)/runtime.GOMAXPROCS(0))))
-	eachShare := func(do func(i int)) {
-		var all sync.WaitGroup
-		for i := range shares {
-			all.Go(func() { do(i) })
-		}
-		all.Wait()
-	}
+	shares := sharesOf(rows)
 	widths := make([]int, len(shares))
-	eachShare(func(i int) {
+	shares.each(func(i int) {
 		var used uint64
 		for _, row := range shares[i] {
 			used |= key(row)
@@ -44,7 +53,7 @@ func sortBy(rows []uint32, key func(uint32) uint64) {
 
 	// places first counts each share's rows in each bucket, and then says where the next of them goes.
 	places := make([][1 << bucketBits]uint32, len(shares))
-	eachShare(func(i int) {
+	shares.each(func(i int) {
 		for _, row := range shares[i] {
 			places[i][key(row)>>shift]++
 		}
@@ -58,14 +67,14 @@ func sortBy(rows []uint32, key func(uint32) uint64) {
 		starts[bucket+1] = at
 	}
 	dealt := make([]uint32, len(rows))
-	eachShare(func(i int) {
+	shares.each(func(i int) {
 		for _, row := range shares[i] {
 			place := &places[i][key(row)>>shift]
 			dealt[*place] = row
 			*place++
 		}
 	})
-	eachShare(func(i int) {
+	shares.each(func(i int) {
 		var room []keyedRow
 		for bucket := i; bucket < 1<<bucketBits; bucket += len(shares) {
 			room = sortBucket(dealt[starts[bucket]:starts[bucket+1]], key, room)
@@ -77,21 +86,28 @@ func sortBy(rows []uint32, key func(uint32) uint64) {
 // sortAlike is sortBy for a caller who seeks rows with the same key, which must be a hash. It first drops
 // nine in ten of the rows that have no like, by their keys' last bits, and returns the others in the same memory.
 func sortAlike(rows []uint32, key func(uint32) uint64) []uint32 {
-	marks := make([]struct{ once, twice uint64 }, 1<<bits.Len(uint(len(rows)/8)))
-	last := uint64(len(marks) - 1)
-	for _, row := range rows {
-		k := key(row)
-		mark, bit := &marks[k/64&last], uint64(1)<<(k%64)
-		mark.once, mark.twice = mark.once|bit, mark.twice|mark.once&bit
+	marks := make([]struct{ once, twice atomic.Uint64 }, 1<<bits.Len(uint(len(rows)/8)))
+	last, shares := uint64(len(marks)-1), sharesOf(rows)
+	shares.each(func(i int) {
+		for _, row := range shares[i] {
+			k := key(row)
+			if mark, bit := &marks[k/64&last], uint64(1)<<(k%64); mark.twice.Load()&bit == 0 && mark.once.Or(bit)&bit != 0 {
+				mark.twice.Or(bit)
+			}
+		}
+	})
+	shares.each(func(i int) {
+		shares[i] = slices.DeleteFunc(shares[i], func(row uint32) bool {
+			k := key(row)
+			return marks[k/64&last].twice.Load()&(1<<(k%64)) == 0
+		})
+	})
+	rows = rows[:0]
+	for _, share := range shares {
+		rows = append(rows, share...)
 	}
-	kept := 0
-	for _, row := range rows { // With no branch, the processor waits for many marks at once.
-		k := key(row)
-		rows[kept] = row
-		kept += int(marks[k/64&last].twice >> (k % 64) & 1)
-	}
-	sortBy(rows[:kept], key)
-	return rows[:kept]
+	sortBy(rows, key)
+	return rows
 }
 
 // inOrder fills rows with 0, 1, 2 and so on.
