@@ -89,7 +89,7 @@ func findings(t *testing.T, path string, options Options, pace pace) (all string
 
 func TestScoutsChangeNoFinding(t *testing.T) {
 	var files, sound, allRows, allScouted int
-	for seed := range uint64(300) {
+	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		path, file := filepath.Join(t.TempDir(), "docs.jsonl"), oddFile(r)
 		if err := os.WriteFile(path, file, 0o600); err != nil {

@@ -65,7 +65,7 @@ func (c *Credential) Client() Client {
 // Behind a proxy there are none, since names are the proxy's to look up.
 func (c Client) Siblings(ctx context.Context, addr string, reached net.Addr) (others []string) {
 	name, port, err := net.SplitHostPort(addr)
-	if via, _ := c.proxy(); err != nil || via != nil || c.names == nil {
+	if via, _ := c.proxy(); err != nil || leadsTo(via, addr) || c.names == nil {
 		return nil
 	}
 	hosts, _ := c.names.LookupHost(ctx, name) // a failure leaves none

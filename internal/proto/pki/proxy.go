@@ -12,9 +12,11 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpproxy"
 	"golang.org/x/net/proxy"
 )
 
@@ -62,12 +64,32 @@ func (c Client) DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if via == nil || onLoopback(addr) && !onLoopback(via.Host) { // A proxy on another host cannot reach this one's loopback.
+	if !leadsTo(via, addr) {
 		return proxy.Direct.DialContext(ctx, "tcp", addr)
 	}
-	route := proxy.NewPerHost(tunnel{via}, proxy.Direct)
-	route.AddFromString(environment("NO_PROXY"))
-	return route.DialContext(ctx, "tcp", addr)
+	return tunnel{via}.DialContext(ctx, "tcp", addr)
+}
+
+// leadsTo reports whether a proxy, which may be nil, is the way to an address. It reads NO_PROXY as Go's HTTP client does.
+func leadsTo(via *url.URL, addr string) bool {
+	if via == nil {
+		return false
+	}
+	exempt := environment("NO_PROXY")
+	if onLoopback(addr) { // The library exempts all of loopback, which a proxy on this host can reach.
+		return onLoopback(via.Host) && !slices.ContainsFunc(strings.Split(exempt, ","), func(entry string) bool { return covers(entry, addr) })
+	}
+	config := httpproxy.Config{HTTPSProxy: "http://proxy", NoProxy: exempt} // It is only asked whether to use one.
+	found, err := config.ProxyFunc()(&url.URL{Scheme: "https", Host: addr})
+	return found != nil || err != nil
+}
+
+// covers reports whether an entry of NO_PROXY takes in an address on loopback.
+func covers(entry, addr string) bool {
+	entry = strings.ToLower(strings.TrimSpace(entry))
+	host, _, _ := net.SplitHostPort(addr) // It is on loopback, so it has one.
+	_, network, err := net.ParseCIDR(entry)
+	return entry == "*" || entry == host || entry == addr || err == nil && network.Contains(net.ParseIP(host))
 }
 
 func onLoopback(addr string) bool {
@@ -77,10 +99,6 @@ func onLoopback(addr string) bool {
 
 // A tunnel dials through a proxy.
 type tunnel struct{ via *url.URL }
-
-func (t tunnel) Dial(network, addr string) (net.Conn, error) {
-	return t.DialContext(context.Background(), network, addr)
-}
 
 func (t tunnel) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
 	open := t.openSOCKS

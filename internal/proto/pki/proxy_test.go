@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,10 @@ func TestAProxyIsUsedOrElseNamedInAnError(t *testing.T) {
 		{settings: []string{"ALL_PROXY=http://ann:secret@" + via}, tunnels: 1},
 		{settings: []string{"ALL_PROXY=ann:secret@" + via}, tunnels: 1},
 		{settings: []string{"HTTPS_PROXY=" + via, "NO_PROXY=127.0.0.1"}},
+		{settings: []string{"HTTPS_PROXY=" + via, "NO_PROXY=*"}},
+		{settings: []string{"HTTPS_PROXY=" + via, "no_proxy=corp.example, " + placer}},
+		{settings: []string{"HTTPS_PROXY=" + via, "NO_PROXY=127.0.0.0/8"}},
+		{settings: []string{"HTTPS_PROXY=ann:secret@" + via, "NO_PROXY=corp.example,127.0.0.1:1"}, tunnels: 1},
 		{settings: []string{"HTTPS_PROXY=http://ann:wrong@" + via}, failure: "proxy at " + via + ": it answered 407"},
 		{settings: []string{"ALL_PROXY=ftp://ann:secret@" + via}, failure: "ALL_PROXY names no proxy"},
 	} {
@@ -80,6 +85,17 @@ func TestAProxyIsUsedOrElseNamedInAnError(t *testing.T) {
 			_ = conn.Close()
 		} else if !strings.Contains(err.Error(), c.failure) || strings.Contains(err.Error(), "ann:") {
 			t.Errorf("%v gave %v", c.settings, err)
+		}
+	}
+}
+
+func TestNoProxyHasItsUsualForms(t *testing.T) {
+	for exempt, isDirect := range map[string]bool{
+		"*": true, "corp.example": true, ".corp.example": true, "*.corp.example": true, "a, Placer.Corp.Example:7400": true,
+		"": false, "orp.example": false, "corp.example:443": false, "192.0.2.0/24": false,
+	} {
+		if setOnly(t, "NO_PROXY="+exempt); leadsTo(&url.URL{Host: "proxy.example:80"}, "placer.corp.example:7400") == isDirect {
+			t.Errorf("NO_PROXY=%s is misread", exempt)
 		}
 	}
 }

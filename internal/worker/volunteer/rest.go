@@ -17,7 +17,7 @@ const restCheckEvery = 10 * time.Second
 // whyRest is empty when the worker may work.
 func (s Settings) whyRest(now time.Time, onBattery func() bool) string {
 	switch {
-	case !s.Hours.include(now):
+	case !s.Hours.include(now.In(zone())):
 		return "its hours are " + string(s.Hours)
 	case !s.OnBattery && onBattery():
 		return "the machine is on battery"

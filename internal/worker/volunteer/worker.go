@@ -143,6 +143,18 @@ func (w *Worker) Run(ctx context.Context) error {
 		time.AfterFunc(stopGrace, abandon)
 	})()
 
+	if !w.giving.NormalPriority {
+		restore, err := lowerSession()
+		if err != nil {
+			w.log.Warn("cannot lower the priority of the worker's session", "error", err)
+		}
+		defer func() {
+			if err := restore(); err != nil {
+				w.log.Warn("cannot restore the priority of the worker's session", "error", err)
+			}
+		}()
+	}
+
 	var helpers sync.WaitGroup
 	if w.control != nil {
 		helpers.Go(func() { w.control.serve(running, w.obey) })

@@ -1,0 +1,65 @@
+package volunteer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// autogroup has the weight of this process's session. Linux may share a core between sessions first, and count a
+// thread's niceness only within its own: see sched(7).
+const autogroup = "/proc/self/autogroup"
+
+// sessionNiceness has half the weight of niceness. A session's weight is spread over the cores that it uses, so
+// a worker on half of them gets a tenth of each beside a program that wants them all.
+const sessionNiceness = niceness + 3
+
+// lowerSession lowers the weight of a session that is the worker's, and returns what restores it.
+// In any other session that would slow the very programs that the worker is to give way to.
+func lowerSession() (restore func() error, _ error) {
+	restore = func() error { return nil }
+	text, err := os.ReadFile(autogroup)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 { // The kernel has no such groups, or the process is in none.
+		return restore, nil
+	} else if err != nil {
+		return restore, err
+	}
+	var group, before int
+	if _, err := fmt.Sscanf(string(text), "/autogroup-%d nice %d", &group, &before); err != nil || before >= sessionNiceness {
+		return restore, err
+	}
+	if owns, err := ownsSession(); !owns {
+		return restore, err
+	}
+	if err := setSessionNiceness(sessionNiceness); err != nil {
+		return restore, err
+	}
+	return func() error { return setSessionNiceness(before) }, nil
+}
+
+// ownsSession reports whether the worker leads its session, or is the command that a terminal's shell is waiting for.
+func ownsSession() (bool, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return false, err
+	}
+	stat, err := self.Stat()
+	return err == nil && (stat.Session == stat.PID || stat.TPGID == stat.PID), err
+}
+
+// setSessionNiceness tries for a few seconds, since the kernel takes one such change in a tenth of a second from all users together.
+func setSessionNiceness(to int) (err error) {
+	for range 30 {
+		if err = os.WriteFile(autogroup, []byte(strconv.Itoa(to)), 0); !errors.Is(err, syscall.EAGAIN) {
+			break
+		}
+		time.Sleep(time.Second / 10)
+	}
+	return err
+}
