@@ -118,6 +118,25 @@ func TestScoutsChangeNoFinding(t *testing.T) {
 	}
 }
 
+func TestScoutsWeighQuotesByWhatTheFileHasShownSinceTheySetOut(t *testing.T) {
+	file := []byte("id,text\n")
+	for row := range 2 * sampledRows {
+		text := "Dear all\nsome prose\nthe end"
+		if row > sampledRows+1 {
+			text += strings.Repeat(fmt.Sprintf("\nDOC%04d,a", row+1), 5)
+		}
+		file = fmt.Appendf(file, "DOC%04d,\"%s\"\n", row, text)
+	}
+	path := filepath.Join(t.TempDir(), "docs.csv")
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	want, _, _ := findings(t, path, Options{}, pace{})
+	if got, _, scouted := findings(t, path, Options{}, pace{scouts: 4, rows: len(file), reach: 1}); got != want || scouted == 0 {
+		t.Errorf("with %d rows from scouts:\n%.500s\nand alone:\n%.500s", scouted, got, want)
+	}
+}
+
 func TestRowsAreSortedByKeyAndThenAsInTheFile(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
 	for _, count := range []int{0, 100, fewRows + 1, 5 * fewRows} {
