@@ -94,7 +94,7 @@ Ten ordinary runs at `1ee4476b` flagged the spare twice, a segment and an annex.
 | in the product | cause | fix |
 |---|---|---|
 | `backup --salvage` was still running after 200 s, with the cluster down. | It synced each copy of a segment in turn: 730 of them, at 0.26 s each on a busy disk. | It and `restore` do 64 at once. |
-| A job could never be audited, and its submit failed for good. | The store lost its header as it was admitted. A repeat of the call saw no job yet, was refused, and discarded the spare manifest with its copies. | No refusal discards one: it goes with the upload. Such a repeat waits for the job, and a client whose header is refused asks once more. |
+| A job could never be audited, and its submit failed for good. | The store lost its header as it was admitted. A repeat of the call saw no job yet, was refused, and discarded the spare manifest with its copies. | No refusal discards one: it goes with the upload. A rerun's is written only after its checks, since that of a refused one outlived its documents. Such a repeat waits for the job, and a client whose header is refused asks once more. |
 | A restore could end a deletion's wait for packs early. Found by reading. | The register did not keep that the job was being uploaded. | It does. Waiting after every restored deletion would hold up repeats of old ones. |
 | An upload that a restore interrupted was never swept. | Its notes lay under the ended incarnation. | Its heir sweeps them after the week. It keeps the list, and spares a job with an archive or a claim to open. At first only an archive counted, so a forgotten job lost the manifest that its audit would need after a better restore. The price is that the header of a submit that was refused before the restore may stay. |
 

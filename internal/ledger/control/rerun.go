@@ -17,7 +17,7 @@ import (
 const finishLocally = "`capline finish` runs them on your own machine"
 
 // bindRerun binds a job that shares its input, and so its budget, with the runs before it.
-func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manifest *pack.Manifest, order job.Order) error {
+func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manifest *pack.Manifest, stored []byte, order job.Order) error {
 	input, err := c.inputOf(ctx, request, manifest)
 	if err != nil {
 		return err
@@ -34,6 +34,9 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manif
 		if order.Rerun, err = c.following(ctx, latest, manifest); err != nil {
 			return err
 		}
+	}
+	if err := c.Archives.SaveSpareManifest(ctx, order.ID, order.Manifest, stored); err != nil {
+		return err
 	}
 	order.InputBytes = input.InputBytes
 	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, request.Params, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))

@@ -128,7 +128,12 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 	// Each of these waits for the store, and none needs another.
 	err = sideBySide(
 		func() error { return c.sweeper.ClaimToOpen(ctx, id) },
-		func() error { return c.Archives.SaveSpareManifest(ctx, id, request.Manifest, manifest.stored) },
+		func() error {
+			if manifest.Rerun != nil { // Its spare waits for its checks, since deleting the documents finds no rerun that was refused.
+				return nil
+			}
+			return c.Archives.SaveSpareManifest(ctx, id, request.Manifest, manifest.stored)
+		},
 		func() error { return c.checkListed(ctx, manifest.Manifest) },
 		func() (err error) {
 			order.HeaderBytes, err = c.headerBytes(ctx, id, order.Terms.Function.Data, coming)
@@ -140,7 +145,7 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 		return err
 	}
 	if manifest.Rerun != nil {
-		return c.bindRerun(ctx, request, manifest.Manifest, order)
+		return c.bindRerun(ctx, request, manifest.Manifest, manifest.stored, order)
 	}
 	return c.bindUpload(ctx, request, order)
 }
