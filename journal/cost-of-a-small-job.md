@@ -58,14 +58,14 @@ Three more were found by reading, since no drill of 20,000 owners shows them:
 | the tally of its results | 4 MB | a sparse table |
 | the plan of a module | two passes over the machines, under the directory's lock | shared by like plans, for 5 µs a machine |
 
-## Fewer combines and entries in a large fleet
-- **Where three owners in four will never read the job, a combine is as large as the limit,** and not half of the usual room. A job of `among-many-owners` has 100 combines in place of 250, and 1,200 grants in place of 1,500.
-  Each group's chance of going to a given owner is bounded as before. More of the readers end at the limit, so a merge of three of them is likelier to pass the cap, which the margin never ruled out. The table below has the price.
+## Combines and entries in a large fleet
+- **Combines as large as the limit were built, and taken back.** They were for jobs that three owners in four will never read, in place of half of the usual room. A job of `among-many-owners` had 100 combines in place of 250, and 1,200 grants in place of 1,500.
+  No written promise changed. But more of the readers ended at the limit, so a merge of three passed the cap up to 125 times as often, as the table below shows. That is not for sale for speed.
 - **A job with fewer cards than owners has rounds of 42 ms, not 5.** No machine need come back for more, so it waits for about a dozen rounds in all. A job that cannot start no longer shortens them either.
 
-With 200 jobs among 20,000 owners, the first with rounds of 21 ms and the changes to lots took a job from 177 ms to 142, and a ledger's entries from 2,179 to 1,461.
+With 200 jobs among 20,000 owners, the first with rounds of 21 ms and the changes to lots took a job from 177 ms to 142, and a ledger's entries from 2,179 to 1,461. The figures for `among-many-owners` below also had the large combines.
 
-These are from one seed of the policy's test fleet, with 20,000 owners. The chance is that owners who are drawn at random and merged pass one job's cap. For two it is zero either way.
+These go from today's combines to the large ones, on one seed of the policy's test fleet, with 20,000 owners. The chance is that owners who are drawn at random and merged pass one job's cap. For two it is zero either way.
 
 | groups, cap, cores | grants | three owners, in a million | ten owners, in a million |
 |---|---|---|---|

@@ -36,11 +36,7 @@ func (c *combiner) collect(group uint32) {
 // chooseFanIn goes by the owners who have any room, and the usual room of one.
 func (c *combiner) chooseFanIn(owners, usualRoom int64) {
 	terms := c.job.terms
-	afforded := usualRoom / combinesAfforded
-	if owners >= unableOneIn*int64(terms.ReadsPerGroup())*int64(terms.Groups) && c.job.order.Rerun == nil { // Most owners never read any of it.
-		afforded = int64(c.job.JobView.Limit())
-	}
-	fanIn := min(afforded, owners/int64(readersOneIn*terms.Quorum()))
+	fanIn := min(usualRoom/combinesAfforded, owners/int64(readersOneIn*terms.Quorum()))
 	// Smaller ones would outgrow the memory that the job has reserved.
 	if counts, most := c.job.Counts(), terms.MaxCombines(); counts.Combines < most {
 		fanIn = max(fanIn, int64((terms.Groups-counts.Skipped-counts.Covered)/(most-counts.Combines)))

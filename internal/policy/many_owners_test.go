@@ -82,7 +82,7 @@ func TestASmallJobIsWeighedWithoutAPassOverTheOwners(t *testing.T) {
 	}
 }
 
-func TestAJobThatMostOwnersNeverReadHasCombinesAsLargeAsItsLimitAndSlowRounds(t *testing.T) {
+func TestAJobThatMostOwnersNeverReadTakesFewToItsLimitAndHasSlowRounds(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.takes(time.Millisecond, time.Millisecond)
@@ -93,8 +93,14 @@ func TestAJobThatMostOwnersNeverReadHasCombinesAsLargeAsItsLimitAndSlowRounds(t 
 		t.Errorf("its turnaround is %v", got)
 	}
 	f.finish(j, time.Minute)
-	if j.Counts().Combines != 100 || f.largestExposure(j) != 5 {
-		t.Errorf("it had %d combines, and an owner read %d groups", j.Counts().Combines, f.largestExposure(j))
+	full := 0
+	for read := range j.Exposures() {
+		if read.Groups == j.Limit() {
+			full++
+		}
+	}
+	if full > 50 { // Combines as large as the limit would take 200 there, and merges would overrun far more often.
+		t.Errorf("%d owners read as much as the limit", full)
 	}
 }
 
