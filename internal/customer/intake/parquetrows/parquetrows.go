@@ -2,6 +2,7 @@
 package parquetrows
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,26 +85,18 @@ func (f *File) WriteLines(ctx context.Context, w io.Writer, needed []string) (wr
 	}
 	out.ending = append(out.ending, '}', '\n')
 	for _, group := range f.file.RowGroups() {
-		if err := out.writeGroup(ctx, group); err != nil {
-			return out.written, err
+		if err = out.writeGroup(ctx, group); err != nil {
+			break
 		}
 	}
-	if out.rows != f.file.NumRows() {
+	if err = cmp.Or(out.flush(), err); err == nil && out.rows != f.file.NumRows() {
 		err = damaged(fmt.Sprintf("it has %d rows, and its footer says %d", out.rows, f.file.NumRows()))
 	}
 	return out.written, err
 }
 
-type lineWriter struct {
-	to            io.Writer
-	root          *node
-	index         rangeIndex
-	ending        []byte
-	line          line
-	rows, written int64
-}
-
-func (w *lineWriter) writeGroup(ctx context.Context, group parquet.RowGroup) error {
+func (w *lineWriter) writeGroup(ctx context.Context, group parquet.RowGroup) (err error) {
+	defer recoverDamage(&err)
 	if group.NumRows() == 0 {
 		return nil
 	}
@@ -115,7 +108,7 @@ func (w *lineWriter) writeGroup(ctx context.Context, group parquet.RowGroup) err
 			return damaged(end)
 		}
 		for _, row := range batch[:n] {
-			if err := w.writeRow(row); err != nil {
+			if err := w.add(row); err != nil {
 				return err
 			}
 		}
@@ -124,20 +117,4 @@ func (w *lineWriter) writeGroup(ctx context.Context, group parquet.RowGroup) err
 		}
 	}
 	return ctx.Err()
-}
-
-func (w *lineWriter) writeRow(row parquet.Row) error {
-	l := &w.line
-	l.text, l.leaves = l.text[:0], l.leaves[:0]
-	for _, values := range row.Range {
-		l.leaves = append(l.leaves, values)
-	}
-	w.rows++
-	if l.addValue(w.root); l.problem != nil {
-		return fmt.Errorf("in row %d, %w", w.rows, l.problem)
-	}
-	l.text = append(w.index.appendTo(l.text[:len(l.text)-1], w.rows-1), w.ending...)
-	n, err := w.to.Write(l.text)
-	w.written += int64(n)
-	return err
 }
