@@ -62,10 +62,25 @@ Change 3 was found by counting why each request was sent. Two in three were one 
 | `capacity`, busy, in turn | 24.1 at `73d01d6` | 25.0, of which 1.4 was huge pages for ledgers, which were then taken out |
 | a quarter of `real-fleet`, busy, side by side | 127 at `73d01d6`, in 369 s | 90, in 282 s. Seven jobs passed their limit of 4.02 reads |
 
-Changes to the policy and to small jobs landed between these runs, so not all of a difference is from this entry. `capacity` still makes a fifth more requests than at `73d01d6`, and why was not traced.
+Changes to the policy and to small jobs landed between these runs, so not all of a difference is from this entry.
 
 **What they cost.** Small jobs of short tasks were ready after 0.66 s at the median before, and 0.68 after. A placer in `capacity` peaked at 188 MiB, against 156 at `73d01d6`, and with a remote store it may keep 96 MiB of spent records.
 A ledger whose load leaps has one processor for 150 ms.
+
+## `capacity` still costs more, because of its lists
+
+On the quiet host, in turn, `73d01d6` took 151, 126 and 118 s of the servers, and `21d6f5e4` took 146, 136 and 136, and about 2.5 s longer. The placers were equal.
+The drill of `73d01d6` sent one digest for a job. Today's sends true [lists](known-documents.md), about 400 MB, on the clock. So its two large jobs open after 4 to 6 s on the busy host, and not after 0.1.
+Until then few cards are on offer and deals are small. Small jobs then end early, and their archives are written on the clock too.
+
+| busy, in turn, one run each | s | ledgers' µs | placers' | requests, thousands |
+|---|---|---|---|---|
+| `73d01d6` | 14.3 | 18.9 | 11.2 | 510 |
+| today, with each list cut to 100 bytes | 15.0 | 17.5 | 8.9 | 559 |
+| today, with true lists and 14 parts at once in place of 4 | 16.5 | 19.8 | 10.4 | 672 |
+
+So the same work costs less than it did, and the drill asks for more. More parts at once left the large jobs opening at 4 s, and were not kept. The lists stay in the drill, since customers send them.
+Both of today's rows have one more change: the watch passes over young attempts of a job with very many short ones. The policy then took 2.9 and 3.2 µs, against 3.7 before.
 
 ## What did not work, or was left
 
