@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -38,11 +39,24 @@ func (b *batch) add(p *rowPrinter, label results.Label) error {
 func (b *batch) print(p rowPrinter) (err error) {
 	const growth = 5 // A float32's text takes up to four times its bytes, and a batch's last row passes batchBytes.
 	p.sheet.guarded, b.text = 0, slices.Grow(b.text, growth*min(b.size, batchBytes))
-	for i := 0; i < len(b.labels) && err == nil; i++ {
-		b.text, err = p.appendRow(b.text, b.labels[i], b.extras[i*len(p.extras):][:len(p.extras)])
+	extrasOf := func(row int) []string { return b.extras[row*len(p.extras):][:len(p.extras)] }
+	if p.format == JSONLines {
+		for i, label := range b.labels {
+			b.text = jsonRow{p.rowLayout, label, extrasOf(i)}.append(b.text)
+		}
+		return nil
 	}
-	b.guarded = p.sheet.guarded
-	return err
+	var cells []string
+	text := bytes.NewBuffer(b.text)
+	write := p.format.rowWriter(text)
+	for i, label := range b.labels {
+		if cells, err = p.appendCells(cells[:0], label, extrasOf(i)); err != nil {
+			return err
+		}
+		write(cells)
+	}
+	b.text, b.guarded = text.Bytes(), p.sheet.guarded
+	return nil
 }
 
 // spareBatches have been written, and keep their memory for later rows.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,7 +43,7 @@ func TestManyBatchesGiveWhatEncodingCSVDoesRowByRow(t *testing.T) {
 		var got, want strings.Builder
 		var report Report
 		table, sheet := csv.NewWriter(&want), Sheet{}
-		table.Comma = rune(format.separator())
+		table.Comma = map[Format]rune{CSV: ',', TSV: '\t'}[format]
 		all := [][]string{{"id", "label", "problem", "text", "embedding", WithFamily}}
 		for _, row := range rows {
 			cells := []string{row.ID, sheet.cell(row.Label), problemOf(row), "", "", sheet.cell(row.Label)}
@@ -71,6 +73,14 @@ func TestAnEndlessSourceStopsAtARefusedFieldOrAFailedWrite(t *testing.T) {
 		if err := new(Report).Fill(closed, Options{}, DAT, source); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("rows with %q gave %v", text, err)
 		}
+	}
+}
+
+func TestAReportsJSONHasOnlyDocumentedKeys(t *testing.T) {
+	var keys map[string]any
+	must.Get(0, json.Unmarshal(must.Get(json.Marshal(Report{})), &keys))
+	if got := slices.Sorted(maps.Keys(keys)); !slices.Equal(got, []string{"documents", "labelled", "problems", "summary"}) {
+		t.Errorf("an empty report has %q", got)
 	}
 }
 

@@ -49,18 +49,18 @@ type Report struct {
 	Summary        function.Summary `json:"summary"`
 	SummaryProblem string           `json:"summary_problem,omitempty"`
 	// Claimed is no summary of the rows: see [results.Reader.ClaimedSummary].
-	Claimed        string      `json:"claimed_summary,omitempty"`
-	CombinesDiffer bool        `json:"combines_differ,omitempty"`
-	Input          InputReport `json:"input,omitzero"`
-	Lacking        results.Tally
+	Claimed        string        `json:"claimed_summary,omitempty"`
+	CombinesDiffer bool          `json:"combines_differ,omitempty"`
+	Input          InputReport   `json:"input,omitzero"`
+	Lacking        results.Tally `json:"-"`
 	// StandIn tells that the built-in classifier made the labels.
 	StandIn bool `json:"stand_in,omitempty"`
 	// Functions counts the different modules, data and parameters that made the labels, if there are several.
 	Functions int `json:"functions,omitempty"`
 	functions [][3]ident.Hash
 	// Unsound is the first job that has a row with a problem.
-	Unsound ident.Job
-	File    string `json:"file,omitempty"`
+	Unsound ident.Job `json:"-"`
+	File    string    `json:"file,omitempty"`
 	// News is set if the rows are only those after a cursor.
 	*results.News
 }
@@ -146,7 +146,7 @@ func (r *Report) Fill(w io.Writer, flags Options, chosen Format, source Source) 
 		return columns.writeParquet(w, source, each)
 	}
 	buffer := bufio.NewWriterSize(w, writeBytes)
-	printer := rowPrinter{columns, chosen, Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}}
+	printer := rowPrinter{rowLayout: columns, format: chosen, sheet: Sheet{IDs: flags.IDs, OnTerminal: terminal.Is(w)}}
 	header, err := printer.header()
 	if err != nil {
 		return err

@@ -3,11 +3,11 @@ package export
 import (
 	"bytes"
 	"cmp"
+	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"capline/internal/base/terminal"
@@ -54,34 +54,32 @@ type rowPrinter struct {
 	rowLayout
 	format Format
 	sheet  Sheet
+	// numbers is room for a vector's text. It is nil until the printer has been copied.
+	numbers []byte
 }
 
-// appendRow takes a row that has passed check, with the texts of its extras.
-func (p *rowPrinter) appendRow(text []byte, label results.Label, extras []string) ([]byte, error) {
-	id := label.ID
-	switch p.format {
-	case JSONLines:
-		return jsonRow{p.rowLayout, label, extras}.append(text), nil
-	case DAT:
-		id = p.cell(id)
-	default:
-		id = p.sheet.IDCell(id)
+// appendCells takes a row that has passed check, with the texts of its extras.
+func (p *rowPrinter) appendCells(cells []string, label results.Label, extras []string) ([]string, error) {
+	idCell := p.sheet.IDCell
+	if p.format == DAT {
+		idCell = p.cell
 	}
-	text = p.appendCells(p.appendCell(text, id), p.cell(label.Label), problemOf(label))
+	cells = append(cells, idCell(label.ID), p.cell(label.Label), problemOf(label))
 	for i := range p.fields {
 		var field function.Field
 		if i < len(label.Fields) {
 			field = label.Fields[i]
 		}
-		var err error
-		if text, err = p.appendField(append(text, p.format.separator()), field); err != nil {
-			return text, errRow(label, err)
+		cell, err := p.fieldCell(field)
+		if err != nil {
+			return nil, errRow(label, err)
 		}
+		cells = append(cells, cell)
 	}
 	for _, extra := range extras {
-		text = p.appendCells(text, p.cell(extra))
+		cells = append(cells, p.cell(extra))
 	}
-	return p.endRow(text), nil
+	return cells, nil
 }
 
 // check refuses a row that would read back as something else, or whose ID needs a choice. It leaves out the fields, which may be long.
@@ -119,38 +117,46 @@ func checkReadsBack(f Format, text string) error {
 	return nil
 }
 
-func (p *rowPrinter) header() (text []byte, _ error) {
+func (p *rowPrinter) header() ([]byte, error) {
 	if err := checkReadsBack(p.format, p.idName); err != nil {
 		return nil, api.Errorf(api.Invalid, "the ID's heading %v, or name another with --id-heading", err)
 	}
+	var text bytes.Buffer
 	switch p.format {
 	case JSONLines:
 		return nil, nil
 	case DAT:
-		text = []byte("\ufeff") // Review platforms take a DAT file without it for Windows-1252.
+		text.WriteString("\ufeff") // Review platforms take a DAT file without it for Windows-1252.
 	}
-	text = p.appendCells(p.appendCells(p.appendCell(text, p.cell(p.idName)), "label", "problem"), p.fields...)
+	cells := append([]string{p.cell(p.idName), "label", "problem"}, p.fields...)
 	for _, e := range p.extras {
-		text = p.appendCells(text, e.name)
+		cells = append(cells, e.name)
 	}
-	return p.endRow(text), nil
+	p.format.rowWriter(&text)(cells)
+	return text.Bytes(), nil
 }
 
-func (f Format) separator() byte {
-	switch f {
-	case TSV:
-		return '\t'
-	case DAT:
-		return '\x14'
+// rowWriter returns a function that adds a row of CSV, TSV or DAT to text.
+func (f Format) rowWriter(text *bytes.Buffer) func(cells []string) {
+	if f == DAT {
+		return func(cells []string) {
+			opening := "þ"
+			for _, cell := range cells {
+				text.WriteString(opening)
+				text.WriteString(cell)
+				opening = "þ\x14þ"
+			}
+			text.WriteString("þ\r\n")
+		}
 	}
-	return ','
-}
-
-func (p *rowPrinter) endRow(text []byte) []byte {
-	if p.format == DAT {
-		text = append(text, '\r')
+	table := csv.NewWriter(text)
+	if f == TSV {
+		table.Comma = '\t'
 	}
-	return append(text, '\n')
+	return func(cells []string) {
+		_ = table.Write(cells) // A buffer takes all.
+		table.Flush()
+	}
 }
 
 // cell makes a user's text safe for the format.
@@ -161,42 +167,20 @@ func (p *rowPrinter) cell(text string) string {
 	return p.sheet.cell(text)
 }
 
-// appendCells adds cells to a row that has one already.
-func (p *rowPrinter) appendCells(text []byte, cells ...string) []byte {
-	for _, cell := range cells {
-		text = p.appendCell(append(text, p.format.separator()), cell)
+func (p *rowPrinter) fieldCell(field function.Field) (cell string, err error) {
+	if len(field.Vector) > 0 {
+		p.numbers = field.AppendJSON(p.numbers[:0])
+		return string(p.numbers), nil
 	}
-	return text
-}
-
-// appendCell quotes as encoding/csv does. That takes only whole rows of strings, and would copy and scan each vector's text twice.
-func (p *rowPrinter) appendCell(text []byte, cell string) []byte {
-	var quote string
-	if first, _ := utf8.DecodeRuneInString(cell); p.format == DAT {
-		quote = "þ"
-	} else if strings.IndexByte(cell, p.format.separator()) >= 0 || strings.ContainsAny(cell, "\"\r\n") || unicode.IsSpace(first) || cell == `\.` {
-		quote, cell = `"`, strings.ReplaceAll(cell, `"`, `""`)
-	}
-	return append(append(append(text, quote...), cell...), quote...)
-}
-
-func (p *rowPrinter) appendField(text []byte, field function.Field) (_ []byte, err error) {
-	if len(field.Vector) > 1 {
-		quote := vectorQuotes[p.format]
-		return append(field.AppendJSON(append(text, quote...)), quote...), nil
-	}
-	cell := field.Text()
+	cell = field.Text()
 	if p.format == DAT {
 		err = checkReadsBack(DAT, cell)
 	}
 	if bytes.IndexByte(field.Value, '"') >= 0 { // Only a string can be a formula, also within an array.
 		cell = p.cell(cell)
 	}
-	return p.appendCell(text, cell), err
+	return cell, err
 }
-
-// vectorQuotes are what appendCell would put around numbers with commas between them.
-var vectorQuotes = map[Format]string{CSV: `"`, DAT: "þ"}
 
 // datCell keeps text within its line.
 var datCell = strings.NewReplacer("\r\n", "®", "\n", "®", "\r", "®").Replace
