@@ -124,6 +124,15 @@ With five documents a group, 710,000 rows took 37 CPU s as CSV before, and 27 af
 | *Failed:* a `sync.Pool` for sealed replies | It allocated 2.3 GB in place of 2.7, since collections empty it |
 | *Failed:* `GOGC=400`, and `GOMAXPROCS=6` | The first saves a fifth of the CPU and passes 900 MiB. The second changed nothing |
 
+Those runs quoted CSV with code of our own. It has since given way to `encoding/csv`, which gives the same bytes. `BenchmarkRows` on one core of a busy host, in MB/s, as medians of five:
+
+| | texts as CSV | embeddings as CSV | embeddings as DAT |
+|---|---|---|---|
+| our own quoting, with a vector's text straight in its batch | 367 | 1,486 | 1,580 |
+| **`encoding/csv`,** with a string for each cell | 391 | 924 | 1,147 |
+
+At a busier time a first draft gave 144 and 350 for CSV, against 166 and 535. Even so it would add only 14 CPU s to the 82 above, which leaves about 450 MB/s. The three million were not read again.
+
 The first guess was that printing numbers was still the cost. It is a quarter, system calls are a sixth, and nothing else takes over 7%.
 
 ### Rows that wait

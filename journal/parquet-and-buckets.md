@@ -14,13 +14,13 @@ Each in a program that copies a file, over 5.2 MB for one that only imports `net
 | arrow-go's `pqarrow` | 48.8 MB | 1.09 MB |
 
 `capline` grew from 53.3 to 60.4 MB. `--version` takes 31 ms before and after (medians of 25, on a busy host), and 1 MiB more.
-It is at v0.32.0, since v0.32.1 would also change the zstd that packs groups and the models' module.
+It is at v0.32.1. That asks for a newer zstd, which would change packed groups and the models' module, so `go.mod` excludes that version.
 
 Three faults are in both versions:
 
 - It panics on a page of lists that has no values, which pyarrow 27 writes. A test with tiny pages found that. The reader passes over such a page, and checks each column's count of values.
 - It prints a warning on standard error, even with `--json`, for each page of text that fastparquet has padded. The rows are right, and it has no switch.
-- By its source, its LZ4 decoder doubles its buffer without end on a damaged page. That was not run, and is not mended: such a file should end the command for lack of memory, before anything is sent.
+- Its LZ4 decoder doubles its buffer without end on a damaged page: 5 of 12 damaged files ran out of memory. Each LZ4 page is now unpacked once beforehand, and 120 of 120 are refused.
 
 ## Reading
 
@@ -44,6 +44,22 @@ So rows go to a scratch file while their types are learnt, and are then written.
 The cost is that two files of one job, as from `--since`, can differ in a type.
 
 IDs are integers if all of them read back as the same text and the input did not call them strings. Keeping the exact width would have served only Parquet, and pandas and Polars join across widths.
+
+## What real tables broke
+
+The first tests had small IDs and texts that compress well. These came from random 62-bit IDs, and from each tool's own habits:
+
+| input | what happened | now |
+|---|---|---|
+| a sound LZ4 page that shrinks less than threefold | v0.32.0 unpacked it into a new buffer and then read the old one, from its pool. IDs and families came out as 0. All nine such files were refused, but for false reasons, and only by luck | v0.32.1. Unpacking pages ourselves was no option, since the library's page headers cannot be made from outside |
+| IDs or parents of 2⁵³ or more as floats: a pandas column with a gap, or DuckDB's `HUGEINT` | changed IDs, or split families if some other parent matched, with exit 0 | refused. The digits are gone, so nothing can mend it |
+| `DECIMAL(38,10)` families beside integer IDs | `5.0000000000` did not name document 5 | a whole decimal is an integer |
+| `set_index("id")` on evenly spaced IDs, in pandas 3 | the IDs are only a note in the footer, so a column such as `doc_no` became the ID | the note is read |
+| half floats and Polars' `Int128` as IDs | their raw bytes passed for text | refused |
+| JSON Lines partitioned by family | no families | the folder gives the family. It gives no other column, since a folder such as `content=web` would change texts that earlier releases read |
+| an unused column of intervals or empty dicts in a frame | pyarrow's exception | it goes as text |
+
+One table sent again as CSV, JSON Lines, a frame, bytes, or 1,100 parts in a bucket found its job, and under other IDs or in part it was held.
 
 ## A wrong guess
 
