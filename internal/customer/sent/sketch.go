@@ -111,8 +111,8 @@ type boilerplate struct {
 	base roller
 	// models are a few different texts, against which a core is trimmed.
 	models [][]byte
-	// phrases are sorted. Their digits count as zeros, since boilerplate often has the document's number in it.
-	phrases []piece
+	// The digits of phrases count as zeros, since boilerplate often has the document's number in it.
+	phrases map[piece]bool
 	// rowDigits is how many it takes to count the input's rows.
 	rowDigits int
 }
@@ -141,7 +141,10 @@ func sampleBoilerplate(ctx context.Context, s Source, base roller) (*boilerplate
 		room := min(mostDocuments-taken, (mostBytes-len(all))/(len(all)/taken+1))
 		row += max(1, (s.Rows-row)/max(1, room, models-taken))
 	}
-	b.phrases = sharedBy(2, all)
+	b.phrases = map[piece]bool{}
+	for _, phrase := range sharedBy(2, all) {
+		b.phrases[phrase|phraseBytes] = true
+	}
 	if n := len(b.models); n > models {
 		for i := range models {
 			b.models[i] = b.models[i*n/models]
@@ -238,8 +241,11 @@ func countDigits(text []byte) (count int) {
 func (b *boilerplate) hint(own []byte) []byte {
 	const least = 4
 	var longest []byte
-	for start, at := 0, 0; at < len(own); at++ {
-		if b.startsCommon(own[at:]) {
+	for start, at, common := 0, 0, -1; at < len(own); at++ {
+		if common < at {
+			common = at + b.firstCommon(own[at:])
+		}
+		if at == common {
 			for b.startsCommon(own[at+phraseBytes:]) {
 				at += phraseBytes
 			}
@@ -265,7 +271,20 @@ func (b *boilerplate) startsCommon(text []byte) bool {
 		return false
 	}
 	phrase := [phraseBytes]byte(text)
-	return b.base.pieceOf(zeroDigits(phrase[:])).isAmong(b.phrases)
+	return b.phrases[b.base.pieceOf(zeroDigits(phrase[:]))]
+}
+
+// firstCommon returns where a text's first common phrase starts, or else its length.
+func (b *boilerplate) firstCommon(text []byte) int {
+	var room [256]byte
+	for from := 0; from < len(text) && len(b.phrases) > 0; from += len(room) - phraseBytes + 1 {
+		for at, phrase := range b.base.windows(zeroDigits(room[:copy(room[:], text[from:])]), phraseBytes) {
+			if b.phrases[phrase] {
+				return from + at
+			}
+		}
+	}
+	return len(text)
 }
 
 // touches reports whether a run starts, ends or has in its middle a common phrase.
