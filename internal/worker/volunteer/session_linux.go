@@ -16,9 +16,9 @@ import (
 // thread's niceness only within its own: see sched(7).
 const autogroup = "/proc/self/autogroup"
 
-// sessionNiceness has half the weight of niceness. A session's weight is spread over the cores that it uses, so
-// a worker on half of them gets a tenth of each beside a program that wants them all.
-const sessionNiceness = niceness + 3
+// sessionNiceness has a third of the weight of niceness. A session's weight is spread over the cores that it uses,
+// and the volunteer's often uses several times as many as the worker.
+const sessionNiceness = niceness + 5
 
 // lowerSession lowers the weight of a session that is the worker's, and returns what restores it.
 // In any other session that would slow the very programs that the worker is to give way to.

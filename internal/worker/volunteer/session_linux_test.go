@@ -23,7 +23,7 @@ func TestAWorkerLowersOnlyItsOwnSessionAndRestoresIt(t *testing.T) {
 	if _, err := os.Stat(autogroup); err != nil {
 		t.Skip("this kernel does not group sessions")
 	}
-	for script, want := range map[string]string{`exec "$@"`: "13 <nil>;0 <nil>;", `"$@" & wait`: "0 <nil>;0 <nil>;"} {
+	for script, want := range map[string]string{`exec "$@"`: "15 <nil>;0 <nil>;", `"$@" & wait`: "0 <nil>;0 <nil>;"} {
 		session := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", os.Args[0], "-test.run="+t.Name())
 		session.Env, session.SysProcAttr = append(os.Environ(), "AS_WORKER=1"), &syscall.SysProcAttr{Setsid: true}
 		if got, err := session.Output(); !strings.HasPrefix(string(got), want) {
