@@ -111,6 +111,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [intake.md](intake.md) | Rows are indexed, not buffered, and encodings are never guessed. |
 | [conflicting-evidence.md](conflicting-evidence.md) | An input is refused when its rows contradict its names, and the largest documents are held in few copies. Its search for families is gone. |
 | [reading-by-rule.md](reading-by-rule.md) | Families come from a flag or a known heading, and a file with two readings needs a flag. |
+| [reading-on-all-cores.md](reading-on-all-cores.md) | Scouts guess where rows start, and the scanner takes only what it would have read itself. |
+| [worker-and-its-host.md](worker-and-its-host.md) | A worker lowers only a session that is its own, reads the time zone afresh, and takes `NO_PROXY` as Go does. |
 | [parquet-and-buckets.md](parquet-and-buckets.md) | Parquet and buckets are read through one nameless scratch file, and results' types are learnt from all rows. |
 | [python-client.md](python-client.md) | The Python package runs the program, and has no rule of its own. |
 | [overlays.md](overlays.md) | Results go back under the input's own names, and owners' names must look different. |
