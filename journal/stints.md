@@ -182,7 +182,7 @@ Now cores give a head start of 150 s at most, and stints shrink from 64 to 8 as 
 | cores multiply the wait | 2,057, 2,260, 2,265 | 2,502, 2,584, 2,530 | over 30, 9, 6 |
 | **a head start, and stints by the longest wait** | 2,019, 2,265, 2,281 | 2,184, 2,151, 2,171 | 5, 10, 8 |
 
-So a long overload pays 15%, some for changing machines and some for serving small ones at all. No drill runs long enough to show that.
+So a long overload pays 15%, some for changing machines and some for serving small ones at all. No drill runs long enough to show that: one scaled run each at load 8 gave 2,305 groups a second before, and 2,640 after.
 Stints of 24 throughout had cost 4%, and left a wait of 25 minutes. In a much larger crowd stints stay at 8, and the wait grows with the line.
 
 **The door closed customers' connections.** In `overload-recovery` at load 1.8, no call came through for 20 s after the restart. It spared only other placers, and now closes only what says that it is a machine's.
@@ -194,8 +194,8 @@ These are seconds until groups were accepted at 90% of their rate for good, at t
 | | load 1 | load 1.8 |
 |---|---|---|
 | `73d01d6` | 30 | 40 or more, with 82% connected after 50 |
-| **now** | **15** | **45**, with 94% |
-| a first pause of up to 4 s for a machine that queued for a second in vain (`pause-by-queue.patch`) | 10 | over 50, with 57% |
+| **now** | **15** | **45, 45**, with 94% and 86% |
+| a first pause of up to 4 s for a machine that queued for a second in vain (`pause-by-queue.patch`) | 10 | over 50, and 45, with 57% and 94% |
 
 The longer pause cut the first refusals by a third or more, but the host's share varied as much, and no gain was shown where it is needed.
 
