@@ -77,3 +77,4 @@ in 12 processor seconds for 45, and `submit` takes 49 s (160). The profile of `t
 - Documents in files of their own are still read on one core. A line of a text may read as a row, so no scout opens what a row names.
 - Unpacking a compressed file, and converting an encoding, take one core.
 - `submit` parses its input three times, and sorts its sketches on one core.
+- A row that runs more than 1 MiB past its block is left to the scanner. 300 documents of 2 MiB take 4.5 s where they took 4.9, and 152 MiB where they took 70.
