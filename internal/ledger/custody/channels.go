@@ -7,24 +7,37 @@ import (
 	"capline/internal/proto/keys"
 )
 
-// channelSlots bounds the cache at about 400 MB, which only a fleet of that size reaches.
-// Machines are numbered densely, so in a smaller fleet no two share a slot.
-const channelSlots = 1 << 19
+const channelsInPage = 1 << 16
 
-type channelCache [channelSlots]atomic.Pointer[cachedChannel]
+// A channelCache has a place for every machine's number, since a machine that lost its place would cost a new agreement.
+// Machines are numbered densely, and only those that are enrolled get in, so it grows with the fleet.
+type channelCache [1 << 32 / channelsInPage]atomic.Pointer[channelPage]
+
+type channelPage [channelsInPage]atomic.Pointer[cachedChannel]
 
 type cachedChannel struct {
-	machine    ident.Machine
 	enrollment ident.Enrollment
 	channel    keys.Channel
 }
 
-func (c *channelCache) slot(machine ident.Machine) *atomic.Pointer[cachedChannel] {
-	return &c[machine%channelSlots]
+func (c *channelCache) load(machine ident.Machine) *cachedChannel {
+	page := c[machine/channelsInPage].Load()
+	if page == nil {
+		return nil
+	}
+	return page[machine%channelsInPage].Load()
+}
+
+func (c *channelCache) store(machine ident.Machine, channel *cachedChannel) {
+	page := &c[machine/channelsInPage]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new(channelPage))
+	}
+	page.Load()[machine%channelsInPage].Store(channel)
 }
 
 func (v *Vault) channel(machine ident.Machine, enrollment ident.Enrollment) (channel keys.Channel, cached bool) {
-	if hit := v.channels.slot(machine).Load(); hit != nil && hit.machine == machine && hit.enrollment == enrollment {
+	if hit := v.channels.load(machine); hit != nil && hit.enrollment == enrollment {
 		return hit.channel, true
 	}
 	return v.MachineSecret(machine, enrollment).Channel(), false
@@ -37,12 +50,12 @@ func (v *Vault) Channel(machine ident.Machine, enrollment ident.Enrollment) keys
 }
 
 // OpenRequest authenticates a machine's request and appends its plaintext to dst.
-// Only a request that opens enters the cache, so forged ones evict nobody.
+// Only a request that opens enters the cache, so forged ones evict nobody and take no memory.
 func (v *Vault) OpenRequest(dst []byte, machine ident.Machine, enrollment ident.Enrollment, shard ident.Shard, sealed []byte) ([]byte, error) {
 	channel, cached := v.channel(machine, enrollment)
 	plaintext, err := channel.OpenRequest(dst, shard, sealed)
 	if err == nil && !cached {
-		v.channels.slot(machine).Store(&cachedChannel{machine, enrollment, channel})
+		v.channels.store(machine, &cachedChannel{enrollment, channel})
 	}
 	return plaintext, err
 }
