@@ -171,11 +171,11 @@ def test_a_model_is_converted_once_for_what_it_was_saved_for(kind, task, field, 
     assert capline.converted(folder) == kept and kept.stat().st_mtime_ns == written
 
 
-def test_the_example(logged_in, tmp_path):
+def test_the_example(cluster, logged_in, tmp_path):
     reviews, file = ["A wonderful, moving film.", "Dull and far too long.", "I loved every minute.", "A waste of an evening."], io.BytesIO()
     pl.DataFrame({"id": [901, 902, 903, 904], "text": reviews}).write_parquet(file)
     with bucket("reviews/2026.parquet", file.getvalue()) as environment:
         command = [sys.executable, CHECKOUT / "examples/pipeline.py", "s3://reviews/2026.parquet", "Acme Corp", "100%"]
         printed = subprocess.check_output(command, cwd=tmp_path, text=True, env=os.environ | environment | {"XDG_CACHE_HOME": str(tmp_path), "HF_HOME": HF_HOME})
     assert [line.split()[1:3] for line in printed.splitlines()[1:5]] == [["901", "POSITIVE"], ["902", "NEGATIVE"], ["903", "POSITIVE"], ["904", "NEGATIVE"]]
-    assert list(capline.jobs()[-1].status()["names"].values()) == ["Acme Corp"]
+    assert capline.jobs()[-1].status()["terms"]["readers"]["exclude"] == [int(cluster.run("readers", "Acme Corp")["number"])]
