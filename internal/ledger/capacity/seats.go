@@ -14,6 +14,10 @@ import (
 // silentAfter is how long a shard counts as healthy after a poll. One that works polls twice a second.
 const silentAfter = 2 * time.Second
 
+// Below roomyFill memory does not choose a job's shard. Going by memory alone settles on a few shards that have no ledger
+// in common, and leaves all the dealing to their leaders.
+const roomyFill = 0.25
+
 // NotePoll records that a shard has a leader, which reaches the directory.
 func (r *Room) NotePoll(shard ident.Shard, now time.Time) { r.polled.Store(shard, now) }
 
@@ -34,7 +38,7 @@ type seat struct {
 func (s seat) compare(other seat) int {
 	return cmp.Or(
 		falseFirst(s.full, other.full), falseFirst(s.brimming, other.brimming), falseFirst(s.silent, other.silent),
-		cmp.Compare(s.fill, other.fill), cmp.Compare(s.led, other.led), cmp.Compare(s.groups, other.groups),
+		cmp.Compare(max(s.fill, roomyFill), max(other.fill, roomyFill)), cmp.Compare(s.led, other.led), cmp.Compare(s.groups, other.groups),
 	)
 }
 

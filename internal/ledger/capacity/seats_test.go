@@ -1,11 +1,14 @@
 package capacity
 
 import (
+	"fmt"
 	"testing"
 
+	"capline/internal/base/must"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 // roomForTwo gives each ledger the memory for two jobs, and the customer no quota to speak of.
@@ -44,5 +47,29 @@ func TestSubmitsThatRaceSpreadOverTheShards(t *testing.T) {
 	}
 	if len(chosen) != 6 {
 		t.Errorf("they go to %v", chosen)
+	}
+}
+
+func TestWhileMemoryIsPlentifulEveryLedgerLeadsItsShareOfTheJobs(t *testing.T) {
+	const ledgers, each = 12, 4
+	var places []string
+	for i := range ledgers {
+		places = append(places, fmt.Sprintf("%c=ledger%d:7400", 'a'+i*3/ledgers, i))
+	}
+	m := newMarket(t, ledgers, usableOf(32))
+	m.state = directory.Found(must.Get(layout.New(places, 3)), ident.Hash{1}, ident.Hash{2})
+	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Memory: new(int64(1 << 40))}})
+	for i := range uint32(375) { // After these no two ledgers are equally full.
+		m.expect(1, 1, 200+i*i%2800, 1, "")
+	}
+	m.expect(1, ledgers*each, 600_000, ledgers*each, "")
+	l, led := m.state.Layout(), map[layout.NodeID]uint64{}
+	for _, shard := range l.ReadyShards() {
+		led[l.Groups[shard].Members[0]] += m.state.ShardLoad(shard) / 600_000
+	}
+	for _, node := range l.Nodes {
+		if led[node.ID] != each {
+			t.Fatalf("the ledgers lead %v jobs", led)
+		}
 	}
 }
