@@ -169,33 +169,46 @@ func (c *caller) setListKey(ctx context.Context, offered ident.Hash) (ident.Hash
 }
 
 func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, error) {
-	if part.Number >= api.MaxListParts || len(part.Sealed) == 0 || len(part.Sealed) > api.ListPartBytes+sealingBytes {
-		return api.None{}, api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
-	}
 	bound, _, notBound := c.find(part.Job)
-	if notBound != nil {
-		if err := c.Room.AllowTicket(c.directory, c.id, part.Job); err != nil {
-			return api.None{}, err
-		}
+	key, err := c.admitPart(ctx, part.Job, part.Number, len(part.Sealed))
+	if err == nil {
+		err = c.storePart(ctx, key, part.Sealed)
 	}
-	if part.Number == 0 {
-		if _, err := c.keepListKey(ctx); err != nil {
-			return api.None{}, fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
-		}
-	} else if notBound == nil {
-		if err := c.markAdded(ctx); err != nil {
-			return api.None{}, err
-		}
-	}
-	err := c.Blobs.Create(ctx, c.shelf().part(c.Vault.Incarnation(), part.Job, part.Number), part.Sealed)
-	if err != nil && !errors.Is(err, blob.ErrExists) {
-		return api.None{}, fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
-	}
-	if part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
-		return api.None{}, nil
+	if err != nil || part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
+		return api.None{}, err
 	}
 	_, err = c.directory.Commit(ctx, directory.Command{List: &directory.AddList{Job: part.Job}}, nil)
 	return api.None{}, err
+}
+
+// admitPart does all that must come before a part is stored, and returns its key.
+func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, _ error) {
+	if number >= api.MaxListParts || bytes == 0 || bytes > api.ListPartBytes+sealingBytes {
+		return "", api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
+	}
+	_, _, notBound := c.find(id)
+	if notBound != nil {
+		if err := c.Room.AllowTicket(c.directory, c.id, id); err != nil {
+			return "", err
+		}
+	}
+	if number == 0 {
+		if _, err := c.keepListKey(ctx); err != nil {
+			return "", fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
+		}
+	} else if notBound == nil {
+		if err := c.markAdded(ctx); err != nil {
+			return "", err
+		}
+	}
+	return c.shelf().part(c.Vault.Incarnation(), id, number), nil
+}
+
+func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error {
+	if err := s.Blobs.Create(ctx, key, sealed); err != nil && !errors.Is(err, blob.ErrExists) {
+		return fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
+	}
+	return nil
 }
 
 func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error) {

@@ -1,0 +1,59 @@
+package control
+
+import (
+	"context"
+	"math"
+
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/rpc"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+)
+
+// A large job's list is hundreds of megabytes, which cross a ledger's link three times: in, to the store, and to the keeper of a copy.
+// So a later part is stored by whichever ledger it reaches, and the directory's leader only says whether and where.
+// The first part, which stands for the whole, is the leader's alone.
+
+// A partPlea is a call to store a later part, without its bytes.
+type partPlea struct {
+	Token  api.Secret
+	Job    ident.Job
+	Number uint32
+	Bytes  int
+}
+
+// partRPC returns the part's key in the store.
+var partRPC = rpc.Path[partPlea, string]("/v1/control/list-part")
+
+// partToStoreHere is false at the leader, which answers all calls itself, and at a ledger that may have handed over its copies.
+func (s *Server) partToStoreHere(call api.Call) (part api.ListPart, here bool) {
+	if call.Method != api.PutList.Name || call.Decode(&part) != nil || part.Number == 0 {
+		return part, false
+	}
+	_, notLeading := s.hosted.Leading()
+	self, member := s.Mesh.Layout().Node(s.Node)
+	return part, notLeading != nil && member && !self.Leaving
+}
+
+func (s *Server) storePartHere(ctx context.Context, token api.Secret, part api.ListPart) error {
+	key, err := partRPC.Call(ctx, s.Mesh, layout.Directory, partPlea{token, part.Job, part.Number, len(part.Sealed)})
+	if err != nil {
+		return err
+	}
+	return s.storePart(ctx, key, part.Sealed)
+}
+
+func (s *Server) servePartPlea(ctx context.Context, plea partPlea) (key string, _ error) {
+	d, err := s.hosted.Leading()
+	if err != nil {
+		return "", err
+	}
+	h, c := s.handlers[api.PutList.Name], &caller{Server: s, directory: d, seen: math.MaxUint64}
+	ctx, cancel := context.WithTimeout(dirlog.OnBehalfOf(ctx, plea.Token.Hash()), h.within)
+	defer cancel()
+	if err := c.authenticate(ctx, api.Call{Method: api.PutList.Name, Token: plea.Token}, h); err != nil {
+		return "", err
+	}
+	return c.admitPart(ctx, plea.Job, plea.Number, plea.Bytes)
+}

@@ -1,0 +1,48 @@
+package ledger_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
+)
+
+func TestNoLedgerCarriesAllOfALongListAndItOutlastsTheStoresLoss(t *testing.T) {
+	const parts = 100
+	blobs := filepath.Join(t.TempDir(), "blobs")
+	r := newRig(t, localcluster.Options{Blobs: blobs, Ledgers: 4})
+	r.whole()
+	ctx, caller := t.Context(), r.customer.Caller()
+	prepared := must.Get(api.Prepare.Call(ctx, caller, api.PrepareRequest{Secret: api.NewSecret()}))
+	part := func(number uint32) api.ListPart {
+		return api.ListPart{Job: prepared.Job, Number: number, Sealed: bytes.Repeat([]byte{byte(number)}, api.ListPartBytes)}
+	}
+	for n := range uint32(parts) {
+		must.Get(api.PutList.Call(ctx, caller, part(1+n)))
+	}
+	for i, ledger := range r.Ledgers {
+		if copies := len(filesUnder(must.Get(setup.LoadLedger(ledger.Config)).CopiesDir())); copies == 0 || copies >= parts*9/10 {
+			t.Errorf("ledger %d has %d copies", i+1, copies)
+		}
+	}
+	for range 10 { // so that they reach other ledgers than the directory's leader
+		if _, err := api.PutList.Call(ctx, r.operator.Caller(), part(parts+1)); api.CodeOf(err) != api.Forbidden {
+			t.Errorf("a token that is no customer's gets %v", err)
+		}
+		if _, err := api.PutList.Call(ctx, caller, part(api.MaxListParts)); api.CodeOf(err) != api.Invalid {
+			t.Errorf("a part too many gets %v", err)
+		}
+	}
+	check(t, os.RemoveAll(filepath.Join(blobs, "archives", "sent")))
+	for n := range uint32(parts) {
+		stored, err := api.GetList.Call(ctx, caller, api.ListPart{Job: prepared.Job, Number: 1 + n, StoredBy: prepared.Incarnation})
+		if !bytes.Equal(stored, part(1+n).Sealed) {
+			t.Fatalf("part %d is not as it was sent: %v", 1+n, err)
+		}
+	}
+}
