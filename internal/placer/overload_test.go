@@ -53,3 +53,30 @@ func TestMachinesThatLoseTheirPlacerFindWhatItsBidsWereDealt(t *testing.T) {
 	c.Revive(doomed)
 	job.AwaitResults(builtIn)
 }
+
+func TestOnlyAMachineThatHoldsNothingMarksItsLetterAsAGreeting(t *testing.T) {
+	c := edgetest.Start(t)
+	p := c.AddPlacer()
+	var greetings atomic.Int64
+	var reporting atomic.Bool
+	c.AddMachine(1, agent.Config{Hooks: agent.Hooks{
+		Reporting: func(ident.Job, []exchange.Report) { reporting.Store(true) },
+		Sent: func(_ string, request wire.Request) {
+			for _, letter := range request.Letters {
+				if reporting.Swap(false) && letter.Greeting {
+					t.Error("results go as a greeting")
+				} else if letter.Greeting {
+					greetings.Add(1)
+				}
+			}
+		},
+	}})
+	c.Await("it has greeted the shard", func() bool { return greetings.Load() > 0 && p.Metric("machines_waiting") == 1 })
+	before := greetings.Load()
+	p.Stop()
+	c.Revive(p)
+	c.Await("it greets again", func() bool { return greetings.Load() > before })
+	job := c.Upload(20, 100, nil)
+	c.Ledger.Open(job)
+	job.AwaitResults(builtIn)
+}

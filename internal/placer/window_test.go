@@ -2,6 +2,7 @@ package placer
 
 import (
 	"net"
+	"slices"
 	"testing"
 
 	"capline/internal/placer/bids"
@@ -115,5 +116,21 @@ func TestRequestsThatAreTurnedBackNeitherMultiplyNorHoldUpOthers(t *testing.T) {
 	}
 	if len(heard) != windows*leastWindow {
 		t.Errorf("only %d machines had a turn", len(heard))
+	}
+}
+
+func TestResultsPassGreetingsAndDoNotStarveThem(t *testing.T) {
+	const greeters = 10 * leastWindow
+	l := newSlowLeader(t)
+	l.elect(7)
+	l.write(0, greeters, wire.Letter{Greeting: true})
+	l.write(greeters, leastWindow, wire.Letter{})
+	l.elect(0)
+	for _, want := range []int{leastWindow * 3 / 4, leastWindow / 4, 0} {
+		sent := l.expect(leastWindow, "after the muster")
+		l.answer(sent, wire.Answered)
+		if results := len(slices.DeleteFunc(sent, func(f wire.Forward) bool { return f.Machine < greeters })); results != want {
+			t.Errorf("a window has %d letters with results, want %d", results, want)
+		}
 	}
 }

@@ -128,8 +128,10 @@ type Request struct {
 type Letter struct {
 	Shard ident.Shard
 	// Alone marks a letter that does not bear the bid's number, and so cannot share a turn with it.
-	Alone  bool
-	Sealed []byte
+	Alone bool
+	// Greeting marks a letter to a shard at which the machine knows of no task. A placer lets other requests pass it.
+	Greeting bool
+	Sealed   []byte
 }
 
 // AnyShard is what a bid is sealed for, since every shard must be able to open it.
@@ -152,7 +154,8 @@ func (q *Request) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindRequest)
 	dst = codec.AppendLen(dst, len(q.Letters))
 	for _, letter := range q.Letters {
-		dst = codec.AppendBytes(codec.AppendBool(codec.AppendUint(dst, letter.Shard), letter.Alone), letter.Sealed)
+		dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, letter.Shard), letter.Alone), letter.Greeting)
+		dst = codec.AppendBytes(dst, letter.Sealed)
 	}
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.Bid.Want), q.Bid.Idle), q.Bid.Cores)
 	return finish(codec.AppendBytes(codec.AppendUint(dst, q.Bid.Seen), q.Bid.Sealed), start)
@@ -163,7 +166,7 @@ func (q *Request) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	q.Letters = q.Letters[:0]
 	for range r.Len(MaxShard + 1) {
-		q.Letters = append(q.Letters, Letter{readShard(&r), r.Bool(), r.Bytes(exchange.MaxRequest)})
+		q.Letters = append(q.Letters, Letter{readShard(&r), r.Bool(), r.Bool(), r.Bytes(exchange.MaxRequest)})
 	}
 	q.Bid = Bid{Want: readAtMost[uint8](&r, exchange.MaxGrants)}
 	q.Bid.Idle, q.Bid.Cores = readAtMost(&r, q.Bid.Want), codec.Uint[uint8](&r)

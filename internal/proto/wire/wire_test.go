@@ -25,7 +25,7 @@ type message interface {
 var samples = []message{
 	&Hello{Machine: 70_000, Enrollment: 3},
 	&Notice{Serving: true, Crowded: true, Shards: 6, Quiet: MostQuiet},
-	&Request{Letters: []Letter{{Shard: MaxShard, Alone: true, Sealed: []byte("sealed")}}, Bid: Bid{Want: 3, Idle: 2, Seen: 1, Sealed: []byte("bid")}},
+	&Request{Letters: []Letter{{Shard: MaxShard, Alone: true, Sealed: []byte("sealed")}, {Shard: 1, Greeting: true, Sealed: []byte("hello")}}, Bid: Bid{Want: 3, Idle: 2, Seen: 1, Sealed: []byte("bid")}},
 	&Answer{Shard: 2, Status: Refused, Letter: true, Sealed: []byte("sealed")},
 	&Piece{Shard: 1, Job: ident.Job{1}, Item: ModuleItem, Size: 9, Offset: 5, Data: []byte("part")},
 	&Ping{Delay: time.Second, Unserved: []ident.Job{{1}}},
