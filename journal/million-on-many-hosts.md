@@ -1,4 +1,8 @@
-# A quarter of a million machines, through a power cut and a lost zone
+# A million machines, through a power cut and a lost zone
+
+A quarter of the load nearly met its aim. [The whole](#the-whole) did not recover from the power cut.
+
+## The quarter
 
 `real-work` at a quarter of the target, at `6050fe12`: 244,730 machines of 125,038 owners, and 802 jobs. It ran once, on 67 rented virtual machines set up by `scripts/many-hosts`, with three replicas in three zones.
 Such hosts can differ twofold, and their traffic goes through tunnels on their own cores. Every ledger and placer lost power from 98 to 114 s, and at 158 s one zone was cut off for good, with no reset to tell anybody.
@@ -34,4 +38,67 @@ The directory is not among them: its leader's host was a quarter busy, and heart
 
 ## The whole
 The quarter left the question open, and added two. Does one shard keep up with a job of ten million groups? And do the three fixes for its late small jobs hold, two of whose causes were only inferred?
-The fewest hosts that its samples allow are 190, with 816 cores.
+
+It ran once, at `dd562316`, on 190 hosts with 816 cores, the fewest that the quarter's samples allowed: 974,837 machines of 500,150 owners, 3,050 jobs and 24 shards.
+The fleet enrolled and connected in about 140 s. Every server lost power from 103 to 119 s, and one zone was cut off at 163 s.
+
+**It failed. It had to end by about 430 s, and was stopped at 279 s with 25% seen accepted.** Its promises were not checked. Only 31 small jobs had been archived, the first at 194 s.
+So the answer is that this commit did not carry the load, and that the ledgers were the limit. The two narrower questions stay open, since other limits came first.
+
+| role | hosts and cores | cores that it used, and hosts busy, 50 to 100 s | 150 to 160 s | 200 to 260 s, with a zone gone | most memory |
+|---|---|---|---|---|---|
+| ledgers | 12 of 8 | 30, 54% | 68, 89% | 34, 72% | 94 GiB |
+| placers | 72 of 4 | 26, 42% | 35, 27% | 24, 44% | 35 GiB |
+| slices | 96 of 4 | 140, 57% | 38, 22% | 106, 45% | 289 GiB |
+| the store's filer | 1 of 8 | 2.8, 65% | 2.1, 28% | 2.8, 49% | 1 GiB |
+| its volumes | 8 of 4 | 6.7, 38% | 1.8, 14% | 6.6, 37% | 4 GiB |
+| the customers | 1 of 8 | 1.2, 33% | 0.7, 34% | 0.8, 42% | 12 GiB |
+
+| thousands | 70 to 90 s | 140 to 160 s | 200 to 260 s |
+|---|---|---|---|
+| requests open at the placers | 710 | 15,900 | 4,900 |
+| answered a second | 380 | 230 | 150 |
+| turned back a second, for a full queue | 260 | 8,100 | 2,200 |
+| keys passed on a second | 330 | 1 | 290 |
+
+The ledgers' counts are low, since the directory's leader answered few scrapes while it was busy.
+
+### The timeline
+
+| seconds | what happened | how that is known |
+|---|---|---|
+| 0 to 81 | Jobs waited for their lists, 2.6 GB in all. Each byte crossed the link of the directory's leader three times. Most large jobs opened at 33 to 39 s, the rest by 66, and the largest at 81 | That host went from 35% busy to 79% before any job was open, and stayed there, while the customers' and the store's were a third busy or less. Its traffic was not measured |
+| 22 to 103 | Nine shards had all the work, and three ledgers led none. The first 375 small jobs seem to have shared four. Queues overflowed from 40 s, so small jobs waited seconds at each step | Logs of 40 to 196 MB against 6 to 9, and each ledger's grants |
+| 119 to 142 | Every group had a leader by 126 s, and the first muster ended at 124. All waited for the largest job's shard, which shared a ledger with the directory. It began its muster at about 136 s, and took 6.3 s where others took under 0.5 | The logs. That its answers waited behind the fleet's heartbeats is inferred |
+| 142 to 195 | Each machine had written to every shard: 18 million letters, for queues of 131,072 each. Ledgers opened each one before they turned it back, and placers sent it again within 320 ms. Results waited among them, and the lost zone's machines then wrote again | The second table. At 170 s the ledgers spent 27% of their time on taking requests in, and 30% on agreeing keys |
+| 195 to 279 | The bursts of up to 670,000 keys a second were no repeats. They filled a fleet that had run dry, whose results then met the same full queues | Placers counted them as new tasks, and machines with an idle core fell from 560,000 to 66,000 |
+
+Two guesses were wrong. Bids that were handed back stayed under 40,000 a second after the power cut, beside millions of repeats. And the quarter's 80,000 requests turned back a second had looked like a symptom, and no more.
+
+### What was changed
+None of this has run on many hosts.
+
+**A placer sends a leader requests only as fast as it answers.** All placers together leave 65,536 unanswered, which is half of its queue and about a second of its work. The rest wait in line at the placer.
+A longer gap between repeats was the other option. For 18 million letters it would have to be a minute, and then an idle ledger would wait as long.
+The cost is that a leader which takes a second to answer serves at most 65,536 a second, and fewer if the placers' loads differ.
+With the window cut to 64, so that it always bound, 3,000 machines on one host finished four jobs through a kill of every server, and every promise held.
+
+**Results pass greetings.** A machine marks its letter to a shard at which it knows of no task. Such letters get one place in four while others wait. The cost is that a deal which was lost with its connection is found later.
+Sending fewer would save more, but they void old bids and show stamps.
+
+**Memory chooses a job's shard only once a ledger is a quarter full.** Going by the fullest ledger settles on shards that have no ledger in common. On this layout, with 375 small jobs and then 49 large ones, three times each:
+
+| millions of groups that a ledger leads | least | most |
+|---|---|---|
+| by memory | 0.01 to 0.03 | 7.3 |
+| by leaders' load | 2.4 | 3.0 |
+
+With equal jobs alone the old rule was nearly even, which had hidden it. The cost is that all 24 shards write marks, and that a machine may hold work at more of them.
+
+**Any ledger stores a list's later parts,** once the directory's leader has said where. Placers spread calls of that size over the ledgers that lead.
+Uploading them through placers would spare the ledgers too, but a placer is not trusted with whether a list is whole.
+
+### What is left
+- **The directory counts for nothing when leads are weighed.** After the zone's loss one ledger led it and five shards, and kept the largest job's for 65 s.
+- **Leads changed ten times after 176 s,** some back and forth, and each new leader starts cold. Why was not found.
+- **A muster calls every machine for every shard,** and again for each new leader, though 256 owners end it.
