@@ -42,6 +42,7 @@ var (
 	// It opens only what that machine was dealt.
 	machineKey = sync.OnceValue(newKeyPair)
 	ledgerKey  fleeting.Value[keyPair]
+	sessions   fleeting.Crowd[session]
 )
 
 // A session is a ledger's cached agreement with one machine. Making one costs as much as sealing a hundred replies.
@@ -62,7 +63,7 @@ func (c *channel) sessionWith(machine publicKey) *session {
 	}
 	s := &session{machine, own.public, c.replyCipher(shared, machine, own.public)}
 	// Lifetimes vary, so that a fleet which arrived together does not agree again together.
-	c.replies.Store(s, ReplyKeyLifetime-rand.N(ReplyKeyLifetime/4))
+	sessions.Store(&c.replies, s, ReplyKeyLifetime-rand.N(ReplyKeyLifetime/4))
 	return s
 }
 

@@ -63,7 +63,7 @@ func BenchmarkReply(b *testing.B) {
 	})
 	b.Run("agree and seal", func(b *testing.B) {
 		for b.Loop() {
-			channel.replies.Store(nil, 0)
+			sessions.Store(&channel.replies, nil, 0)
 			sealed = channel.SealReply(sealed[:0], request, plain)
 		}
 	})

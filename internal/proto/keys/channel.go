@@ -32,7 +32,7 @@ type channel struct {
 	secret   MachineSecret
 	requests cipher.AEAD
 	// replies is the ledger's.
-	replies fleeting.Value[session]
+	replies fleeting.Member[session]
 }
 
 // A Receipt identifies one sealed request, by its sender's public key and its nonce.
