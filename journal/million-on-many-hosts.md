@@ -76,7 +76,7 @@ The ledgers' counts are low, since the directory's leader answered few scrapes w
 Two guesses were wrong. Bids that were handed back stayed under 40,000 a second after the power cut, beside millions of repeats. And the quarter's 80,000 requests turned back a second had looked like a symptom, and no more.
 
 ### What was changed
-None of this has run on many hosts.
+None of this has run on many hosts. The ledgers' own costs [were cut too](ledger-cold-start.md).
 
 **A placer sends a leader requests only as fast as it answers.** All placers together leave 65,536 unanswered, which is half of its queue and about a second of its work. The rest wait in line at the placer.
 A longer gap between repeats was the other option. For 18 million letters it would have to be a minute, and then an idle ledger would wait as long.
@@ -100,5 +100,5 @@ Uploading them through placers would spare the ledgers too, but a placer is not 
 
 ### What is left
 - **The directory counts for nothing when leads are weighed.** After the zone's loss one ledger led it and five shards, and kept the largest job's for 65 s.
-- **Leads changed ten times after 176 s,** some back and forth, and each new leader starts cold. Why was not found.
+- **Leads changed seven times after 190 s,** some back and forth, and each new leader starts cold. Why was not found.
 - **A muster calls every machine for every shard,** and again for each new leader, though 256 owners end it.
