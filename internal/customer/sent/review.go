@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 
 	"capline/internal/proto/api"
@@ -95,10 +96,11 @@ func (b *Book) listsToReview(uploads map[ident.Job]api.Upload, allowed Allowance
 	return lists, err
 }
 
-// compareOrFetch replaces a damaged copy with the cluster's.
+// compareOrFetch replaces a copy that is damaged, or was borrowed and has gone, with the cluster's.
 func (b *Book) compareOrFetch(ctx context.Context, x *Index, l List, upload api.Upload) (Match, error) {
 	m, err := x.Compare(ctx, l)
-	if api.CodeOf(err) != api.Damaged || l.isOfKept || !b.canFetch(upload) {
+	isLost := api.CodeOf(err) == api.Damaged || errors.Is(err, fs.ErrNotExist)
+	if !isLost || l.isOfKept || !b.canFetch(upload) {
 		return m, err
 	}
 	if err := b.fetch(ctx, upload); err != nil {
