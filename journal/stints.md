@@ -125,6 +125,9 @@ Load 8 gained a half, but so did the best, so it still had only 59 to 75% of tha
 A guess: scaled runs of load 4 turn away up to 800 connections a second during the upload, from idle machines whose pong took 2.5 s, and the door then closes customers' connections too.
 Such machines now wait a quarter of their quiet. The stall was not reproduced, so that is not shown to be its cure.
 
+The final rule then ran in turn with `73d01d6`, and [the manual](../docs/performance.md#overload) has the figures. At load 8 it does over three times what the release does, and more than the release's best at any load.
+By this method the release keeps a third, and not the 55% that was reported, so `1ee4476b` had not regressed. The share still misses, because fuller requests raised the best rate too. None of the three runs had the stall.
+
 ### How fast to shed
 
 The model now has heartbeats and the new agent. These are results a second from 70 to 190 s with 12,000 machines, by two seeds, with stalls of 0.5 s on average in each ten.
