@@ -98,6 +98,8 @@ With equal jobs alone the old rule was nearly even, which had hidden it. The cos
 **Any ledger stores a list's later parts,** once the directory's leader has said where. Placers spread calls of that size over the ledgers that lead.
 Uploading them through placers would spare the ledgers too, but a placer is not trusted with whether a list is whole.
 
+A later check found no leak of the window under seeded elections, late verdicts and departures, and that answers to a muster pass it. No ledger replaced a part of a list, or took one from a token that had ended.
+
 ### What is left
 - **The directory counts for nothing when leads are weighed.** After the zone's loss one ledger led it and five shards, and kept the largest job's for 65 s.
 - **Leads changed seven times after 190 s,** some back and forth, and each new leader starts cold. Why was not found.

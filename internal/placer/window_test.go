@@ -1,12 +1,17 @@
 package placer
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
 
+	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/placer/bids"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"
 )
 
@@ -133,4 +138,78 @@ func TestResultsPassGreetingsAndDoNotStarveThem(t *testing.T) {
 			t.Errorf("a window has %d letters with results, want %d", results, want)
 		}
 	}
+}
+
+func TestNoMixOfElectionsRetriesAndDeparturesLeaksAPlaceInTheWindow(t *testing.T) {
+	for seed := range uint64(20) {
+		l, random := newSlowLeader(t), rand.New(rand.NewPCG(seed, 0))
+		b, route := l.board, l.board.routes[1]
+		var sessions []*session
+		links := []*link{l.link}
+		for range 2000 {
+			switch step := random.IntN(100); {
+			case step < 30:
+				sessions = append(sessions, l.write(ident.Machine(len(sessions)), 1, wire.Letter{Greeting: step%2 == 0})...)
+			case step < 33 && len(sessions) > 0:
+				b.leave(sessions[random.IntN(len(sessions))])
+			case step < 35:
+				l.elect(random.Uint64N(2))
+				links = append(links, l.link)
+			case step < 36:
+				b.unplug(l.link, l.now)
+			case step < 46:
+				l.now, b.windowSize = l.now+shortestRetry, 1+random.IntN(20)
+				b.review(route, l.now)
+			case len(route.waiting) > 0: // A verdict may be late, and of the last leader.
+				verdict := wire.Verdict{ID: route.waiting[random.IntN(len(route.waiting))].id, Status: []wire.Status{wire.Answered, wire.Retry, wire.Retry}[step%3]}
+				b.settle(links[max(0, len(links)-1-random.IntN(2))], []delivery{{verdict: verdict}}, l.now)
+			}
+		}
+		b.setPlacers(1000)
+		for l.elect(0); len(b.requests) > 0; {
+			// No retry comes due, since one for a late verdict would send its request twice.
+			l.now -= 2 * longestRetry
+			l.answer(l.expect(min(len(b.requests), leastWindow), "once all is well"), wire.Answered)
+		}
+		if w := &route.window; w.out != 0 || route.retries != 0 || w.line.Len()+w.greetings.Len() != 0 {
+			t.Fatalf("seed %d leaves %d out, %d to retry and %d in line", seed, w.out, route.retries, w.line.Len()+w.greetings.Len())
+		}
+	}
+}
+
+func TestStampsPassAllThatWaitsAtAPlacer(t *testing.T) {
+	l := newSlowLeader(t)
+	l.elect(7)
+	s := l.write(0, 2*leastWindow, wire.Letter{})[0]
+	s.called = 1
+	for _, body := range wire.Batch((&wire.Present{Shard: 1, Sealed: []byte("stamp")}).Append(nil)).All() {
+		if err := s.passPresent(body); err != nil {
+			t.Fatal(err)
+		}
+	}
+	l.link.sender.Send(wire.KindPing.Append(nil))
+	var kinds []wire.Kind
+	for kind := range must.Get(l.in.Next()).All() {
+		kinds = append(kinds, kind)
+	}
+	if kinds[0] != wire.KindPresent {
+		t.Errorf("the leader first gets a frame of kind %d", kinds[0])
+	}
+}
+
+// Shards outlast the ledgers that brought them.
+func TestLettersForTheShardsOfAShrunkenClusterAreKept(t *testing.T) {
+	const had, has = 12, 3
+	l := newSlowLeader(t)
+	l.board.placer.links.count.Store(has)
+	var request wire.Request
+	for shard := range ident.Shard(had * layout.ShardsPerNode) {
+		request.Letters = append(request.Letters, wire.Letter{Shard: 1 + shard, Sealed: []byte("sealed")})
+	}
+	early := l.board.submit(&session{placer: l.board.placer}, &request, l.now)
+	l.board.post(l.link, &wire.Bulletin{Shard: had, Term: 1, Leading: true}, l.now)
+	if err := l.board.submit(&session{placer: l.board.placer}, &request, l.now); err != nil {
+		t.Fatalf("once the middle shard has a leader: %v", err)
+	}
+	knownbugs.Expect(t, "shrunken-cluster-drops-early-machines", early != nil, fmt.Sprint("while only shard 1 has a leader: ", early))
 }
