@@ -113,6 +113,12 @@ var forgeries = map[string][]func(trial){
 			t.Resumes = nil
 			t.restate(func(s *Status) { s.State, s.Overruns = client.Running, slices.Grow(s.Overruns, 1)[:len(s.Overruns)+1] })
 		},
+		func(t trial) { // A rerun goes on despite a forbidden reader whom no earlier run reported.
+			t.Resumes, t.Earlier = nil, &Job{Statuses: []Status{{}}}
+			t.restate(func(s *Status) {
+				s.State, s.Overruns = client.Running, []proto.Overrun{{Owner: nobody, Enrollments: []ident.Enrollment{nobody}, Forbidden: true}}
+			})
+		},
 	},
 	"a key a group": {func(t trial) { t.deal(dealOf(nobodyElse, later, 0, 1), combineOf(0, [32]byte{}, "")) }},
 	"repeats are free": {

@@ -57,7 +57,8 @@ func (t trial) checkReaders() {
 
 // isHeldFor is false only for a forbidden reader of an earlier run, whom this run gave no key before a merge of that owner.
 func (t trial) isHeldFor(overrun job.Overrun) bool {
-	if !overrun.Forbidden || t.Earlier == nil {
+	isSame := func(o job.Overrun) bool { return o.Forbidden && slices.Contains(overrun.Enrollments, o.Owner) }
+	if !overrun.Forbidden || t.Earlier == nil || !slices.ContainsFunc(last(t.Earlier.Statuses).Overruns, isSame) {
 		return true
 	}
 	for _, merge := range t.Merges {
