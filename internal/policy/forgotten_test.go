@@ -77,37 +77,43 @@ func TestANewLeaderCallsBackMachinesWhoseSuspensionHasJustEnded(t *testing.T) {
 	}
 }
 
-// An owner has two machines. One dies during an election, and the other is stuck on a task but still bids.
+// stuckSibling has an owner with two machines. One dies during an election, and the other is stuck on a task but still bids.
+// Its hand empties after freeAfter, unless that is zero, as when it learns that its task is decided. It is no quicker for that.
+func stuckSibling(t *testing.T, seed uint64, freeAfter time.Duration) (*fleet, *kernel.Job) {
+	f := newFleet(t, seed)
+	f.step = 100 * time.Millisecond
+	f.takes(6*time.Second, 7*time.Second)
+	pair := f.enroll(1, 2)
+	dead, stuck := pair[0], pair[1]
+	f.enroll(12, 1)
+	stuck.speed, stuck.insistent, dead.cores, dead.insistent = 0.01, true, 3, true
+	asked := terms(20, 20)
+	asked.Combine = false
+	j := f.submit(asked)
+	if !f.runUntil(2*time.Second, func() bool { return dead.dealt > 0 && stuck.dealt > 0 }) {
+		t.Fatalf("seed %d: the two were dealt %d and %d tasks", seed, dead.dealt, stuck.dealt)
+	}
+	cutOff(pair[:1])
+	f.failOver()
+	freeAt := f.now + freeAfter
+	f.eachStep = func() {
+		if freeAfter > 0 && f.now == freeAt && len(stuck.running) > 0 {
+			stuck.running[0].ends = f.now
+		}
+	}
+	f.granted = func(m *machine, g *kernel.Grant) {
+		if m == stuck && g.From() == kernel.Again {
+			t.Errorf("seed %d, free after %v: at %v the stuck machine took over %v", seed, freeAfter, f.now, g.Held().Task)
+		}
+	}
+	return f, j
+}
+
 func TestACallBackHandsNoTaskToAStuckMachineOfTheSameOwner(t *testing.T) {
 	t.Parallel()
+	const duringTheCall = 13800 * time.Millisecond
 	for seed := range uint64(6) {
-		f := newFleet(t, seed)
-		f.step = 100 * time.Millisecond
-		f.takes(6*time.Second, 7*time.Second)
-		pair := f.enroll(1, 2)
-		dead, stuck := pair[0], pair[1]
-		f.enroll(12, 1)
-		stuck.speed, stuck.insistent, dead.cores, dead.insistent = 0.01, true, 3, true
-		asked := terms(20, 20)
-		asked.Combine = false
-		j := f.submit(asked)
-		if !f.runUntil(2*time.Second, func() bool { return dead.dealt > 0 && stuck.dealt > 0 }) {
-			t.Fatalf("seed %d: the two were dealt %d and %d tasks", seed, dead.dealt, stuck.dealt)
-		}
-		cutOff(pair[:1])
-		f.failOver()
-		// Half of the time its hand empties during the call, as when it learns that its task is decided. It is no quicker for that.
-		freeAt := f.now + 13800*time.Millisecond
-		f.eachStep = func() {
-			if seed%2 == 1 && f.now == freeAt {
-				stuck.running[0].ends = f.now
-			}
-		}
-		f.granted = func(m *machine, g *kernel.Grant) {
-			if m == stuck && g.From() == kernel.Again {
-				t.Errorf("seed %d: at %v the stuck machine took over %v", seed, f.now, g.Held().Task)
-			}
-		}
+		f, j := stuckSibling(t, seed, time.Duration(seed%2)*duringTheCall)
 		f.ends(j, time.Minute)
 	}
 }
