@@ -40,6 +40,9 @@ var (
 // A mockCluster has placers' real upload path, over TLS and a real store, in front of a ledger whose results
 // the test dictates.
 type mockCluster struct {
+	// brokenOff has the connections of a submit that has ended. A request that it gave up can still arrive, and is dropped.
+	brokenOff atomic.Pointer[sync.Map]
+
 	t     testing.TB
 	store blob.Store
 	token api.Token
@@ -115,6 +118,11 @@ func (m *mockCluster) placer(number int) http.Handler {
 	mux.HandleFunc(pack.UploadRoot, func(w http.ResponseWriter, r *http.Request) {
 		if intercept := m.intercept.Load(); intercept != nil && (*intercept)(number, w, r) {
 			return
+		}
+		if addrs := m.brokenOff.Load(); addrs != nil {
+			if _, isLate := addrs.Load(r.RemoteAddr); isLate {
+				panic(http.ErrAbortHandler)
+			}
 		}
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/packs/") {
 			m.packPuts.Add(1)

@@ -16,6 +16,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,7 +80,16 @@ func (m *mockCluster) breakOff(j *Job, in Input) {
 		return true
 	})
 	defer m.intercept.Store(nil)
-	if _, err := m.client(Options{}).Submit(m.t.Context(), j, in, nil); CodeOf(err) != Incomplete || m.packPuts.Load() != 2 {
+	addrs := new(sync.Map)
+	defer m.brokenOff.Store(addrs)
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		if err == nil {
+			addrs.Store(conn.LocalAddr().String(), true)
+		}
+		return conn, err
+	}
+	if _, err := m.client(Options{Dial: dial}).Submit(m.t.Context(), j, in, nil); CodeOf(err) != Incomplete || m.packPuts.Load() != 2 {
 		m.t.Fatalf("got %v after %d packs", err, m.packPuts.Load())
 	}
 }

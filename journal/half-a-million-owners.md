@@ -37,7 +37,7 @@ A placer let 24 enrollments be on their way, which paces them to the leader's cr
 
 With two placers on the busy host, 40,000 machines enrolled at 895 a second against 432, and the ledgers spent 0.90 ms on each against 1.47.
 The benchmark had shared its connections. Now each machine makes its own, as a worker does, which costs it 0.9 ms and its placer 0.75.
-That is 2.5 ms in all, so 10,000 a second take 25 such cores, 9 of them for the machines. That rate has not been shown. The cryptography is about 0.7 ms of that: eleven X25519 operations, a signature and two checks.
+That is 2.5 ms in all, so 10,000 a second take 25 such cores, 9 of them for the machines. On a quiet host the servers need only 1.3 ms, and [a million enrolled at about 11,000 a second](../docs/performance.md#other-operations). The cryptography is about 0.7 ms of that: eleven X25519 operations, a signature and two checks.
 
 A quicker flood might have hurt running jobs. In one run of `overload-enrolling` each, the worst 5 s had 763 groups a second of 1,240, and none with the old line.
 That run also failed, since one machine could not enroll in five minutes.

@@ -39,6 +39,7 @@ The whole drill passed all three times that it was run, on a host at a load of 4
 
 **1.5 times has not been shown at full size.** By these figures it takes about nine cores, of which the simulated fleet's sandboxes use six, and a disk that takes 180 MB/s.
 At a tenth, 30% of the ledgers' CPU is system calls and 9% SHA-256, and no other function has more.
+On a quiet host `bf5de31c` was interrupted three times, 170 s after each start, with its clock at 92, 86 and 84 s. Nothing kept shows whether the jobs had ended, and nothing was checked.
 
 ## Whose bytes are stored
 

@@ -108,11 +108,6 @@ Ten ordinary runs at `1ee4476b` flagged the spare twice, a segment and an annex.
 The last two rules were tried on a run whose store dropped twelve blobs for good, after which every ledger restarted.
 It flagged the five segments that held results, and an annex with an account that no piece had. It excused five segments with no result, and an annex of a saved account.
 
-## Ten runs at `1ee4476b`
-
-Six found nothing, on a host with a load of 200 to 700. Two lost a job's manifest for good: a repeated call was refused, and discarded the spare that the first call's job needed. A refusal now discards nothing.
-Two more wanted back a lost blob that nothing needed: a segment that held no result, and, it seems, an annex whose accounts the register had. Those two rules now ask what the blob held, and caught each of six planted losses that mattered.
-
 ## What is left
 
 - The checker does not check that an invitation which was answered across a rewind lasts.

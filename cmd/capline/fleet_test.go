@@ -164,7 +164,7 @@ func (f *loggedFleet) checkExposure(customer person, input string, merged ...[]s
 		})
 		largest, reads, unheard = max(largest, len(given.Groups)), reads+len(read), unheard+len(given.Groups)-len(read)
 	}
-	if reads == 0 || unheard > reads/50 {
+	if reads == 0 || unheard > (reads+49)/50 { // Rounded up, since the smallest run too can end while a copy is on its way.
 		t.Fatalf("the workers logged %d reads, and are charged for %d more", reads, unheard)
 	}
 	return largest
