@@ -100,3 +100,8 @@ The profile is flat. Beside the parts in the first table, these are the largest:
 | creating and syncing eight files of copies | 7 to 10 | one file for many small copies would be a new format, from which `delete` must erase single ones |
 | a machine's first reply from each ledger, which agrees on a key | 4 to 11 | it is once in some minutes for each pair, and so is a cost of the fleet |
 | buffers: 25 MB are allocated for a job, a tenth of it by the archive's cipher | about 5, to collect | its segments of 1 MiB are part of the format |
+
+## On a quiet host
+
+One run each of `ba54aaac`. The last results of `two-thousand-jobs` were ready after 43.9 s, and a job cost the ledgers 205 ms, where `1ee4476b` took 48.9 s and 242 ms. Both still miss their aims.
+`beside-held-jobs` passed, with its last job ready after 12.8 s, so its failures above were the busy host's.

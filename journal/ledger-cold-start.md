@@ -50,3 +50,7 @@ Now those that end in the same second share one. An agreement may so end up to a
 A machine's first reply still costs a ledger 60 µs, so a million take 60 processor seconds, or at least 7.5 s of eight cores. Renewing them takes about a tenth of a core.
 A machine that has left keeps about 1 KB of the cache until the ledger restarts. No reservation counts that, or the rest of a fleet's memory.
 None of this has been run on many hosts.
+
+## A stall that was seen on the way
+The script `letters-to-no-shard-stop-others-results` stalled in 4 of 44 runs, and in 5 of 41 before these changes. Its job stops at 98 or 99 groups of 100, with three of its four working owners at the limit.
+The fourth has probably read the last groups already, so that the job waits for a fifth owner who never bids, as in `k27-owners-who-never-bid-hold-job`. That is inferred, and not mended.
