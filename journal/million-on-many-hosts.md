@@ -105,6 +105,6 @@ A later check found no leak of the window under seeded elections, late verdicts 
 - **Leads changed seven times after 190 s,** some back and forth, and each new leader starts cold. Why was not found.
 - **A muster calls every machine for every shard,** and again for each new leader, though 256 owners end it.
 
-## The quarter again, on ledgers of two cores
-Do those changes let the ledgers recover from a power cut when each of their cores has the whole's load? One host cannot say, since it takes over 131,072 connected machines to overflow a shard's queue.
-The smallest cluster that can has the quarter's fleet, 24 shards, and 12 ledgers of two cores: 58 hosts and 216 cores.
+## The whole again
+With those changes, do one directory, and every placer's link to every shard, carry a million machines through the power cut and the lost zone?
+A quarter on ledgers of two cores would load each core alike. But it would not test the cache of channels, which needs over 500,000 machines, nor one shard's pace on the largest job. So it takes the same 190 hosts.
