@@ -64,6 +64,17 @@ Each has a test that failed first: in `escrow/sick_ledger_test.go`, `escrow/escr
 | The guess that deletions needed nothing new was wrong. A key that came back stayed while its job awaited its archive, and for ever if its incarnation had none at a restore. | A shard destroys its ended jobs' keys every 30 s, and a restore supersedes every incarnation that has marks. |
 | One slow request put off every recheck of archives for up to an hour, while the status named a job that was mended or deleted. | Each archive rests by how long it was read. |
 
+## A mended blob hid the others
+
+The simulator's store that loses its last writes still lacked one after a minute, in about one run of 40. A ledger sought a loss by its newest copy, which a reader or the other
+holder could have had written back first. The rest then waited for the random sample, or for their last check. Nothing was lost, but a backup's restore in those minutes would have lacked them.
+
+| option | cost |
+|---|---|
+| tell every ledger of each write-back | A new question. A ledger that shares no mended blob gains nothing, since its own newest still shows the loss. |
+| check all copies after each renewal, which already reaches both holders | One blob that the store will not take is renewed every 5 s, so all others would be read as often. |
+| **the same, at most once in 30 s** | Chosen. A second loss within that time can wait as long. |
+
 ## What is left
 
 - A holder that comes back empty answers that it has nothing. For the 30 s until it is given the copy again, the other holder has 100 ms to answer.

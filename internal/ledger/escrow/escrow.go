@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/blob"
@@ -63,6 +64,8 @@ type Store struct {
 	silent sync.Map
 	// wake tells Run that a copy is in doubt.
 	wake chan struct{}
+	// renewed tells Run that some holder of one of these copies has found its blob lost.
+	renewed atomic.Bool
 	// open ends with Run, and with it the questions that nobody waits for.
 	open  context.Context
 	close context.CancelFunc

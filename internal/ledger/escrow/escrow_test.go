@@ -465,3 +465,42 @@ func TestALossIsFoundAtOnceThoughWritesHaveFollowedIt(t *testing.T) {
 		s.expect(s.store, text)
 	})
 }
+
+func TestALossIsFoundAtOnceThoughTheNewestBlobHasBeenMended(t *testing.T) {
+	const older = 100
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 2)
+		writer := s.ledgers[0].running.Load()
+		for i := range older {
+			s.put(writer, fmt.Sprint("kept/", i), text)
+		}
+		for range 5 { // A random sample finds one loss by luck, but not all of them.
+			time.Sleep(time.Second)
+			s.put(writer, key, text)
+			time.Sleep(time.Second)
+			s.put(writer, "kept/newest", text)
+			time.Sleep(time.Minute)
+			s.check(errors.Join(s.store.Delete(t.Context(), key), s.store.Delete(t.Context(), "kept/newest")))
+			must.Get(writer.Stat(t.Context(), "kept/newest"))
+			time.Sleep(2*sampleEvery - 2*time.Second)
+			s.expect(s.store, text)
+		}
+	})
+}
+
+func TestABlobThatCannotBeWrittenBackHasTheOthersCheckedOnlyNowAndThen(t *testing.T) {
+	const others, span = 100, 5 * time.Minute
+	play(t, 1, func(s *site, writer *Store) {
+		for i := range others {
+			s.put(writer, fmt.Sprint("kept/", i), text)
+		}
+		before := s.requests.Load()
+		for range span / sampleEvery {
+			writer.answer(question{renew, key}) // As another holder does at each try.
+			time.Sleep(sampleEvery)
+		}
+		if took := s.requests.Load() - before; took > int64(2*(others+1)*(span/settleEvery+1)+3*span/sampleEvery) {
+			s.Errorf("they took %d requests", took)
+		}
+	})
+}

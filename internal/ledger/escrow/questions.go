@@ -77,6 +77,7 @@ func (s *Store) answer(q question) (held []holding) {
 			s.nudge()
 		case q.Verb == renew:
 			it.written = time.Now()
+			s.renewed.Store(true)
 		case q.Verb == drop, q.Verb == release && time.Since(it.written) >= Hold:
 			s.shelf.remove(it)
 		}

@@ -49,6 +49,8 @@ type tender struct {
 	tasks sync.WaitGroup
 	// lastNewest is the key of the newest copy at the last sample that found all its blobs.
 	lastNewest string
+	// suspected is when every copy was last made due.
+	suspected time.Time
 	// lanes are for small copies and for large ones.
 	lanes map[bool]*semaphore.Weighted
 }
@@ -92,6 +94,8 @@ func (s *Store) own() (held []holding) {
 
 // sample finds a loss early. What a store loses is its last writes, so the copy that was newest at that moment shows it.
 // Later writes may have followed, so it tries the one that is newest now, and the one that was when the store last answered.
+// A reader or the other holder may have had that copy written back first, so a renewal shows a loss too. It repeats
+// for as long as writing back takes, and so counts once in settleEvery.
 func (t *tender) sample(ctx context.Context) {
 	own := t.own()
 	if len(own) == 0 {
@@ -105,7 +109,8 @@ func (t *tender) sample(ctx context.Context) {
 			failures = errors.Join(failures, t.checkSize(ctx, h.label))
 		}
 	}
-	if errors.Is(failures, errLost) {
+	if time.Since(t.suspected) >= settleEvery && t.renewed.Swap(false) || errors.Is(failures, errLost) {
+		t.suspected = time.Now()
 		t.shelf.each(everything, func(it *item) { it.due = max(it.due, bySize) })
 	} else if failures == nil {
 		t.lastNewest = newest.Key
