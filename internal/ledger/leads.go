@@ -26,11 +26,14 @@ func (n *node) weighLeads(ctx context.Context) {
 	}
 }
 
-// shardLoads counts the groups of each shard that has live jobs, if this node leads the directory.
+// shardLoads counts the groups of each shard that has live jobs, and what the directory weighs, if this node leads that.
 func (n *node) shardLoads() map[ident.Shard]uint64 {
 	load := map[ident.Shard]uint64{}
 	if h := n.replica(layout.Directory); h != nil && h.IsLeader() {
 		h.directory.group.Inspect(func() {
+			if own := layout.DirectoryLoad(len(h.directory.state.Machines())); own > 0 {
+				load[layout.Directory] = own
+			}
 			for _, shard := range h.directory.state.Layout().ReadyShards() {
 				if groups := h.directory.state.ShardLoad(shard); groups > 0 {
 					load[shard] = groups

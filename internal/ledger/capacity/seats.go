@@ -62,6 +62,7 @@ func (r *Room) seats(state *directory.State, order *job.Order, now time.Time) (s
 			promised[node] = promised[node].plusJob(other.Reservation())
 		}
 	}
+	led[l.Groups[layout.Directory].Members[0]] = layout.DirectoryLoad(len(state.Machines()))
 	for _, shard := range l.ReadyShards() {
 		led[l.Groups[shard].Members[0]] += state.ShardLoad(shard) + coming[shard]
 	}

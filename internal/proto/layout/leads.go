@@ -1,36 +1,42 @@
 package layout
 
 import (
+	"cmp"
 	"slices"
 
 	"capline/internal/proto/ident"
 )
 
-// A handover stalls a shard for a moment, and gives owners one more saved allowance. So one is made only
-// from a ledger that leads leastLed groups of jobs, and only if neither ledger then has more than keptPercent of what that had.
-const leastLed, keptPercent = 100_000, 80
+// A handover stalls a shard for a moment, and gives owners one more saved allowance. So one is made only from a ledger that leads
+// leastLed groups of jobs. It must move leastMoved of those, and one part in leastPart, and leave the heir at most heirsPercent of that load.
+const (
+	leastLed, leastMoved    = 100_000, 20_000
+	leastPart, heirsPercent = 20, 80
+)
 
 // FollowLoad returns the next layout if handing one shard to another member would relieve a busy ledger, the busiest first.
-// It goes by who leads now, so the shards of a lost zone are evened out too.
+// The directory's load counts, and its lead stays, since a new leader would have to hear from the whole fleet.
 func (h Health) FollowLoad(load map[ident.Shard]uint64) (_ Layout, changed bool) {
 	led := map[NodeID]uint64{}
 	for shard, groups := range load {
-		led[h.Leader(shard)] += groups
+		led[h.nextLeader(shard)] += groups
 	}
 	var best struct {
-		shard         ident.Shard
-		member        int
-		before, after uint64
+		shard                ident.Shard
+		member               int
+		before, after, heirs uint64
 	}
 	for _, shard := range h.Layout.ReadyShards() {
-		group, before := h.Layout.Groups[shard], led[h.Leader(shard)]
-		if before < max(leastLed, best.before) || !h.Settled(group) {
+		group, before := h.Layout.Groups[shard], led[h.nextLeader(shard)]
+		if before < max(leastLed, best.before) || load[shard] < max(leastMoved, before/leastPart) || !h.Settled(group) {
 			continue
 		}
 		for i := 1; i < len(group.Members); i++ {
-			after := max(before-load[shard], led[group.Members[i]]+load[shard])
-			if 100*after <= keptPercent*before && h.isUp(group.Members[i]) && (before > best.before || after < best.after) {
-				best.shard, best.member, best.before, best.after = shard, i, before, after
+			heirs := led[group.Members[i]] + load[shard]
+			after := max(before-load[shard], heirs)
+			better := cmp.Or(cmp.Compare(best.before, before), cmp.Compare(after, best.after), cmp.Compare(heirs, best.heirs)) < 0
+			if better && 100*heirs <= heirsPercent*before && h.isUp(group.Members[i]) {
+				best.shard, best.member, best.before, best.after, best.heirs = shard, i, before, after, heirs
 			}
 		}
 	}
@@ -43,6 +49,21 @@ func (h Health) FollowLoad(load map[ident.Shard]uint64) (_ Layout, changed bool)
 	return next, true
 }
 
+// nextLeader counts a handover from when it is ordered, since an heir that has fallen behind may not take it for a minute.
+// While the first member is down it is whoever leads now, so the shards of a lost zone are evened out too.
+func (h Health) nextLeader(id ident.Shard) NodeID {
+	if int(id) < len(h.Layout.Groups) {
+		if members := h.Layout.Groups[id].Members; len(members) > 0 && h.isUp(members[0]) {
+			return members[0]
+		}
+	}
+	return h.Leader(id)
+}
+
 func (h Health) isUp(id NodeID) bool {
 	return slices.ContainsFunc(h.Nodes, func(n NodeHealth) bool { return n.ID == id && n.State() == "up" })
 }
+
+// DirectoryLoad is the work of leading the directory, in groups of jobs. A machine's heartbeats and a group cost a leader about
+// the same: see journal/million-on-many-hosts.md. It goes in steps, so a small fleet weighs nothing.
+func DirectoryLoad(machines int) uint64 { return uint64(machines / leastLed * leastLed) }

@@ -36,3 +36,40 @@ func TestNoLeadMovesForASmallLoad(t *testing.T) {
 		t.Error("one did")
 	}
 }
+
+// rest follows a load until nothing moves. No lead is handed over meanwhile, as when the heirs are on probation.
+func rest(t *testing.T, l Layout, load map[ident.Shard]uint64) (led map[NodeID]uint64, _ Layout) {
+	t.Helper()
+	h := atRest(l)
+	for moves, changed := 0, true; changed; moves++ {
+		if h.Layout, changed = h.FollowLoad(load); moves > len(l.Groups) {
+			t.Fatal("the leads never rest")
+		}
+	}
+	led = map[NodeID]uint64{}
+	for id, groups := range load {
+		led[h.Layout.Groups[id].Members[0]] += groups
+	}
+	return led, h.Layout
+}
+
+func TestAHandoverCountsFromWhenItIsOrdered(t *testing.T) {
+	led, _ := rest(t, must.Get(Spread(addrs(3), 3, 9)), map[ident.Shard]uint64{1: 1e6, 4: 1e6, 7: 1e6})
+	if len(led) != 3 {
+		t.Errorf("the ledgers are to lead %v", led)
+	}
+}
+
+func TestTheLeaderOfAGiantIsRelievedOfItsOtherShards(t *testing.T) {
+	led, _ := rest(t, must.Get(Spread(addrs(3), 3, 9)), map[ident.Shard]uint64{1: 10e6, 4: 1e6, 7: 1e6, 2: 2e6, 3: 2e6})
+	if led[2] != 10e6 {
+		t.Errorf("the ledgers are to lead %v", led)
+	}
+}
+
+func TestTheDirectoryWeighsOnItsLeaderAndStaysThere(t *testing.T) {
+	_, l := rest(t, must.Get(New(addrs(3), 3)), map[ident.Shard]uint64{Directory: DirectoryLoad(974_837), 3: 1e6})
+	if directory, shard := l.Groups[Directory].Members[0], l.Groups[3].Members[0]; directory != 1 || shard == 1 {
+		t.Errorf("ledger %d is to lead the directory, and %d the shard", directory, shard)
+	}
+}
