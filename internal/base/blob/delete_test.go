@@ -111,8 +111,40 @@ func TestADeletionAbortsAnUploadThatTheStoreFindsOnlyByItsWholeKey(t *testing.T)
 	}
 }
 
-func TestADeletionThatMayNotLookRemovesWhatItSeesAndNamesTheRight(t *testing.T) {
+func TestADeletionListsVersionsUnlessTheBucketSaysThatItNeverKeptAny(t *testing.T) {
 	front := startFront(t, s3front.Rules{})
+	var listed, mute atomic.Bool
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.URL.Query().Has("versions") {
+			listed.Store(true)
+		}
+		if mute.Load() && r.URL.Query().Has("versioning") {
+			blobtest.Refuse(w, http.StatusForbidden, "AccessDenied")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	}))
+	for _, step := range []struct {
+		name                   string
+		versioned, mute, lists bool
+	}{
+		{name: "never kept any"},
+		{name: "may not be asked", mute: true, lists: true},
+		{name: "has begun to keep them", versioned: true, lists: true},
+		{name: "has stopped keeping them", lists: true},
+	} {
+		front.Enforce(s3front.Rules{ObjectLock: step.versioned})
+		mute.Store(step.mute)
+		put(t, s, "job/key", "secret")
+		expect(t, s.DeletePrefix(t.Context(), "job"), nil)
+		if got := listed.Swap(false); got != step.lists {
+			t.Errorf("in a bucket that %s, a deletion listed versions: %v", step.name, got)
+		}
+	}
+}
+
+func TestADeletionThatMayNotLookRemovesWhatItSeesAndNamesTheRight(t *testing.T) {
+	front := startFront(t, s3front.Rules{ObjectLock: true})
 	for listing, right := range map[string]string{"versions": "s3:ListBucketVersions", "uploads": "s3:ListBucketMultipartUploads"} {
 		s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			if r.URL.Query().Has(listing) {

@@ -52,6 +52,8 @@ func rootsFor(r *http.Request) []string {
 		return []string{"ListBucketResult"}
 	case query.Has("versions"):
 		return []string{"ListVersionsResult"}
+	case query.Has("versioning"):
+		return []string{"VersioningConfiguration"}
 	case query.Has("location"):
 		return []string{"LocationConstraint", "CreateBucketConfiguration"} // The second is SeaweedFS's.
 	case query.Has("uploads") && get:

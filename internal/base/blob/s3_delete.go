@@ -146,6 +146,9 @@ func (b bucket) eraseVersion(ctx context.Context, r remnant) error {
 // versions finds those that no read shows: the ones under a delete marker, and in MinIO the one from before versioning.
 func (b bucket) versions(ctx context.Context, s scope) iter.Seq2[remnant, error] {
 	return func(yield func(remnant, error) bool) {
+		if b.neverKeptVersions(ctx) {
+			return
+		}
 		for object, err := range b.objects(ctx, string(s), true) {
 			if err != nil {
 				if !errors.Is(err, errors.ErrUnsupported) {
@@ -162,4 +165,12 @@ func (b bucket) versions(ctx context.Context, s scope) iter.Seq2[remnant, error]
 			}
 		}
 	}
+}
+
+// neverKeptVersions is true only if the store says so. A bucket that once kept them says "Suspended" ever after.
+// It spares a listing for which SeaweedFS reads every folder above the key, and so an entry for each of the cluster's jobs.
+// The answer is not remembered, since an operator can turn versions on at any time.
+func (b bucket) neverKeptVersions(ctx context.Context) bool {
+	versioning, err := b.core.GetBucketVersioning(ctx, b.name)
+	return err == nil && versioning.Status == ""
 }

@@ -50,7 +50,12 @@ type Rules struct {
 }
 
 // Enforce replaces the rules.
-func (s *Store) Enforce(rules Rules) { s.rules.Store(&rules) }
+func (s *Store) Enforce(rules Rules) {
+	if rules.ObjectLock {
+		s.everVersioned.Store(true)
+	}
+	s.rules.Store(&rules)
+}
 
 var signature = regexp.MustCompile(`Credential=([^/]*)/\d+/([^/]*)/`)
 
@@ -99,6 +104,8 @@ func actionOf(r *http.Request, key string) string {
 	switch query := r.URL.Query(); {
 	case key == "" && query.Has("versions"):
 		return "s3:ListBucketVersions"
+	case key == "" && query.Has("versioning"):
+		return "s3:GetBucketVersioning"
 	case key == "" && query.Has("uploads"):
 		return "s3:ListBucketMultipartUploads"
 	case key == "":
