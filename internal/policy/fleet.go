@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -155,7 +156,8 @@ func (f *fleet) sample() {
 		return
 	}
 	f.sampledAt = f.now
-	var scores, paces []float32
+	var scores []float32
+	paces, unpaced := map[ident.Enrollment]float32{}, 0
 	for i := range min(sampleSize, len(f.machines)) {
 		if len(f.machines) > sampleSize {
 			i = f.random.IntN(len(f.machines))
@@ -165,10 +167,14 @@ func (f *fleet) sample() {
 			scores = append(scores, m.score.at(f.now))
 		}
 		if m.confirmed > 0 && m.saidPace > 0 {
-			paces = append(paces, m.saidPace)
+			paces[f.kernel.Owner(m.enrollment)] = m.saidPace
+		} else if m.enrollment != 0 {
+			unpaced++
 		}
 	}
-	f.usualScore, f.stranger.pace = amongBest(scores, bestOneIn, 0), amongBest(paces, 2, 1)
+	// An owner counts once, and some who have no pace count as even, or the first to claim one would set every stranger's.
+	even := slices.Repeat([]float32{1}, min(unpaced, 2*farOff))
+	f.usualScore, f.stranger.pace = amongBest(scores, bestOneIn, 0), amongBest(slices.AppendSeq(even, maps.Values(paces)), 2, 1)
 }
 
 func amongBest(values []float32, oneIn int, ifNone float32) float32 {

@@ -117,3 +117,16 @@ func TestACallBackHandsNoTaskToAStuckMachineOfTheSameOwner(t *testing.T) {
 		f.ends(j, time.Minute)
 	}
 }
+
+// At none of these moments may it take over a task. A call back lasts over a second, so some fall within it, wherever it lies.
+func TestAMachineThatSlowsAfterItsFirstTaskHoldsUpNoSmallJob(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		for freeAfter := time.Second; freeAfter < 30*time.Second; freeAfter += time.Second {
+			f, j := stuckSibling(t, seed, freeAfter)
+			if f.ends(j, 15*time.Minute); f.now > time.Minute {
+				t.Errorf("seed %d, free after %v, took %v", seed, freeAfter, f.now)
+			}
+		}
+	}
+}

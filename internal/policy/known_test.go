@@ -209,18 +209,3 @@ func TestKnownAKeyThatIsLongMissingSpendsSpareReads(t *testing.T) {
 	f.ends(j, 10*time.Minute)
 	knownbugs.Expect(t, "long-missing-key-spends-spare-reads", j.Counts().Reads > 44, fmt.Sprint(j.Counts().Reads, " reads, where 40 would do"))
 }
-
-// At none of these moments may it take over a task. A call back lasts over a second, so some fall within it, wherever it lies.
-func TestKnownAMachineThatSlowsAfterItsFirstTaskHoldsASmallJob(t *testing.T) {
-	t.Parallel()
-	var late []string
-	for seed := range uint64(6) {
-		for freeAfter := time.Second; freeAfter < 30*time.Second; freeAfter += time.Second {
-			f, j := stuckSibling(t, seed, freeAfter)
-			if f.ends(j, 15*time.Minute); f.now > time.Minute {
-				late = append(late, fmt.Sprintf("seed %d, free after %v, took %v;", seed, freeAfter, f.now))
-			}
-		}
-	}
-	knownbugs.Expect(t, "machine-that-slows-holds-a-small-job", len(late) > 0, fmt.Sprint(len(late), " ended late: ", late))
-}

@@ -47,9 +47,7 @@ type machine struct {
 	// delivered counts its results, confirmed those that were accepted, and timings the latest that the shard timed.
 	delivered, confirmed, timings int
 	score                         score
-	// slowAt is the last job for which it was far slower than another reader.
-	slowAt *liveJob
-	// keptAt is the last of which it kept a task too long. That job does not wait for it again.
+	// keptAt is the last job of which it kept a task too long. That job does not wait for it again.
 	keptAt *liveJob
 	// inVain counts the turns in a row in which it answered a call and drew nothing. It may answer none before deafUntil.
 	inVain    int
@@ -149,17 +147,6 @@ func (m *machine) time(h *holding, now Moment) {
 		m.timings = min(m.timings+1, 2*scoreWindow)
 		m.timedPace += (float32(max(0, took).Seconds()/j.size().Seconds())*7/8 - m.timedPace) / float32(m.timings)
 	}
-}
-
-// timeFor is what a machine's time for a task adds to its job's, beside the least size that any reader gave the task.
-// One that is far above that counts in full only once, so that no one machine sets a job's times.
-func (m *machine) timeFor(j *liveJob, worked, leastSize time.Duration) time.Duration {
-	most := farOff*scale(leastSize, m.pace) + surveyEvery
-	if worked > most && m.slowAt != j {
-		m.slowAt = j
-		return worked
-	}
-	return min(worked, most)
 }
 
 // fits reports whether a machine can run a job's tasks. Every way of dealing asks this.

@@ -177,7 +177,8 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		}
 		h := p.hold(a.Machine, r, held.Task)
 		work = max(work, r.workInHand(m, idle))
-		h.inputDelay, h.queuedFor, h.firstRelayAt = min(a.InputDelay, LostAfter), m.waitForCore(idle, work), firstRelayAt
+		h.inputDelay, h.firstRelayAt = min(a.InputDelay, LostAfter), firstRelayAt
+		h.queuedFor = scale(m.waitForCore(idle, work), min(1, farOff*p.fleet.stranger.pace/m.pace)) // its pace is only a claim
 		if idle, work = idle-1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)
 		}

@@ -88,20 +88,22 @@ func TestAJobWhoseBidsAreNotOfferedGoesOnSlowlyAndBlamesNobody(t *testing.T) {
 	}
 }
 
+// The delay lasts to the end. Otherwise copies would overtake the first attempts, which earns more copies with or without elections.
 func TestElectionsRenewNoBudgetForCopies(t *testing.T) {
 	t.Parallel()
-	f, _ := newCrowd(t, 1, 300)
-	f.step = 100 * time.Millisecond
-	j := f.submit(terms(2000, 400))
-	f.runUntil(time.Hour, func() bool { return j.FreshLeft() < 1000 })
-	f.inputDelay, f.coy = 100*time.Second, true
-	for range 4 {
-		f.runFor(20 * time.Second)
-		f.failOver()
-	}
-	f.inputDelay = 0
-	f.ends(j, 10*time.Minute)
-	if f.readsPerGroup(j) > 4.04 {
-		t.Errorf("%.3f reads a group", f.readsPerGroup(j))
+	for seed := range uint64(12) {
+		f, _ := newCrowd(t, seed, 300)
+		f.step = 100 * time.Millisecond
+		j := f.submit(terms(2000, 400))
+		f.runUntil(time.Hour, func() bool { return j.FreshLeft() < 1000 })
+		f.inputDelay, f.coy = 100*time.Second, true
+		for range 4 {
+			f.runFor(time.Duration(30-10*(seed%2)) * time.Second)
+			f.failOver()
+		}
+		f.ends(j, 10*time.Minute)
+		if f.readsPerGroup(j) > 4.04 {
+			t.Errorf("seed %d: %.3f reads a group", seed, f.readsPerGroup(j))
+		}
 	}
 }

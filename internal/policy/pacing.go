@@ -21,10 +21,7 @@ const (
 
 // pacing is how long a job's tasks take, by its machines' word, and how soon it will end.
 type pacing struct {
-	// Only results that were accepted are timed, since a lie takes no time. These are core times.
-	groupTime, combineTime running.Mean
-	// pace and combinePace are those of their machines. variance is of the groups' times at an even one, and serial is their longest pieces' share.
-	pace, combinePace, variance, serial running.Mean
+	groupTime, combineTime timing
 	// long is the core time of a long task at an even pace.
 	long time.Duration
 	// quickPace is that of the usual winner of a lot among the quickest owners. It stands until quickUntil.
@@ -70,52 +67,36 @@ func (p *pacing) foresee(freshFor time.Duration, now Moment) {
 	p.leeway = float32(math.Exp2(off * off / 2))
 }
 
-// timeGroup takes the time of an accepted result, from a machine of some pace.
-func (p *pacing) timeGroup(worked time.Duration, serial, pace float32) {
+// time takes a machine's word on an accepted result.
+func (p *pacing) time(id ident.Task, s sample) {
+	if id.IsCombine() {
+		p.combineTime.take(s)
+		return
+	}
 	if p.groupTime.Samples >= enoughTasks {
-		worked = min(worked, farOff*scale(p.long, max(1, pace))+slack) // a machine that was paused says little of the job
+		s.worked = min(s.worked, farOff*p.long.Seconds()*max(1, s.pace)+slack.Seconds()) // a machine that was paused says little of the job
 	}
-	pace = borneOut(pace, worked, p.groupTime, p.pace)
-	p.groupTime.Add(worked.Seconds())
-	p.pace.Add(float64(pace))
-	p.serial.Add(float64(serial))
-	off := worked.Seconds()/float64(pace) - p.size().Seconds()
-	p.variance.Add(off * off)
-	p.long = p.size() + seconds(longDeviations*math.Sqrt(p.variance.Value))
+	p.groupTime.take(s)
+	p.long = p.size() + seconds(longDeviations*math.Sqrt(p.groupTime.variance.Value))
 }
 
-func (p *pacing) timeCombine(worked time.Duration, pace float32) {
-	p.combinePace.Add(float64(borneOut(pace, worked, p.combineTime, p.combinePace)))
-	p.combineTime.Add(worked.Seconds())
-}
-
-// borneOut is a claimed pace, as far as the machine's time bears it out beside the earlier times and paces.
-// Where they tell nothing it is kept near an even one, since all later claims are held against it.
-func borneOut(pace float32, worked time.Duration, times, paces running.Mean) float32 {
-	shown, doubt := float32(1), float32(farOff*farOff)
-	if times.Value > 0 && worked > 0 {
-		shown, doubt = float32(worked.Seconds()*paces.Value/times.Value), farOff
-	}
-	return min(max(pace, shown/doubt), shown*doubt)
-}
-
-// size is a group's mean core time at an even pace. That does not depend on which machines have reported first.
+// size is a group's mean core time at an even pace.
 func (p *pacing) size() time.Duration {
 	if p.groupTime.Samples == 0 {
 		return max(p.long/2, time.Microsecond) // by an earlier leader's note
 	}
-	return max(seconds(p.groupTime.Value/p.pace.Value), time.Microsecond)
+	return max(seconds(p.groupTime.size()), time.Microsecond)
 }
 
 func (p *pacing) meanSize(id ident.Task) time.Duration {
 	if id.IsCombine() && p.combineTime.Samples > 0 {
-		return seconds(p.combineTime.Value / p.combinePace.Value)
+		return seconds(p.combineTime.size())
 	}
 	return p.size()
 }
 
 // serialShare is the part of a group that no further core shortens.
-func (p *pacing) serialShare() float32 { return float32(cmp.Or(p.serial.Value, 1)) }
+func (p *pacing) serialShare() float32 { return float32(cmp.Or(p.groupTime.serial.Value, 1)) }
 
 // paceOf is a machine's time from a group's start to its result, over the group's size.
 func (p *pacing) paceOf(m *machine) float32 { return m.paceAt(p.serialShare()) }

@@ -62,7 +62,7 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 	// One that is far later waits for the estimate only if another has sized its task, and its turn can come.
 	case told && task.firstVote.isBelieved(f) && r.copies.coversTheWorst(slow):
 		return slow
-	case late >= farOff:
+	case late >= farOff, late > 0 && task.copies == 0 && w.lateness(m, &m.held[0]) >= farOff: // or what it waits behind is
 		return abandoned
 	}
 	return delayed

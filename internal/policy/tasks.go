@@ -108,11 +108,7 @@ func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
 		case deciding.answer:
 			m.confirmed++
 			m.score.credit()
-			if worked := m.timeFor(t.job, v.worked(), least); id.IsCombine() {
-				t.job.timeCombine(worked, m.pace)
-			} else {
-				t.job.timeGroup(worked, v.serial, m.pace)
-			}
+			t.job.time(id, sample{f.kernel.Owner(m.enrollment), float64(v.seconds), float64(m.pace), float64(v.serial), least.Seconds()})
 		default:
 			m.score.fault(f.now)
 		}
