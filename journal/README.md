@@ -21,6 +21,8 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [window.md](window.md) | Cards are drawn from a moving window, and an owner's limit accrues as it moves. |
 | [one-estimate.md](one-estimate.md) | When each attempt will finish decides who gets a last card, and what is copied. Lots for those are among the quickest owners. |
 | [last-groups.md](last-groups.md) | A job's last groups are copied for any gain, and one late placer excuses only its own machines. |
+| [false-times.md](false-times.md) | No one machine's word sets a job's times, or the usual pace. |
+| [last-reader.md](last-reader.md) | Few owners with the bare room keep reads for the cards that the roomiest cannot take. |
 | [job-endings.md](job-endings.md) | Who gets a job's last cards, and when late work is copied. [One estimate](one-estimate.md) has replaced most of it. |
 | [one-writer.md](one-writer.md) | Every grant goes through one log. Escrow at placers waits less, but would put keys there. |
 | [enough-owners.md](enough-owners.md) | An exact number of owners that always finishes, and splitting combines without adding reads. Its holds are now [the policy's](policy.md). |

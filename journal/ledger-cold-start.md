@@ -53,4 +53,4 @@ None of this has been run on many hosts.
 
 ## A stall that was seen on the way
 The script `letters-to-no-shard-stop-others-results` stalled in 4 of 44 runs, and in 5 of 41 before these changes. Its job stops at 98 or 99 groups of 100, with three of its four working owners at the limit.
-The fourth has probably read the last groups already, so that the job waits for a fifth owner who never bids, as in `k27-owners-who-never-bid-hold-job`. That is inferred, and not mended.
+The fourth has probably read the last groups already, so that the job waits for a fifth owner who never bids, as in `k27-owners-who-never-bid-hold-job`. That was so, and [is mended](last-reader.md).
