@@ -36,3 +36,8 @@ A liar can still cost a job some dozens of tasks' time, where the other reader o
 ## A test that showed nothing
 `TestElectionsRenewNoBudgetForCopies` failed after this change, but had passed by its seed: before it, 4 of 12 seeds failed. It ended the delay before the job, so copies overtook the first attempts and earned more.
 It now keeps the delay to the end, with the same limit, for 12 seeds. Half of its leaders last 30 s, and only those runs fail when a new leader is made to forget what was spent.
+
+## Beside a run of elections
+The test of stallers and their accomplices was run with an election every 45 s, for four or seven minutes. The bound of 1% held: a quick accomplice got 0.71% of the copies.
+One that only boasts got 0.55%, and 0.36% before this change, where with no election it gets next to none. A new leader has timed nobody, and honest machines have no pace yet.
+Those jobs now end three to five minutes after the elections do. Before, five of six ended within five minutes of their start. Why was not traced. If elections never stop, such a job stands still.

@@ -45,3 +45,16 @@ These stay: calling owners for their pace (`fast-and-slow` 2.02 without), the li
 - Haste and early copies for combines took `real-fleet`'s model from 1.187 to 1.171, but to 4.07 reads.
 - An election makes the end of a job seem to move off, so slow machines are never refused afterwards. Forgetting that far from the end gained `real-work` nothing, and cost `fast-and-slow` 0.07.
 - A mean of the placers' delay with no memory made copies while an overload drained. It is now kept for 13 s.
+
+## Small jobs' reads, and `real-fleet`'s tail
+A small job of `real-work` read 5.06 times a group. That is about its whole share for slow machines, one read a group. Smaller shares were tried in the model of a quarter of it, and none was taken, since the drill allows 90 s.
+
+| share | reads, mean and most | median, s | slowest, s | `fast-and-slow` |
+|---|---|---|---|---|
+| 1 | 4.53, 4.85 | 35 | 55 to 67 | 1.44 |
+| 3/4 | 4.51, 4.72 | 37 | 71, 81 | 1.44 |
+| 1/2 | 4.45, 4.55 | 40 | 74, 80 | 1.41 |
+
+One run of `real-fleet` on a busy host, with [the mended times](false-times.md), took 231 s or 1.225 floors, and no job read over 4.010 times a group. The aim of 1.15 is 217 s, which 29 of its 50 jobs met.
+The last jobs dealt their last cards at 191 s with 8,000 groups unfinished, and had spent the share for guesses by 197 s. They then made next to no copy until their last 128 groups, at 212 s.
+So half of the reads that the drill allows go unused in those 15 s. Spending them there has not been tried.
