@@ -75,8 +75,8 @@ func (r *Releaser) addPart(grants []kernel.Grant, kept []exchange.Name) error {
 	if schedules == nil {
 		return ErrNotAdmitted
 	}
-	schedule := schedules.Get().(*keys.Job)
-	defer schedules.Put(schedule)
+	schedule := schedules.borrow()
+	defer schedules.giveBack(schedule)
 
 	first := len(r.grants)
 	for i := range grants {

@@ -19,7 +19,7 @@ func (v *Vault) Sift(request *exchange.Request) int {
 			run++
 		}
 		if job := v.jobs.get(rest[0].Job); job != nil {
-			schedule := job.Get().(*keys.Job)
+			schedule := job.borrow()
 			for _, report := range rest[:run] {
 				if !job.function.Large || report.Task.IsCombine() {
 					report.Chunk = nil
@@ -28,7 +28,7 @@ func (v *Vault) Sift(request *exchange.Request) int {
 					kept = append(kept, report)
 				}
 			}
-			job.Put(schedule)
+			job.giveBack(schedule)
 		}
 		rest = rest[run:]
 	}
