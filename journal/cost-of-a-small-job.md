@@ -105,3 +105,49 @@ The profile is flat. Beside the parts in the first table, these are the largest:
 
 One run each of `ba54aaac`. The last results of `two-thousand-jobs` were ready after 43.9 s, and a job cost the ledgers 205 ms, where `1ee4476b` took 48.9 s and 242 ms. Both still miss their aims.
 `beside-held-jobs` passed, with its last job ready after 12.8 s, so its failures above were the busy host's.
+
+## One key schedule stays with its job
+A job's schedules were in a `sync.Pool`, which made one for each processor that met the job, and again after collections. Each is made on a stack of 256 KiB that is zeroed twice.
+One now stays with the job, and the pool serves only those who come meanwhile. `Forget` drops both, as it did the pool.
+
+| seconds in the first 55 of `two-thousand-jobs`, one run each | before, at a load of 20 to 50 | after, at about 220 |
+|---|---|---|
+| making schedules | 3.5 | 0.1 |
+| checking stamps and adding keys, with that | 17.5 | 15.4 |
+| the kernel, as a measure of the host | 86 | 118 |
+
+So it saves about 2 ms a job. It costs two atomic operations a use, on a word that a large job's goroutines share. That was not timed.
+
+## What bounds the rest
+These are from profiles of the whole drills at `bdb23ea9`, beside other work. A job cost 184 ms in `two-thousand-jobs`, of which the profile covers 173, and 162 in `among-many-owners`, of which it covers 148.
+
+| ms a job | `two-thousand-jobs` | `among-many-owners` |
+|---|---|---|
+| the policy | 47 | 12 |
+| the kernel, on three replicas | 43 | 11 |
+| marking and sweeping | 17 | 19 |
+| opening requests and sealing replies | 15 | 33, of which X25519 has 13 |
+| serving calls | 10 | 20 |
+| the rest: the store's client, files, Raft and Go's scheduler | 41 | 53 |
+
+**In the first, the kernel and the seals alone take 58 of the 60 ms.** No function has over 6%, and the largest in the kernel and the policy are single reads of a table, so most likely misses of the cache.
+In the second, system calls take 32 ms, of which creating temporary files has 11.
+
+**The time is nearer its bound than the floor of 12 s says.** That counts combines as free, and here they double the work. In a run that was ready after 45.4 s:
+
+| seconds | what set the pace |
+|---|---|
+| 0 to 12 | opening. One job was open at 3 s, and all by 12 s, when the fleet had had under 5 s of work. In another run, submits queued in turn for room for replies, for other ledgers' answers about copies, and for the slots for manifests, where 807 waited at 7 s |
+| 12 to 27 | the fleet, at 160,000 to 200,000 grants a second, of the 214,000 that it can do |
+| 27 to 43 | the jobs' ends, at 150,000 and falling |
+| 43 to 45 | archives. Jobs share the fleet, so nine in ten end in the last 7 s, and at most 263 a second were archived, 16 at a time for each of six shards |
+
+None of these was built, and each gain is an estimate:
+
+| idea | it could save |
+|---|---|
+| slots for archives that are weighed by size, so that more small ones go at once | up to 2.5 s |
+| the same for manifests | part of the 7 s that the fleet loses at the start |
+| keep a lot's ranking. In a hurry it weighs its owners again at each pass, about nine calls for its two cards by the bytes allocated | up to 5 ms |
+| read ahead for lots and their cards in the kernel, as for fresh cards | part of 17 ms |
+| buffers of an archive's own size, where its cipher takes 1 MiB three times | up to a fifth of the 16 MB that a job allocates |
