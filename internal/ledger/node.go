@@ -32,6 +32,7 @@ import (
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/rollcall"
 	"capline/internal/proto/wire"
@@ -130,7 +131,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	}
 	n.gate = gate.New(gate.Config{
 		Vault: n.vault, Depot: results, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
-		Ledgers: func() []string { return n.mesh.Layout().Addrs() },
+		Layout:  func() layout.Layout { return n.mesh.Layout() },
 		BlobsUp: func() bool { return n.blobs.problem() == "" },
 	})
 	n.attendance = rollcall.NewAttendance(config.KnownPlacers(), func(placers []netip.AddrPort) {

@@ -51,8 +51,6 @@ func (l *link) lively(now bids.Moment) bool {
 type linkSet struct {
 	placer     *placer
 	allegiance allegiance
-	// count is that of named, for those who may not take the lock.
-	count atomic.Int32
 
 	mu sync.Mutex
 	// named holds the time at which each address was last named as a member.
@@ -100,7 +98,6 @@ func (ls *linkSet) forget(address string) bool {
 }
 
 func (ls *linkSet) reportChange() {
-	ls.count.Store(int32(len(ls.named)))
 	if tell := ls.placer.config.LedgersChanged; tell != nil {
 		tell(slices.Sorted(maps.Keys(ls.named)))
 	}
@@ -266,6 +263,7 @@ func (ls *linkSet) receive(l *link, batch wire.Batch) error {
 			}
 			l.pulse.Store(pulse.Number)
 			p.board.setPlacers(int(pulse.Placers))
+			p.board.expectShards(pulse.Shards)
 			ls.follow(pulse.Ledgers)
 		default:
 			return fmt.Errorf("unknown frame %d: the ledger runs another version of capline", kind)

@@ -1,17 +1,14 @@
 package placer
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
 
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/placer/bids"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/layout"
 	"capline/internal/proto/wire"
 )
 
@@ -199,17 +196,21 @@ func TestStampsPassAllThatWaitsAtAPlacer(t *testing.T) {
 
 // Shards outlast the ledgers that brought them.
 func TestLettersForTheShardsOfAShrunkenClusterAreKept(t *testing.T) {
-	const had, has = 12, 3
+	const shards = 24
 	l := newSlowLeader(t)
-	l.board.placer.links.count.Store(has)
+	p := l.board.placer
+	p.links.placer = p
 	var request wire.Request
-	for shard := range ident.Shard(had * layout.ShardsPerNode) {
+	for shard := range ident.Shard(shards) {
 		request.Letters = append(request.Letters, wire.Letter{Shard: 1 + shard, Sealed: []byte("sealed")})
 	}
-	early := l.board.submit(&session{placer: l.board.placer}, &request, l.now)
-	l.board.post(l.link, &wire.Bulletin{Shard: had, Term: 1, Leading: true}, l.now)
-	if err := l.board.submit(&session{placer: l.board.placer}, &request, l.now); err != nil {
-		t.Fatalf("once the middle shard has a leader: %v", err)
+	if l.board.submit(&session{placer: p}, &request, l.now) == nil {
+		t.Error("letters are kept for shards that no ledger has told of")
 	}
-	knownbugs.Expect(t, "shrunken-cluster-drops-early-machines", early != nil, fmt.Sprint("while only shard 1 has a leader: ", early))
+	if err := p.links.receive(l.link, (&wire.Pulse{Shards: 1}).Append((&wire.Pulse{Shards: shards}).Append(nil))); err != nil {
+		t.Fatal(err)
+	}
+	if err := l.board.submit(&session{placer: p}, &request, l.now); err != nil {
+		t.Errorf("while only shard 1 has a leader: %v", err)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 	"capline/internal/proto/rollcall"
 	"capline/internal/proto/wire"
@@ -191,8 +192,9 @@ func (l *Ledger) announce() {
 func (l *Ledger) pulse(ctx context.Context) {
 	for ticks := time.Tick(wire.PulseEvery / 8); ctx.Err() == nil; <-ticks {
 		l.mu.Lock()
+		shards := ident.Shard(layout.ShardsPerNode * len(l.addresses)) // Only the first ever has a leader.
 		for link := range l.links {
-			link.Send((&wire.Pulse{Placers: uint32(len(l.links) / 2), Ledgers: l.addresses}).Append(nil))
+			link.Send((&wire.Pulse{Placers: uint32(len(l.links) / 2), Shards: shards, Ledgers: l.addresses}).Append(nil))
 		}
 		l.announce()
 		l.mu.Unlock()

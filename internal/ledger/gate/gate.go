@@ -47,8 +47,8 @@ type Config struct {
 	// Heartbeat answers a heartbeat, without blocking. An error that is codec.ErrMalformed
 	// refuses the heartbeat, and any other sends it elsewhere.
 	Heartbeat func(Beat) (exchange.BeatReply, error)
-	// Ledgers lists the cluster's addresses, for placers.
-	Ledgers func() []string
+	// Layout has the cluster's addresses and shards, for placers.
+	Layout func() layout.Layout
 	// BlobsUp reports whether machines can get their input.
 	BlobsUp func() bool
 	Logger  *slog.Logger
@@ -158,7 +158,9 @@ func (g *Gate) pulse() {
 }
 
 func (g *Gate) pulseFrame() []byte {
-	return (&wire.Pulse{Number: uint64(g.pulses), Placers: uint32(g.Placers()), Ledgers: g.config.Ledgers()}).Append(nil)
+	cluster := g.config.Layout()
+	shards := ident.Shard(min(max(len(cluster.Groups)-1, 0), wire.MaxShard)) // One group is the directory.
+	return (&wire.Pulse{Number: uint64(g.pulses), Placers: uint32(g.Placers()), Shards: shards, Ledgers: cluster.Addrs()}).Append(nil)
 }
 
 func (g *Gate) attach(l *link) bool {

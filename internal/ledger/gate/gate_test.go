@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -24,6 +25,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 )
@@ -56,7 +58,7 @@ func newRigOf(t testing.TB, function spec.Spec) *rig {
 	quiet, dir, members := slog.New(slog.DiscardHandler), t.TempDir(), []replica.Member{{Node: 1, Addr: "alone:1"}}
 	r.gate = New(Config{
 		Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Logger: quiet,
-		Ledgers: func() []string { return nil }, BlobsUp: func() bool { return !r.blobsDown.Load() },
+		Layout: func() layout.Layout { return layout.Layout{} }, BlobsUp: func() bool { return !r.blobsDown.Load() },
 		Heartbeat: func(Beat) (exchange.BeatReply, error) { return exchange.BeatReply{}, errors.New("not leading") },
 	})
 	r.gate.config.Vault.UseStore(must.Get(blob.Open(t.TempDir())))
@@ -300,5 +302,14 @@ func TestAShardWithNothingToDealGathersRequestsForItsLongestRound(t *testing.T) 
 	}
 	if took := time.Since(began); took < 2*longestRound {
 		t.Errorf("three entries took %v", took)
+	}
+}
+
+func TestAPulseCountsShardsThatHaveNoLeader(t *testing.T) {
+	for groups, want := range map[int]ident.Shard{0: 0, 25: 24} {
+		g := &Gate{config: Config{Layout: func() layout.Layout { return layout.Layout{Groups: make([]layout.Group, groups)} }}}
+		if got := g.pulseFrame(); !bytes.Equal(got, (&wire.Pulse{Shards: want}).Append(nil)) {
+			t.Errorf("with %d groups the pulse is %x", groups, got)
+		}
 	}
 }

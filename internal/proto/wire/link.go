@@ -285,6 +285,8 @@ type Pulse struct {
 	Number uint64
 	// Placers is how many placers are linked to the node. Each offers bids for its share of the cards.
 	Placers uint32
+	// Shards is how many the cluster has, with a leader or without.
+	Shards ident.Shard
 	// Ledgers are the addresses of the cluster's ledger nodes, so that placers follow changes of membership.
 	Ledgers []string
 }
@@ -292,7 +294,8 @@ type Pulse struct {
 // Append implements Message.
 func (p *Pulse) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindPulse)
-	dst = codec.AppendLen(codec.AppendUint(codec.AppendUint(dst, p.Number), p.Placers), len(p.Ledgers))
+	dst = codec.AppendUint(codec.AppendUint(dst, p.Number), p.Placers)
+	dst = codec.AppendLen(codec.AppendUint(dst, p.Shards), len(p.Ledgers))
 	for _, address := range p.Ledgers {
 		dst = codec.AppendBytes(dst, []byte(address))
 	}
@@ -302,7 +305,7 @@ func (p *Pulse) Append(dst []byte) []byte {
 // Decode reads a frame's body.
 func (p *Pulse) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	*p = Pulse{Number: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r)}
+	*p = Pulse{Number: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r), Shards: readShard(&r)}
 	for range r.Len(maxLedgers) {
 		p.Ledgers = append(p.Ledgers, string(r.Bytes(maxAddress)))
 	}

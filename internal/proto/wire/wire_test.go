@@ -43,7 +43,7 @@ var samples = []message{
 	&Gone{Shard: 3, Machine: 70_000},
 	&Borrow{ID: 7, Job: ident.Job{1}, Manifest: ident.Hash{2}, Groups: []uint32{4, 5}},
 	&Loan{ID: 7, Records: []byte("records")},
-	&Pulse{Number: 9, Placers: 6, Ledgers: []string{"a:1", "b:2"}},
+	&Pulse{Number: 9, Placers: 6, Shards: 24, Ledgers: []string{"a:1", "b:2"}},
 }
 
 func blank(like message) message {
