@@ -2,12 +2,14 @@ package blob_test
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -141,6 +143,39 @@ func TestADeletionListsVersionsUnlessTheBucketSaysThatItNeverKeptAny(t *testing.
 			t.Errorf("in a bucket that %s, a deletion listed versions: %v", step.name, got)
 		}
 	}
+}
+
+func TestAStoreThatCannotTellOfItsVersioningIsAskedOnceForADeletion(t *testing.T) {
+	var asked, listed atomic.Int32
+	s := open(t, blobtest.Proxy(t, startFront(t, s3front.Rules{}).URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if query := r.URL.Query(); query.Has("versions") {
+			listed.Add(1)
+		} else if query.Has("versioning") {
+			asked.Add(1)
+			r.URL.RawQuery = "list-type=2" // It ignores the word that it does not know.
+		}
+		store.ServeHTTP(w, r)
+	}))
+	put(t, s, "job/key", "secret")
+	expect(t, s.Delete(t.Context(), "job/key"), nil)
+	if asked.Load() > 2 || listed.Load() == 0 { // A slow request may be hedged.
+		t.Errorf("it was asked %d times, and listed versions %d times", asked.Load(), listed.Load())
+	}
+}
+
+func TestTheDocumentedPolicyLetsLedgersAskOfVersioning(t *testing.T) {
+	policy := regexp.MustCompile("(?s)For ledgers:\n\n```json(.*?)```").FindSubmatch(must.Get(os.ReadFile("../../../docs/blob-stores.md")))[1]
+	var ledger s3front.Account
+	expect(t, json.Unmarshal([]byte(strings.ReplaceAll(string(policy), "BUCKET", "drill")), &ledger.Policy), nil)
+	front := startFront(t, s3front.Rules{})
+	front.Enforce(s3front.Rules{Accounts: map[string]s3front.Account{os.Getenv("AWS_ACCESS_KEY_ID"): ledger}})
+	s := open(t, blobtest.Proxy(t, front.URL(), func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.URL.Query().Has("versions") {
+			t.Error("versions were listed in a bucket that never kept any")
+		}
+		store.ServeHTTP(w, r)
+	}))
+	expect(t, s.DeletePrefix(t.Context(), "PREFIX/keys/job"), nil)
 }
 
 func TestADeletionThatMayNotLookRemovesWhatItSeesAndNamesTheRight(t *testing.T) {

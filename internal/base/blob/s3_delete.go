@@ -171,6 +171,6 @@ func (b bucket) versions(ctx context.Context, s scope) iter.Seq2[remnant, error]
 // It spares a listing for which SeaweedFS reads every folder above the key, and so an entry for each of the cluster's jobs.
 // The answer is not remembered, since an operator can turn versions on at any time.
 func (b bucket) neverKeptVersions(ctx context.Context) bool {
-	versioning, err := b.core.GetBucketVersioning(ctx, b.name)
+	versioning, err := b.once.GetBucketVersioning(ctx, b.name)
 	return err == nil && versioning.Status == ""
 }

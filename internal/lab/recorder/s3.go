@@ -262,6 +262,8 @@ func (s *S3) do(h http.Header, r *http.Request, key string, body []byte) (int, [
 	switch {
 	case key == "" && q.Has("location"):
 		return 200, []byte(`<LocationConstraint>us-east-1</LocationConstraint>`), ""
+	case key == "" && q.Has("versioning"):
+		return 200, []byte(`<VersioningConfiguration/>`), ""
 	case key == "" && r.Method == "HEAD":
 		return 200, nil, ""
 	case key == "" && r.Method == "GET" && q.Has("uploads"):
