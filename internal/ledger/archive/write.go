@@ -99,12 +99,12 @@ func (a *archiver) begin(ctx context.Context, ended []ident.Job) {
 // keepKeyDestroyed repeats itself until the job has left its shard, since the store may undo a deletion.
 // From then on the directory's sweep sees to the key.
 func (a *archiver) keepKeyDestroyed(ctx context.Context, id ident.Job, left <-chan struct{}) {
-	for a.keySlots.Acquire(ctx, 1) == nil {
+	for failures := 0; a.keySlots.Acquire(ctx, 1) == nil; {
 		pause, err := destroyAgainEvery, a.destroyKey(ctx, id)
 		a.keySlots.Release(1)
 		if err != nil && ctx.Err() == nil {
 			a.Logger.Warn("cannot destroy the key of an ended job, and will keep trying", "job", id, "error", err)
-			pause = lead.ChoreRetry
+			pause, failures = retryAfter(failures), failures+1
 		}
 		select {
 		case <-left:
@@ -115,19 +115,22 @@ func (a *archiver) keepKeyDestroyed(ctx context.Context, id ident.Job, left <-ch
 	}
 }
 
+// retryAfter spares a store that fails for its load. It stays short enough for a key to go within a minute of the store's return.
+func retryAfter(earlierFailures int) time.Duration { return archiveRetry << min(earlierFailures/2, 2) }
+
 // persist returns once a job is archived or has left its shard, or ctx has ended.
 func (a *archiver) persist(ctx context.Context, id ident.Job) {
 	defer a.unreadable.awaited.Delete(id)
 	since := time.Now()
 	a.unreadable.awaited.Store(id, awaitedArchive{since: since})
-	for a.slots.Acquire(ctx, 1) == nil {
+	for failures := 0; a.slots.Acquire(ctx, 1) == nil; failures++ {
 		err := a.archive(ctx, a.shard, id)
 		if a.slots.Release(1); err == nil || ctx.Err() != nil {
 			return
 		}
 		a.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
 		a.unreadable.awaited.Store(id, awaitedArchive{since, err})
-		sleep.For(ctx, archiveRetry)
+		sleep.For(ctx, retryAfter(failures))
 	}
 }
 

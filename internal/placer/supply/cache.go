@@ -129,7 +129,7 @@ func (s *Supply) tend() {
 		s.data.dropUnused()
 		now := s.cache.tendings.Add(1)
 		for _, f := range s.cache.shelves() {
-			freed, empty, err := f.thin(s.folder == nil && s.cache.bytes.Load() < min(s.cache.limit/spareParts, mostSpare))
+			freed, empty, err := f.thin(s.folder == nil && s.cache.bytes.Load() < s.spareBytes())
 			if s.cache.bytes.Add(-int64(freed)); empty || err != nil || now-f.usedAt.Load() > idlePack {
 				s.cache.drop(f)
 			}

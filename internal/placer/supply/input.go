@@ -20,6 +20,8 @@ type input struct {
 	job    Job
 	groups uint32
 	module ident.Hash
+	// manifest is the job's own, as stored, unless it is too large to lend.
+	manifest []byte
 	// bytes bounds the size of all packs.
 	bytes uint64
 	// readers is how many owners read each group in a clean run.
@@ -63,11 +65,14 @@ func (s *Supply) known(job Job) *input {
 func (s *Supply) readInput(job Job) (*input, error) {
 	ctx, cancel := headway.Within(s.ctx, storeTimeout)
 	defer cancel()
-	manifest, err := pack.LoadManifest(ctx, s.store, job.ID, job.Manifest)
+	manifest, stored, err := s.readManifest(ctx, job)
 	if err != nil {
 		return nil, err
 	}
 	in := &input{job: job, module: ident.Hash(manifest.Terms.Function.Module), readers: uint8(manifest.Terms.Quorum())}
+	if len(stored) <= mostLentManifest {
+		in.manifest = slices.Clone(stored)
+	}
 	if source := manifest.Rerun; source != nil {
 		if manifest, err = pack.LoadManifest(ctx, s.store, source.Job, source.Manifest); err != nil {
 			return nil, err
@@ -102,7 +107,7 @@ func (s *Supply) trimInputs(newest *input) {
 	slices.SortFunc(inputs, func(a, b *input) int { return cmp.Compare(usedAt[b], usedAt[a]) })
 	room := max(s.cache.limit/4, leastInputBytes) - shelfBytes*int64(len(newest.shelves))
 	for _, in := range inputs {
-		if size := shelfBytes * int64(len(in.shelves)); in == newest {
+		if size := int64(shelfBytes*len(in.shelves) + len(in.manifest)); in == newest {
 			continue
 		} else if size <= room {
 			room -= size
