@@ -13,7 +13,7 @@ Any small fleet with one sleeping laptop can meet that. In the policy's tests, 4
 | Deal the roomiest owner chosen cards | The seed must choose |
 | **The others keep a read for each card that the roomiest cannot take** | Chosen. They wait only once it is needed for every card that it can take, so it gets no work that another could have had |
 
-Only the last was built. None of the 120 stands still now. The wait ends once the job has been idle for 25 s, so an owner who leaves, hoards, stalls or lies leads to the same hold and the same hour as before.
+Only the last was built. None of the 120 stands still now. An owner who is fetching the data counts as absent, since `k26-job-waits-for-owner-fetching-data` met the same stall. The wait ends once the job has been idle for 25 s, so an owner who leaves, hoards, stalls or lies leads to the same hold and the same hour as before.
 
 ## What it does not cover
 It looks at one owner, at fresh cards, and at fleets of up to 32. With more checks, or with combines, the room can end up with several owners who have all read a group.

@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/proto/spec"
 )
 
 // bareRoom has one owner who never bids. The limit counts on it, and leaves the others room for a tenth more than the job's cards.
@@ -63,4 +64,17 @@ func TestAnOwnerWhoIsLeftTheLastCardsCannotKeepAJobForEver(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOwnersWithTheBareRoomFinishAJobWhileAnotherFetchesItsData(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.vary(f.enroll(2, 1), [2]int{8, 8}, usual)
+	f.enroll(2, 1)
+	asked := terms(300, 300)
+	asked.Combine, asked.Function.Data.Bytes = false, 1<<20
+	for _, m := range f.machines[:3] {
+		m.data = []spec.DataID{asked.Function.Data.ID()}
+	}
+	f.finish(f.submit(asked), 100*time.Second)
 }
