@@ -31,6 +31,11 @@ None but the last was built, so there are no figures for the others.
 `examples/pipeline.py` ran in a new virtual environment outside the checkout, on a prefix in SeaweedFS, with DistilBERT and five workers, and its audit was verified.
 pandas is a dependency for that script's sake. A Jupyter kernel showed progress, was interrupted in `wait()`, and still had its job.
 
+## A wrong answer
+
+`frame.to_dict()` makes each column a dict, of which Arrow takes the keys. So the rows' numbers became both IDs and texts, and were labelled with no error.
+A string became its letters, and a set lost its order. Such columns are now refused.
+
 ## Not checked
 
 Windows, where parameters go through a named temporary file.

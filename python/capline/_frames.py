@@ -40,6 +40,9 @@ def columns_of(frame: Any) -> list[tuple[object, Any]]:
         indexes = [name for name in frame.index.names if name is not None and name not in frame.columns]
         return [*((name, frame.index.get_level_values(name)) for name in indexes), *frame.items()]
     if isinstance(frame, Mapping):
+        for name, column in frame.items():
+            if isinstance(column, Mapping | set | frozenset | str | bytes):  # Arrow would take its keys, its letters or any order for the rows.
+                raise TypeError(f'column "{name}" is a {type(column).__name__}: give each as a list, as to_dict("list") does, or pass the frame itself')
         return list(frame.items())
     if is_a(frame, "polars", "DataFrame") or is_a(frame, "polars", "LazyFrame"):
         frame = frame.lazy().collect().to_arrow()  # Its stream has views of strings, which not every pyarrow writes.

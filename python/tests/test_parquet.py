@@ -152,3 +152,9 @@ def test_every_reader_gets_typed_embeddings(tmp_path):
     assert pl.read_parquet(path)["embedding"].to_list() == vectors
     assert [list(vector) for vector in pd.read_parquet(path)["embedding"]] == vectors
     assert [row[0] for row in duckdb.read_parquet(path).select("embedding").fetchall()] == vectors
+
+
+@pytest.mark.parametrize("text", [{0: "first", 1: "second"}, {"first", "second"}, "ab", b"ab"])
+def test_a_column_whose_items_are_not_its_rows_is_refused(text):
+    with pytest.raises(TypeError, match='column "text" is a'):
+        capline.run_locally({"id": [100, 101], "text": text})
