@@ -67,6 +67,11 @@ With its start, MiniLM ran at 1.45 and 1.38 times ONNX Runtime's speed on 1,600 
 On 1,000 mails and a core that was better shielded it gave 1.41, 1.24 and 1.30. SmolLM2 gave 1.96 and 1.82 on 60, with a third round spoiled likewise.
 **So MiniLM still misses the further aim of 1.5.** By count of instructions, attention in 16 bits would gain about 5%, and needs a new set of operations.
 
+**On a quieter host it misses 1.25 too.** Five rounds of 1,600 mails at `bdb23ea9` gave 1.15, 1.16, 1.20, 1.18 and 1.25. Capline's times were about as before, and the peer's shorter, so the busy host seems to have flattered us.
+The two kernels were 62% of the samples, the system and rounding 6% each, and the module 4.5%.
+Builds that share one core at the same time meet the same noise, and their processor times then compare within 1%. By that, tall tiles gain 1.4 to 2.2% of the whole command, and a rotation whose parts take their steps in turn gains nothing.
+Neither was taken, since the median lacks 6%.
+
 ## Equal bytes
 CI runs the module on three tiny models, with every set of instructions and in the interpreter, against one digest. For arm64 under QEMU that takes 30 s, in the test's own process, since the emulator starts no other.
 The whole of `capline try` was also run once under QEMU, on three mails with MiniLM, and gave amd64's bytes. So did amd64's three sets on 1,000 mails with MiniLM and 60 with SmolLM2.
