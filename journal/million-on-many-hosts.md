@@ -1,6 +1,6 @@
 # A million machines, through a power cut and a lost zone
 
-A quarter of the load nearly met its aim. [The whole](#the-whole) did not recover from the power cut.
+A quarter of the load nearly met its aim. [The whole](#the-whole) did not recover from the power cut. [A second run](#the-whole-again) did, and then choked its store.
 
 ## The quarter
 
@@ -100,7 +100,7 @@ Uploading them through placers would spare the ledgers too, but a placer is not 
 
 A later check found no leak of the window under seeded elections, late verdicts and departures, and that answers to a muster pass it. No ledger replaced a part of a list, or took one from a token that had ended.
 
-### What is left
+### What that left
 - **The directory counts for nothing when leads are weighed.** After the zone's loss one ledger led it and five shards, and kept the largest job's for 65 s.
 - **Leads changed seven times after 190 s,** some back and forth, and each new leader starts cold. Why was not found.
 - **A muster calls every machine for every shard,** and again for each new leader, though 256 owners end it.
@@ -108,3 +108,57 @@ A later check found no leak of the window under seeded elections, late verdicts 
 ## The whole again
 With those changes, do one directory, and every placer's link to every shard, carry a million machines through the power cut and the lost zone?
 A quarter on ledgers of two cores would load each core alike. But it would not test the cache of channels, which needs over 500,000 machines, nor one shard's pace on the largest job. So it takes the same 190 hosts.
+
+It ran once, at `c0d6a753`. Every server lost power at 97 s, and a zone was cut off at 157 s.
+
+**It failed too, and this time the store was the limit.** Dealing had nearly stopped by 280 s, with 39 million keys of about 108, and 35% seen accepted. The check of its promises did not finish.
+The earlier causes were gone. Dealing began by 20 s, and kept the fleet full at 290,000 to 320,000 keys a second until the cut. The muster ended by 133 s.
+Open requests then fell from 18 million to under 2 million by 160 s, with under 14,000 turned back a second.
+
+| role | cores that it used, and hosts busy, 60 to 90 s | 130 to 150 s | 180 to 210 s | 280 to 340 s |
+|---|---|---|---|---|
+| ledgers | 18, 37% | 45, 66% | 10, 31% | 4, 17% |
+| placers | 22, 35% | 34, 36% | 19, 36% | 10, 22% |
+| slices | 132, 55% | 83, 42% | 73, 36% | 32, 20% |
+| the store's volumes | 7.5, 40% | 8.2, 49% | 8.8, 42% | 3.5, 19% |
+| thousands of keys a second | 306 | 137 | 75 | 3 |
+| ranged reads a second | 1,600 | 1,900 | 3,700 | 1,000 |
+| a commit at three ledgers, in seconds | 0.05 to 0.2 | 0.3 to 0.7 | 0.5 to 1 | 1 to 8, from 220 to 270 s |
+
+**The samples of the filer's host, and of one ledger, were not saved.** So nothing measured the filer, and the ledgers' sums lack one.
+
+### Destroying keys choked the store
+Each ended job's key is deleted, and each deletion listed old versions. Those listings timed out from about 150 s, and were repeated: up to 16 for each of 24 shards, and each with up to six [tries](slow-store.md).
+From 234 s leaders resigned because their marks were too slow, and each new leader began the deletions anew. The store stayed choked when nothing was being dealt.
+
+One host shows it. SeaweedFS 4.18 had its filer and gateway on four cores, and 3,000 keys. Eight clients wrote 24 marks five times a second, and then deleted 800 keys as ledgers do. Each row is one run of 36 s.
+
+| | keys destroyed | deletions that failed | a mark's median | the longest |
+|---|---|---|---|---|
+| `c0d6a753` | 3 | 1,150 | 0.1 to 0.6 s | 7.9 s |
+| no listing of versions in a bucket that never kept any | 800, within 12 s | 0 | 8 ms | 0.33 s |
+| the same, beside 144 readers of ranges | 800, within 12 s | 0 | 65 ms | 0.25 s |
+
+A lone deletion had gone only from 43 ms to 22, which made the listing look too small a cause. **A bucket with versions still has it,** and that was not tried under this load.
+A deletion or an archive that fails now waits up to 20 s in place of 5, whose gain was not measured.
+
+### Placers added to it
+Commits took 0.4 s as soon as dealing resumed. Three kinds of reads grow with the number of placers. Their shares were not measured, and by the last row above reads slow marks but do not stop them.
+These changes hold from eight placers on a remote store. They have run only in tests.
+
+| reads | change |
+|---|---|
+| A batch that is sent again goes round its keeper, two at a time for each placer, as fast as the store answers | All placers share about 100 such detours a second. In a test of 50 placers, 5,000 ranges a second became under 200 |
+| Each placer reads each job's manifest, which is up to 72 × 1,400 after a restart | It borrows a small one from a keeper, and checks its hash |
+| Retries of records that have left the cache, which held only 96 MiB of those | It keeps a 32nd of its limit |
+
+### Leads
+In the first whole run the layout changed every 12 s, while leads followed late or not at all. The rule went by who led, so a handover that had yet to happen had it order another. That an heir's probation delayed them is inferred.
+Now a handover counts from when it is ordered. A shard of a twentieth of its leader's load may move, where it took a fifth, so that the largest job's ledger can be relieved of the rest.
+The directory counts as a group for each machine: heartbeats took 0.6 of a core, and a million groups roughly one. None of this has run on many hosts.
+
+### What is still open
+- **The target.** About 79 million keys were left at 133 s, so it takes 265,000 a second from then on, with a zone gone.
+- **The directory's leader lists all keys every 5 s,** and a slow listing is repeated as soon as a slow read would be.
+- **The muster still calls every machine.** Calling a sample would judge fewer stamps before the first key. In the logs that were saved, each shard heard enough within 0.3 s, and all then waited 5 s or more for one that began late.
+- **Small jobs were slow even before the cut:** 1,169 jobs were open at 92 s. Why was not looked into.
