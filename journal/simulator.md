@@ -93,6 +93,18 @@ For the copies, taking back the 16 reads that a small job has for them was the o
 as they should, and missed 100 keys of 1,819. One deal can be 46. That bound now holds for the sum of the runs, and a tenth for each. In each run, keys that a machine had already read may be only a hundredth, and in 505 runs they were under a thousandth.
 The twentieth for each run has since [come back](bug-k37.md).
 
+### Ten thousand seeds at `82c1e154`
+Seeds 1 to 10,000 ran in four ranges, in 64 minutes on a busy host. 9,997 passed. None raised a false alarm of a rollback, or broke the cap, one result, independence or the audit.
+The three that failed are not mended, and may have stopped short of later checks.
+
+| seed | what happened | further runs that failed |
+|---|---|---|
+| 112, 9140 | After an overload, 991 groups were dealt where 900 would do, and 956 for 908: [queued tasks are copied as slow](bug-sudden-overload-makes-copies.md) | 12 of 50, and 0 of 6 |
+| 7187 | A job still ran ten minutes after the storm. From the fourth minute its last 19 combines went only to two machines that fail them, about three a minute. It was not established whether any sound owner could have taken them | 1 of 16. At `a981d6a3` none of 16, but one took nearly nine minutes |
+
+At `a981d6a3`, which changes the policy, the first 150 of the 505 seeds with an overload ran again. Seed 112 failed as before. Seed 539 took 114 keys for 108 grants, one more than is allowed.
+Its history was not kept, and it passed 20 runs on each commit.
+
 ## What the first simulator found
 This is of the state machine that is now frozen in `internal/migrate`.
 No seed broke the cap, one result, independence or the audit. Every finding was about progress, and all four were in
