@@ -75,6 +75,12 @@ holder could have had written back first. The rest then waited for the random sa
 | check all copies after each renewal, which already reaches both holders | One blob that the store will not take is renewed every 5 s, so all others would be read as often. |
 | **the same, at most once in 30 s** | Chosen. A second loss within that time can wait as long. |
 
+## Charges that were found, and never copied
+
+In one of ten recorded runs a rerun stood still until a restore ended it. The store was failing as its charges were written, and lost them two seconds later. No ledger had a copy:
+a write that fails after the store has taken it makes none, and the next try took a blob that it found for one that was kept.
+A rerun, and the deletion of one, now have such a blob copied first. Making it again from the archive would not do, since a deleted run has none. Plain reads make no copy.
+
 ## What is left
 
 - A holder that comes back empty answers that it has nothing. For the 30 s until it is given the copy again, the other holder has 100 ms to answer.

@@ -1,13 +1,20 @@
 package ledger_test
 
 import (
+	"bytes"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"capline/client"
+	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/archive"
+	"capline/internal/proto/api"
+	"capline/internal/proto/pack"
 )
 
 func TestAnArchivesCopiesOutlastTheReplacementOfEveryLedger(t *testing.T) {
@@ -60,4 +67,77 @@ func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 	}
 	_, err = r.runJob()
 	check(t, err)
+}
+
+// A ledger that dies between its write and its copies leaves charges that only the store has.
+func TestARerunHasChargesCopiedThatOnlyTheStoreHas(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a job on a cluster")
+	}
+	r, blobs := newRigWithFolder(t)
+	r.startFleet()
+	input, err := r.runJob()
+	check(t, err)
+	charges := r.leaveChargesUncopied(blobs, input, input)
+	r.submitRefusedRerun(input)
+	if copies := r.copiesOf(charges); len(copies) < 2 {
+		t.Fatalf("the rerun relied on charges with the copies %q", copies)
+	}
+}
+
+func TestADeletedRerunsChargesOutlastTheStoreThatAloneHadThem(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs jobs on a cluster")
+	}
+	r, blobs := newRigWithFolder(t)
+	r.startFleet()
+	input, err := r.runJob()
+	check(t, err)
+	rerun := must.Get(r.customer.Rerun(t.Context(), input, client.RerunOptions{}))
+	spent := must.Get(r.customer.Wait(t.Context(), rerun.Job.ID()))
+	charges := r.leaveChargesUncopied(blobs, input, rerun.Job)
+	check(t, r.customer.Delete(t.Context(), rerun.Job.ID()))
+	check(t, os.Remove(charges))
+	next, err := r.customer.Rerun(t.Context(), input, client.RerunOptions{Name: "next"})
+	check(t, err)
+	r.await("the next run to count the deleted one's reads", func() bool { return r.status(next.Job).Reads >= spent.Reads })
+}
+
+// leaveChargesUncopied returns the store's file of the latest run's charges.
+func (r *rig) leaveChargesUncopied(blobs string, input, latest *client.Job) string {
+	r.await("an archive", func() bool { return r.status(latest).Archived })
+	r.submitRefusedRerun(input)
+	charges := filepath.Join(blobs, archive.ChargesOf(input.ID(), latest.ID()).Key)
+	for _, path := range r.copiesOf(charges) {
+		check(r.t, os.Remove(path))
+	}
+	return charges
+}
+
+// submitRefusedRerun gets as far as the directory, which is after the charges are written.
+func (r *rig) submitRefusedRerun(input *client.Job) {
+	status, secret := r.status(input), api.NewSecret()
+	prepared := must.Get(api.Prepare.Call(r.t.Context(), r.customer.Caller(), api.PrepareRequest{Secret: secret}))
+	manifest := pack.Manifest{Job: prepared.Job, Terms: status.Terms, Incarnation: prepared.Incarnation, Rerun: &pack.Source{Job: input.ID(), Manifest: status.Manifest}}
+	manifest.Terms.Cap++
+	data, hash, err := manifest.Encode()
+	check(r.t, err)
+	r.putBlob(0, prepared.Ticket, pack.Manifests.Key(prepared.Job, hash), data)
+	if _, err = api.Submit.Call(r.t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: secret, Manifest: hash, Input: r.secretOf(input)}); err == nil {
+		r.t.Fatal("a rerun with a wider cap was taken")
+	}
+}
+
+// copiesOf returns the ledgers' files that hold a file of the store.
+func (r *rig) copiesOf(stored string) (copies []string) {
+	content := must.Get(os.ReadFile(stored))
+	for _, p := range r.Ledgers {
+		check(r.t, filepath.WalkDir(strings.TrimSuffix(p.Config, "config.json"), func(path string, _ fs.DirEntry, _ error) error {
+			if held, _ := os.ReadFile(path); bytes.Contains(held, content) {
+				copies = append(copies, path)
+			}
+			return nil
+		}))
+	}
+	return copies
 }

@@ -52,6 +52,14 @@ func (s *Store) KeepCharges(ctx context.Context, d *dirlog.Log, input, id ident.
 	return s.KeepCharges(ctx, d, input, under)
 }
 
+// SecureCharges is KeepCharges for a decision that rests on them. They then outlast the store's losing its last writes.
+func (s *Store) SecureCharges(ctx context.Context, d *dirlog.Log, input, id ident.Job) (under ident.Job, err error) {
+	if under, err = s.KeepCharges(ctx, d, input, id); err == nil {
+		err = s.Escrow.Adopt(ctx, ChargesOf(input, id).Key) // An earlier run's were secured before this one began.
+	}
+	return under, err
+}
+
 // askToSaveCharges waits for an ended run's archive, since going through a live job's attempts would hold up its shard.
 func (s *Store) askToSaveCharges(ctx context.Context, d *dirlog.Log, id ident.Job) error {
 	var run directory.Job

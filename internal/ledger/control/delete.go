@@ -80,7 +80,7 @@ func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (err err
 		return err
 	}
 	if _, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID}); err == nil {
-		_, err = c.Archives.KeepCharges(ctx, c.directory, j.Order.Input(), j.Order.ID)
+		_, err = c.Archives.SecureCharges(ctx, c.directory, j.Order.Input(), j.Order.ID)
 	}
 	if errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {
 		return nil // Nothing can follow the run, whether it is deleted or not.

@@ -74,7 +74,7 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 	if err := c.checkEnded(ctx, latest); err != nil {
 		return nil, err
 	}
-	after, err := c.Archives.KeepCharges(ctx, c.directory, input, id)
+	after, err := c.Archives.SecureCharges(ctx, c.directory, input, id)
 	if err == nil {
 		err = c.checkReaders(ctx, latest)
 	}

@@ -127,6 +127,19 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	return cmp.Or(s.keepFrom(ctx, key, bytes.NewReader(data)), verdict)
 }
 
+// Adopt returns nil once two ledgers have a blob that its caller has found, and read whole. The write may have been cut off before its copies.
+func (s *Store) Adopt(ctx context.Context, key string) error {
+	if layout.AnyApart(holders(s.ask(ctx, look, scope(key)))) {
+		return nil
+	}
+	body, err := s.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	return s.keepFrom(ctx, key, body)
+}
+
 func (s *Store) keepAgain(ctx context.Context, held []holding) error {
 	body, err := s.openAny(ctx, held)
 	if err != nil {
