@@ -46,3 +46,8 @@ That run also failed, since one machine could not enroll in five minutes.
 A hundredth of the target lived through a kill of every server and then of a zone, both from outside, and took 485 s on an online floor of 400. No promise broke, but jobs passed their limits on reads and time.
 A hundred times what it used is 16 GB of sealed jobs, 9 GB of history and 1,700 s of processor time to seal at the coordinator, and 22 GB in the store.
 The jobs' lists, 2.6 GB, all pass through the directory's leader and stay on its disk for ten minutes.
+
+## One owner of many enrollments
+The script `many-large-merges-wedge-new-shards` failed on a busy host. We suspected the register, since each merge records all its names. But a profile put 95% of a ledger's time in the policy's census, which went over an owner's enrollments once for each of them.
+It now does so once for the owner. 380 merges of about 4,800 enrollments cost three ledgers 30 processor seconds, where they cost 561, and the script takes 34 s in place of 126. Those are single runs on a busy host.
+The merges still leave 118 MB in the register.

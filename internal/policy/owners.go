@@ -107,7 +107,11 @@ func (c *census) recount() {
 		}
 	}
 	for e := range ident.Enrollment(len(c.standings)) {
-		if presence := c.presenceOf(e); presence != roster.Absent && c.kernel.Owner(e) == e {
+		// An owner's presence is a pass over its enrollments, so it is asked only once.
+		if c.kernel.Owner(e) != e {
+			continue
+		}
+		if presence := c.presenceOf(e); presence != roster.Absent {
 			if c.known = append(c.known, e); presence == roster.Reachable {
 				c.reachable = append(c.reachable, e)
 			} else if c.isSuspended(e) {
