@@ -21,6 +21,7 @@ A mark's first answer gets one more wait, and after that the leader is told that
 We first did that for every swap, and on a busy host a race of three had no winner. Other swaps now wait 30 s. Reading the cell back would not do, since racers for an owner's number write equal values.
 
 The wait is four times the running median, and at least 0.1 s. A fixed 150 ms would repeat every request to a store that is far away.
+A listing waits at least a second, and four times as long for each further try, since [its length may be what makes it slow](million-on-many-hosts.md#the-whole-a-third-time).
 Answers earn the repeats, so 1,000 requests to a store that is down, or slow throughout, get at most 64.
 A repeat after a failure closes its connection: the pool hands out the latest one first, and would stay with a failing gateway.
 

@@ -14,6 +14,8 @@ const (
 	// A request is sent again once it has waited so many times as long as is usual, and at least leastWait.
 	timesUsual, leastWait = 4, 100 * time.Millisecond
 	mostTries             = 6
+	// A listing may be slow for its own length, and each try then costs the store as much again. So it waits longer, and timesUsual as long each time.
+	leastListingWait = time.Second
 	// Each answer earns a part of a repeat, and only so many are saved. So a store that fails gets no more load, and one that is slow half as much again.
 	earnedByAnswer, mostSaved = 0.5, 64
 	// doubtAfter is how long a refused write waits for the answers to its other tries, one of which may have succeeded.
@@ -29,7 +31,7 @@ type hedge struct {
 	mu sync.Mutex
 	// spent counts the repeats that answers have yet to pay for.
 	spent float64
-	// usual follows the median time to an answer, by method.
+	// usual follows the median time to an answer, by kindOf its request.
 	usual map[string]time.Duration
 }
 
@@ -66,18 +68,31 @@ func harmlessIfLate(r *http.Request) bool {
 	return false
 }
 
-func (h *hedge) wait(method string) time.Duration {
+const listing = "LIST"
+
+// kindOf returns a request's method, or listing.
+func kindOf(r *http.Request) string {
+	if r.Method == http.MethodGet && r.URL.Query().Has("prefix") {
+		return listing
+	}
+	return r.Method
+}
+
+func (h *hedge) wait(kind string) time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return max(leastWait, timesUsual*h.usual[method])
+	if kind == listing {
+		return max(leastListingWait, timesUsual*h.usual[kind])
+	}
+	return max(leastWait, timesUsual*h.usual[kind])
 }
 
 // noteAnswer moves the usual time a step towards this one, so that it settles where half are longer.
-func (h *hedge) noteAnswer(method string, took time.Duration) {
+func (h *hedge) noteAnswer(kind string, took time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	usual := max(h.usual[method], leastWait/timesUsual)
-	h.usual[method], h.spent = min(max(took, usual*4/5), usual*5/4), max(0, h.spent-earnedByAnswer)
+	usual := max(h.usual[kind], leastWait/timesUsual)
+	h.usual[kind], h.spent = min(max(took, usual*4/5), usual*5/4), max(0, h.spent-earnedByAnswer)
 }
 
 // spend takes a repeat from the budget, if that has one.
@@ -94,7 +109,7 @@ func (h *hedge) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !harmlessIfLate(r) || r.Context().Value(unhedgedKey{}) != nil {
 		return h.next.RoundTrip(r)
 	}
-	c := contest{hedge: h, request: r, ended: make(chan try, mostTries)}
+	c := contest{hedge: h, request: r, kind: kindOf(r), ended: make(chan try, mostTries)}
 	if r.Body != nil {
 		var err error
 		if c.body, err = readAndClose(r.Body); err != nil {
@@ -110,6 +125,7 @@ func (h *hedge) RoundTrip(r *http.Request) (*http.Response, error) {
 type contest struct {
 	*hedge
 	request *http.Request
+	kind    string
 	body    []byte
 	cancels []context.CancelFunc
 	ended   chan try
@@ -127,7 +143,8 @@ type try struct {
 }
 
 func (c *contest) run() try {
-	due := time.NewTicker(c.wait(c.request.Method))
+	wait := c.wait(c.kind)
+	due := time.NewTicker(wait)
 	defer due.Stop()
 	c.start(false)
 	var refused *try
@@ -135,6 +152,10 @@ func (c *contest) run() try {
 	for {
 		select {
 		case <-due.C:
+			if c.kind == listing {
+				wait *= timesUsual
+				due.Reset(wait)
+			}
 			if refused == nil {
 				c.repeat(false)
 			} else if impatient || time.Since(began) >= doubtAfter {
@@ -147,10 +168,10 @@ func (c *contest) run() try {
 				c.failed++
 				c.repeat(true)
 			case t.refused():
-				c.noteAnswer(c.request.Method, t.took)
+				c.noteAnswer(c.kind, t.took)
 				refused = &t // Another try may have met the condition, and its answer be on the way.
 			default:
-				c.noteAnswer(c.request.Method, t.took)
+				c.noteAnswer(c.kind, t.took)
 				return t
 			}
 			if c.open == 0 && refused != nil && c.failed > 0 {

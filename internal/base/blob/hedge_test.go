@@ -116,3 +116,16 @@ func TestAStoreThatIsDownOrSlowThroughoutGetsFewRepeats(t *testing.T) {
 		})
 	}
 }
+
+func TestALongListingIsNotRepeatedAsASlowReadIs(t *testing.T) {
+	for _, request := range []string{"GET ?list-type=2&prefix=keys", "GET ?versions&prefix=keys", "GET ?uploads&prefix="} {
+		for takes, tries := range map[time.Duration]int64{900 * time.Millisecond: 1, 4 * time.Second: 2, 20 * time.Second: 3} {
+			synctest.Test(t, func(t *testing.T) {
+				store := &fated{fates: []fate{{takes, 200, ""}}}
+				if status := newHedge(store).ask(request); status != 200 || store.tries.Load() != tries {
+					t.Errorf("%s, which takes %v, gives %d after %d tries, not %d", request, takes, status, store.tries.Load(), tries)
+				}
+			})
+		}
+	}
+}

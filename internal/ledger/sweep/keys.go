@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	sweepKeysEvery = 5 * time.Second
-	keysAtOnce     = 8
+	// A sweep lists a folder for every live job. So it rests some times as long as it took, within bounds that still have a key go within a minute.
+	restsPerSweep       = 9
+	leastRest, mostRest = 5 * time.Second, 20 * time.Second
+	keysAtOnce          = 8
 )
 
 // destroyEveryKey is for a deleted job, which may be from before a restore.
@@ -33,12 +35,21 @@ func (s *Sweeper) destroyEveryKey(ctx context.Context, id ident.Job) error {
 // A repeated submit may write one after its job has ended. And a submit that the directory refused has left its secrets
 // in the log all the same, among which a rerun has those of documents that were sent.
 func (s *Sweeper) sweepKeys(ctx context.Context, d *dirlog.Log) {
-	for failing := false; ctx.Err() == nil; sleep.For(ctx, sweepKeysEvery) {
+	failing := false
+	repeatWithRests(ctx, func() {
 		err := s.sweepKeysOnce(ctx, d)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.Logger.Warn("cannot destroy the keys of ended jobs, and will keep trying", "error", err)
 		}
 		failing = err != nil
+	})
+}
+
+func repeatWithRests(ctx context.Context, sweep func()) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		sweep()
+		sleep.For(ctx, min(max(restsPerSweep*time.Since(began), leastRest), mostRest))
 	}
 }
 
