@@ -162,3 +162,17 @@ The directory counts as a group for each machine: heartbeats took 0.6 of a core,
 - **The directory's leader lists all keys every 5 s,** and a slow listing is repeated as soon as a slow read would be.
 - **The muster still calls every machine.** Calling a sample would judge fewer stamps before the first key. In the logs that were saved, each shard heard enough within 0.3 s, and all then waited 5 s or more for one that began late.
 - **Small jobs were slow even before the cut:** 1,169 jobs were open at 92 s. Why was not looked into.
+
+## The whole, a third time
+With the store spared, does the cluster deal 265,000 keys a second with a zone gone, and so end within 1.5 times its online floor? And does every promise hold for a million machines, which no run has yet checked?
+
+Nothing smaller answers that. The quarter's store was never the limit, and what choked it grows faster than the load: a listing costs as much as there are jobs, and each job makes some; each placer reads for each job.
+One shard's pace on ten million groups, the archive of that job, and the check itself also exist only at this size. So it takes the same 190 hosts.
+
+Three more things were changed for it, from reading the code. Their gains were not measured apart.
+
+| before | now |
+|---|---|
+| A listing was sent again after 0.1 s, and up to six times. One of all keys reads a folder for each job, and each submit lists its customer's jobs | It is sent again after 1 s, 5 s and 21 s |
+| The keys were swept every 5 s | A sweep rests nine times as long as it took, between 5 and 20 s |
+| The drill checked four jobs at a time on eight cores | It checks 16 small ones beside those |

@@ -6,10 +6,11 @@
 #   host.sh capline INDEX DATA OUT ARGS...       runs a command as the operator
 #   host.sh glance  INDEX DATA OUT               prints a line on the host's processors, memory, disks and connections
 #   host.sh profile INDEX DATA OUT NAME          saves 10 s of a server's processor profile, and its heap's
+#   host.sh pack    INDEX DATA OUT TO KIB        fills the folder TO with as much of OUT as fits in KIB, the samples first
 # Servers keep their data in DATA, and all logs go to OUT. The store takes any caller, so the network must be private.
 set -u
 if (($# < 4)); then
-  sed -n '2,9s/^# //p' "$0" >&2
+  sed -n '2,10s/^# //p' "$0" >&2
   exit 2
 fi
 step=$1 me=$2 data=$3 out=$4
@@ -50,6 +51,15 @@ sample() {
     } | gzip >>"$out/samples.gz"
   done
 } 9>"$scratch/sampler" >/dev/null 2>&1
+
+# Adds a file to the folder TO, unless that would then pass KIB.
+offer() { # TO KIB NAME
+  cat >"$1/$3"
+  (($(cat "$1"/* | wc -c) <= $2 * 1024)) || { rm "$1/$3" && false; }
+}
+
+# Keeps the first 20 lines of each kind, and then ever fewer, each with its count so far. A kind is a line's words that have no digit.
+thin() { awk '{kind=$0; gsub(/[^ ]*[0-9][^ ]*/, "", kind); kind=substr(kind, 1, 80)} ++n[kind]>=due[kind] {due[kind]=n[kind]*1.05; print n[kind], substr($0, 1, 400)}' "$1"; }
 
 case $step in
 store)
@@ -105,8 +115,16 @@ glance)
 profile)
   ask 30 "debug/pprof/profile?seconds=10" >"$out/$1-cpu.prof" && ask 30 debug/pprof/heap >"$out/$1-heap.prof"
   ;;
+pack)
+  mkdir -p "$1" || exit
+  shopt -s nullglob
+  for file in "$out"/*.gz; do offer "$1" "$2" "${file##*/}" <"$file" || echo "no room for $file"; done
+  for file in "$out"/*.log; do thin "$file" | zstd -12 | offer "$1" "$2" "${file##*/}.thin.zst" || echo "no room for any of $file"; done
+  for file in "$out"/*.prof; do offer "$1" "$2" "${file##*/}" <"$file" || echo "no room for $file"; done
+  for file in "$out"/*.log; do zstd -9 -T0 <"$file" | offer "$1" "$2" "${file##*/}.zst" || echo "thinned $file"; done
+  ;;
 *)
-  echo "host.sh: the step is $step, but must be store, serve, drill, capline, glance or profile" >&2
+  echo "host.sh: the step is $step, but must be store, serve, drill, capline, glance, profile or pack" >&2
   exit 2
   ;;
 esac

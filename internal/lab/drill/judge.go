@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,18 +25,13 @@ func (r *run) judge(ctx context.Context) error {
 	}
 	verdicts, unread := make([]check.Verdict, len(r.jobs)), make([]error, len(r.jobs))
 	fleet := check.FleetOf(r.cast)
-	var judging errgroup.Group
-	judging.SetLimit(jobsAtOnce())
 	var judged atomic.Int64
 	defer r.keepSaying(func() string { return fmt.Sprintf("checking: %d of %d jobs done", judged.Load(), len(r.jobs)) })()
-	for i := range r.jobs {
-		judging.Go(func() error {
-			defer judged.Add(1)
-			verdicts[i], unread[i] = r.judgeJob(ctx, i, fleet)
-			return ctx.Err()
-		})
-	}
-	if err := judging.Wait(); err != nil {
+	inLanes(ctx, r.cast.Work, func(i int) {
+		defer judged.Add(1)
+		verdicts[i], unread[i] = r.judgeJob(ctx, i, fleet)
+	})
+	if err := ctx.Err(); err != nil {
 		return err
 	}
 	for i, job := range r.jobs {
@@ -51,6 +47,27 @@ func (r *run) judge(ctx context.Context) error {
 		return history.WriteMergesCSV(r.options.Out, r.cast, r.merges)
 	}
 	return nil
+}
+
+// The check of a job of up to smallJobGroups takes little memory, and mostly waits for the cluster.
+const smallJobGroups, smallJobsAtOnce = 5000, 16
+
+// inLanes visits every job until ctx ends: the small ones many at a time, and beside the large ones.
+func inLanes(ctx context.Context, work []scenario.Job, visit func(i int)) {
+	var lanes sync.WaitGroup
+	for small, width := range map[bool]int{false: jobsAtOnce(), true: smallJobsAtOnce} {
+		lanes.Go(func() {
+			var lane errgroup.Group
+			lane.SetLimit(width)
+			for i := range work {
+				if terms := &work[i].Terms; small == (terms.Groups <= smallJobGroups && !terms.Function.Large) && ctx.Err() == nil {
+					lane.Go(func() error { visit(i); return nil })
+				}
+			}
+			_ = lane.Wait() // None fails.
+		})
+	}
+	lanes.Wait()
 }
 
 func expectationOf(class scenario.JobClass) check.Expectation {
