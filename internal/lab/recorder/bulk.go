@@ -3,7 +3,10 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,10 +17,28 @@ import (
 const (
 	bulkEmbeddingGroups, bulkTextGroups = 600_000, 4000
 	bulkEmbeddingBytes                  = embeddingBytes * 5 / docsPerGroup
+	bulkLedgerMiB                       = 2048
 )
+
+// watchMemory records each new peak of any ledger's, until the run ends.
+func watchMemory() {
+	peak := 0
+	for range time.Tick(200 * time.Millisecond) {
+		for _, s := range some(true) {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", s.pid.Load())) // One that is down has none.
+			_, rest, _ := strings.Cut(string(status), "VmHWM:")
+			var kib int
+			if _, _ = fmt.Sscan(rest, &kib); kib>>10 > peak {
+				peak = kib >> 10
+				rec("memory", now(), M{"who": s.name(), "mib": peak, "given": bulkLedgerMiB})
+			}
+		}
+	}
+}
 
 // carryBulk has faults that end no job follow each other until the results are in. Every third is a loss of the store's last writes.
 func carryBulk() {
+	go watchMemory()
 	var done atomic.Int32
 	for recordBytes, groups := range map[uint32]float64{bulkEmbeddingBytes: bulkEmbeddingGroups, textBytes: bulkTextGroups} {
 		go func() {

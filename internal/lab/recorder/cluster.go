@@ -166,6 +166,9 @@ func (s *server) start() {
 	fmt.Fprintf(log, "==== start at %.1f\n", time.Since(t0).Seconds())
 	c := exec.Command(bin, s.name()[:6], "--config", s.folder)
 	c.Env, c.Stdout, c.Stderr, c.SysProcAttr = environment(), log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if *bulk > 0 && s.ledger() {
+		c.Env = append(c.Env, fmt.Sprintf("GOMEMLIMIT=%dMiB", bulkLedgerMiB))
+	}
 	started, done := make(chan error), make(chan struct{})
 	s.told.Store(false)
 	s.done = done

@@ -204,4 +204,9 @@ def check_outages(h: History) -> None:
                 h.check("nothing while the store is down", e["t"] > down["t"], e)
 
 
-CHECKS = [check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]
+def check_memory(h: History) -> None:
+    for e in h.of["memory"]:
+        h.check("a ledger stays within its memory", e["mib"] <= e["given"], e, e["who"], e["mib"])
+
+
+CHECKS = [check_memory, check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]

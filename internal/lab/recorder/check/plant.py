@@ -44,6 +44,11 @@ def lost_result(h: History) -> None:
     [e for e in h.of["read"] if e["r"]][-1]["r"].popitem()
 
 
+@breaks("a ledger stays within its memory")
+def swollen_ledger(h: History) -> None:
+    h.of["memory"][-1]["mib"] += h.of["memory"][-1]["given"]
+
+
 @breaks("each row comes once")
 def repeated_row(h: History) -> None:
     rows = [e["rows"] for e in h.of["since"] if e["rows"]][-1]
