@@ -114,7 +114,6 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 
 // whyStill says why a running job is not moving, if it is not.
 func whyStill(j *kernel.Job, p *job.Progress) string {
-	stored, groups := j.Counts().Stored, j.Order().Terms.Groups
 	switch {
 	case p.Suspended:
 		return "the job's customer is suspended, so nothing is dealt until the operator unsuspends it"
@@ -124,7 +123,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
-	case p.NeedData > 0 && !p.NoInput:
+	case p.NeedData > 0 && !p.NoInput && !p.NoKey:
 		return fmt.Sprintf("volunteers with room for the function's data are fetching it: %d owners have it, and dealing starts at %d", p.HaveData, p.NeedData)
 	case p.SinceGrant < stillAfter:
 		return ""
@@ -140,7 +139,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "too few owners have so far shown a machine with the memory that the job needs, so nothing is dealt yet: see --function-memory"
 	case !j.Inherited():
 		return "the ledger is reading what earlier runs gave to each owner, for which every shard must be serving"
-	case stored < groups && p.Awaited <= p.Late:
+	case j.Counts().Stored < j.Order().Terms.Groups && p.Awaited <= p.Late:
 		return partlyUploaded(j)
 	case p.Awaited+p.Recalled == 0 && p.Missed:
 		return "the owners who ask for work have read nearly all of the groups that are on offer, and the draw finds them the rest only once another owner has drawn"
