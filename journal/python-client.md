@@ -31,10 +31,15 @@ None but the last was built, so there are no figures for the others.
 `examples/pipeline.py` ran in a new virtual environment outside the checkout, on a prefix in SeaweedFS, with DistilBERT and five workers, and its audit was verified.
 pandas is a dependency for that script's sake. A Jupyter kernel showed progress, was interrupted in `wait()`, and still had its job.
 
-## A wrong answer
+## Wrong answers
 
 `frame.to_dict()` makes each column a dict, of which Arrow takes the keys. So the rows' numbers became both IDs and texts, and were labelled with no error.
 A string became its letters, and a set lost its order. Such columns are now refused.
+
+A generator for `exclude=` worked once. After a `plan`, or in a retry or a second batch, it was empty, and that job excluded nobody. Refusing only an empty one would miss one that is half used, so all are refused.
+
+IDs were trimmed, so `"a "` joined no row. A string now comes back as it was. Its digests are still those of the trimmed ID: otherwise a frame and its CSV would be two sets of IDs,
+and `finish` would not find the documents of earlier jobs. Refusing such IDs would have turned away every `CHAR(n)` column. The cost is that earlier lists know a file whose name starts or ends with a space, or such an ID of a Go program, by its text alone.
 
 ## Not checked
 

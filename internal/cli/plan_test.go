@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -126,4 +127,18 @@ func TestATextInSeveralFamiliesHasOneSetOfReaders(t *testing.T) {
 	})
 	report, _ := planOf(t, input, "--owners", "1000", "--cap", "50%")
 	knownbugs.Expect(t, "same-text-in-several-families", report.Repeats.Texts > 0, fmt.Sprintf("one text is in %d groups", report.Repeats.MostGroups))
+}
+
+var benchInput = flag.String("input", "", "the `file` that BenchmarkPlan reads")
+
+func BenchmarkPlan(b *testing.B) {
+	if *benchInput == "" {
+		b.Skip("it needs -input")
+	}
+	for b.Loop() {
+		var said strings.Builder
+		if Run(b.Context(), []string{"plan", *benchInput, "--owners", "5000", "--home", b.TempDir()}, nil, &said, &said) != exitOK {
+			b.Fatal(said.String())
+		}
+	}
 }

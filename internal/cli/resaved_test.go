@@ -116,3 +116,21 @@ func TestAResavedTableNeverGetsASecondBudgetAndAnotherMatterIsSent(t *testing.T)
 		}
 	}
 }
+
+func TestSpacesAroundAnIDComeBackAndGiveNoSecondBudget(t *testing.T) {
+	t.Parallel()
+	export := func(id, prompt string) string {
+		var lines []byte
+		for row, text := range scripts[0].matter(rand.New(rand.NewPCG(1, 41))) {
+			lines = fmt.Appendf(lines, `{"id":"`+id+`","text":%q}`+"\n", row, prompt+text)
+		}
+		return savedAs(t, lines)
+	}
+	firm := newIdleCustomer(t)
+	id := firm.submit(export(" D%d ", ""), "--cap", "100%").ID.String()
+	firm.run(exitHeld, "submit", export("D%d", "Is this responsive? "), "--cap", "100%")
+	firm.run(exitOK, "cancel", id)
+	if rows := firm.run(exitOK, "finish", id, export("D%d", ""), "--json"); !strings.Contains(rows, `"id":" D7 "`) {
+		t.Errorf("the rows are %.200s", rows)
+	}
+}

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import json
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Self, TypeAlias
+from typing import TYPE_CHECKING, Self, SupportsFloat, TypeAlias
 
 from . import _models
 from ._errors import BadInput, Error
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 Params: TypeAlias = Mapping[str, object] | FilePath | None
-Names: TypeAlias = str | Iterable[str]
+Names: TypeAlias = str | Collection[str]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -128,10 +128,10 @@ class Job:
     def status(self) -> Status:
         return Status(self.client._report("status", [self.id]))
 
-    def wait(self, timeout: float | timedelta | None = None) -> Self:
+    def wait(self, timeout: SupportsFloat | timedelta | None = None) -> Self:
         """Follows the job until it ends, for at most so many seconds. It raises unless every document has a sound result."""
-        if isinstance(timeout, int | float):
-            timeout = timedelta(seconds=timeout)
+        if isinstance(timeout, SupportsFloat):
+            timeout = timedelta(seconds=float(timeout))
         self.client._report("status", [self.id], follow=True if timeout is None else timeout)
         return self
 

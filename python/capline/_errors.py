@@ -33,6 +33,10 @@ class BadInput(Error, ValueError):
     exit_code = 2
 
 
+class WrongType(BadInput, TypeError):
+    """An argument is the wrong kind of object."""
+
+
 class Refusal(BadInput):
     """Why a model cannot be converted, in words for the user."""
 

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sized
 from typing import IO, TYPE_CHECKING, Any
+
+from ._errors import BadInput, WrongType
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -41,15 +43,22 @@ def columns_of(frame: Any) -> list[tuple[object, Any]]:
         return [*((name, frame.index.get_level_values(name)) for name in indexes), *frame.items()]
     if isinstance(frame, Mapping):
         for name, column in frame.items():
-            if isinstance(column, Mapping | set | frozenset | str | bytes):  # Arrow would take its keys, its letters or any order for the rows.
-                raise TypeError(f'column "{name}" is a {type(column).__name__}: give each as a list, as to_dict("list") does, or pass the frame itself')
+            # Arrow would take its keys, its letters or any order for the rows.
+            if isinstance(column, Mapping | set | frozenset | str | bytes) or not isinstance(column, Sized):
+                raise WrongType(f'column "{name}" is a {type(column).__name__}: give each as a list, as to_dict("list") does, or pass the frame itself')
+        lengths = {name: len(column) for name, column in frame.items()}
+        if len(set(lengths.values())) > 1:
+            raise BadInput(f"the columns differ in length: {lengths}")
         return list(frame.items())
     if is_a(frame, "polars", "DataFrame") or is_a(frame, "polars", "LazyFrame"):
         frame = frame.lazy().collect().to_arrow()  # Its stream has views of strings, which not every pyarrow writes.
     if hasattr(frame, "__arrow_c_stream__"):
-        table = pa.table(frame)
+        try:
+            table = pa.table(frame)
+        except pa.ArrowInvalid as problem:  # A single column has a stream too.
+            raise WrongType(f"this {type(frame).__name__} cannot be read as a table with an ID and a text: {problem}") from problem
         return list(zip(table.column_names, table.columns, strict=True))
-    raise TypeError(f"documents are a path, a dict of columns, or a pandas, Polars or Arrow table with an ID and a text, not {type(frame).__name__}")
+    raise WrongType(f"documents are a path, a dict of columns, or a pandas, Polars or Arrow table with an ID and a text, not {type(frame).__name__}")
 
 
 def as_array(column: Any) -> Any:

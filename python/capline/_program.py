@@ -8,14 +8,14 @@ import shutil
 import subprocess
 import sysconfig
 import tempfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sized
 from contextlib import ExitStack, suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, TypeAlias
 
-from ._errors import Error, Failed, Incomplete, OverCap, error_for
-from ._frames import read_table, write_frame
+from ._errors import BadInput, Error, Failed, Incomplete, OverCap, WrongType, error_for
+from ._frames import is_a, read_table, write_frame
 from ._progress import Display
 from ._reports import Report
 
@@ -23,7 +23,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 FilePath: TypeAlias = str | os.PathLike[str]
-Flag: TypeAlias = bool | float | FilePath | timedelta | Iterable[str] | None
+Flag: TypeAlias = bool | float | FilePath | timedelta | Collection[str] | None
 
 STOP_SECONDS = 10
 
@@ -41,6 +41,8 @@ def spell(flags: Mapping[str, Flag]) -> Iterator[str]:
     """Keywords as flags. The program says which it lacks."""
     for keyword, value in flags.items():
         flag = "--" + keyword.rstrip("_").replace("_", "-")
+        if is_a(value, "numpy", "bool_"):
+            value = bool(value)
         if value is None or value is False:
             continue
         elif value is True:
@@ -50,9 +52,18 @@ def spell(flags: Mapping[str, Flag]) -> Iterator[str]:
         elif isinstance(value, timedelta):
             yield f"{flag}={value.total_seconds():f}s"
         elif isinstance(value, Iterable):
-            yield from (f"{flag}={each}" for each in value)
+            yield from (f"{flag}={each}" for each in listed(keyword, value))
         else:
             yield f"{flag}={value}"
+
+
+def listed(keyword: str, values: Iterable[str]) -> Iterable[str]:
+    """A generator is empty the second time, so the submit that follows a plan would exclude nobody. A table or a dict would give its headings."""
+    if not isinstance(values, Sized) or isinstance(values, Iterator):
+        raise WrongType(f"{keyword}= is a {type(values).__name__}, which would be empty the next time that it is used: make it a list")
+    if isinstance(values, Mapping | bytes) or len(getattr(values, "shape", [0])) != 1:
+        raise WrongType(f"{keyword}= takes a value, or a list, set or column of them, and not this {type(values).__name__}")
+    return values
 
 
 class Call(ExitStack):
@@ -98,6 +109,9 @@ class Call(ExitStack):
         return report
 
     def table(self, command: str, arguments: Iterable[str], flags: Mapping[str, Flag]) -> pa.Table:
+        for keyword in ["output", "summary", "format"]:
+            if flags.get(keyword):
+                raise BadInput(f"this call returns a table, so it takes no {keyword}=. job.save(path) writes a file of any format, and returns its summary")
         error = self.run(command, arguments, {**flags, "format": "parquet"})
         if error is None:
             return read_table(self.stdout)

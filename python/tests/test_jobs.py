@@ -8,6 +8,7 @@ import sys
 from contextlib import closing
 
 import capline
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -91,13 +92,37 @@ def test_a_job_that_cannot_finish(logged_in):
     job = capline.submit(frame, model=EMBEDDER, **STUCK)
     with pytest.raises(TimeoutError):
         job.wait(timeout=0.2)
+    with pytest.raises(TimeoutError):
+        job.wait(np.int64(1))
     with pytest.raises(capline.Incomplete):
         job.results()
-    assert pl.from_arrow(job.results(partial=True)).select("problem", "embedding").rows() == [("no result", None)] * 10
+    assert pl.from_arrow(job.results(partial=np.True_)).select("problem", "embedding").rows() == [("no result", None)] * 10
     job.cancel()
     with pytest.raises(capline.Incomplete, match="cancelled"):
         job.wait()
     assert job.finish(frame) == capline.run_locally(frame, model=EMBEDDER)
+
+
+def test_ids_come_back_with_their_spaces_which_make_no_document_new(logged_in, tmp_path):
+    frame = pd.DataFrame(documents("spaces", 4) | {"id": ["a ", " b", "c\u00a0", "d"], "family": ["a", "a", None, None]})
+    assert capline.run_locally(frame, with_="family").select(["id", "family"]).to_pydict() == {"id": list(frame["id"]), "family": ["a", "a", "", ""]}
+    job = capline.submit(frame, **STUCK)
+    job.cancel()
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    for same in [tmp_path / "a.csv", frame]:
+        assert job.finish(same)["id"].to_pylist() == list(frame["id"])
+
+
+def test_no_kind_of_list_loses_an_exclusion(cluster, logged_in):
+    frame, names = documents("lists", 10, first=400), OWNERS[1:]
+    job = capline.submit(frame, cap="100%", exclude=names, require="nda")
+    assert job.status()["terms"]["readers"] == {"require": ["nda"], "exclude": sorted(cluster.run("readers", name)["number"] for name in names)}
+    for kind in [set, tuple, pd.Series, pd.Index, pd.Categorical, pl.Series, np.array, pa.array, lambda names: dict.fromkeys(names).keys()]:
+        assert capline.submit(frame, cap="100%", exclude=kind(names), require=kind(["nda"])) == job
+    for unfit in [(name for name in names), iter([]), map(str, names), pd.DataFrame(columns=names), pd.DataFrame(), dict.fromkeys(names, False), b""]:
+        for keyword in ["exclude", "require"]:
+            with pytest.raises(capline.BadInput, match=f"{keyword}= "):
+                capline.plan(frame, cap="100%", **{keyword: unfit})
 
 
 def test_an_interrupt_ends_the_program_and_leaves_the_job_and_no_file(logged_in, tmp_path):
@@ -124,9 +149,18 @@ def test_mistakes_are_exceptions(cluster, logged_in, tmp_path):
         ('row 2: duplicate ID "1"', {"id": [1, 1], "text": ["a", "b"]}, {}),
         ("not UTF-8", {"id": [1], "text": [b"\xff"]}, {}),
         ("no documents", pd.DataFrame(frame).head(0), {}),
+        ("Series", pd.Series(frame["text"]), {}),
+        ("Series", pl.Series(frame["text"]), {}),
+        ("differ in length", frame | {"id": [1]}, {}),
+        ('column "id"', frame | {"id": 1}, {}),
     ]:
         with pytest.raises(capline.BadInput, match=words):
             capline.submit(given, **options)
+    for options in [{"summary": True}, {"output": tmp_path / "rows.csv"}, {"format": "csv"}]:
+        with pytest.raises(capline.BadInput, match="job.save"):
+            capline.run_locally(frame, **options)
+        with pytest.raises(capline.BadInput, match="job.save"):
+            capline.results("any", **options)
     with pytest.raises(capline.Held) as small:
         capline.plan(frame, **STUCK)
     assert small.value.report["terms"]["groups"] == 2

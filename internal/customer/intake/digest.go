@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -20,8 +21,8 @@ type Digest struct {
 	ID   uint64
 }
 
-// DigestOfID returns the part of a Digest that an ID gives.
-func DigestOfID(id []byte) uint64 { return xxhash.Sum64(id) }
+// DigestOfID returns the part of a Digest that an ID gives, whatever spaces are around it.
+func DigestOfID(id []byte) uint64 { return xxhash.Sum64(bytes.TrimSpace(id)) }
 
 // DigestOf returns what Scan finds for a document.
 func DigestOf(doc Document) Digest {
@@ -97,8 +98,9 @@ func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, _ erro
 			if err != nil {
 				return nil, err
 			}
-			if found[0].ID == id {
-				docs = append(docs, found[0])
+			// Only files' names can differ in nothing but the spaces around them, and files are the first rows.
+			if found[0].ID == id || int(f.byID[i]) >= f.in.Files && strings.TrimSpace(found[0].ID) == strings.TrimSpace(id) {
+				docs = append(docs, Document{id, found[0].Bytes})
 			}
 		}
 		if len(docs) == n {

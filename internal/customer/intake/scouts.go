@@ -136,7 +136,7 @@ func (s *scout) detach(r *record) {
 		s.cells = append(s.cells, cell...)
 		return s.cells[len(s.cells)-len(cell) : len(s.cells) : len(s.cells)]
 	}
-	r.text, r.path = nil, nil
+	r.text, r.path, r.idCell = nil, nil, nil
 	r.id, r.key, r.family, r.familyEnd, r.secondFamily = keep(r.id), keep(r.key), keep(r.family), keep(r.familyEnd), keep(r.secondFamily)
 	for i, id := range r.nested {
 		r.nested[i] = keep(id)

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -18,7 +19,9 @@ type Stamp struct {
 
 // Fits reports whether a document is the one that was stamped.
 func (s Stamp) Fits(doc Document) bool {
-	return len(doc.Bytes) == int(s.Size) && checksum([]byte(doc.ID), doc.Bytes) == s.Checksum && DigestOf(doc).Text == s.Text
+	id := []byte(doc.ID) // A file's name is summed whole, and a row's ID without the spaces around it.
+	isSummed := checksum(id, doc.Bytes) == s.Checksum || checksum(bytes.TrimSpace(id), doc.Bytes) == s.Checksum
+	return len(doc.Bytes) == int(s.Size) && isSummed && DigestOf(doc).Text == s.Text
 }
 
 // AppendStamps appends those of a group's documents.

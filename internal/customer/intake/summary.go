@@ -16,7 +16,7 @@ func (r *reader) check(record *record) error {
 		return record.problem
 	case len(record.id) == 0:
 		return errors.New("the ID is empty")
-	case len(record.id) > MaxIDBytes:
+	case len(record.givenID()) > MaxIDBytes:
 		return fmt.Errorf("the ID is longer than %d bytes", MaxIDBytes)
 	case !utf8.Valid(record.id) && record.isListed:
 		return fmt.Errorf("the name %q is not UTF-8: rename the file", record.id)
