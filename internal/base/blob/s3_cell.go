@@ -1,12 +1,7 @@
 package blob
 
 import (
-	"bytes"
 	"context"
-	"crypto/md5"
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -125,15 +120,13 @@ func (b bucket) swap(ctx context.Context, key, name string, old Version, value [
 	if name != "" {
 		key, value = path.Join(key, name), noteOf(name, value)
 	}
-	// The value's hash is signed with the request. Without TLS the library would sign it as a stream, through a buffer of 64 KiB.
-	options, check, hash := minio.PutObjectOptions{DisableContentSha256: true}, md5.Sum(value), sha256.Sum256(value)
+	var options minio.PutObjectOptions
 	if etag := old.etag(); old == "" {
 		options.SetMatchETagExcept("*")
 	} else if options.SetMatchETag(etag); form == bare {
 		options.Header()["If-Match"][0] = etag // The library always adds quotes, but shares this slice.
 	}
-	info, err := minio.Core{Client: b.once}.PutObject(ctx, b.name, b.root+key, bytes.NewReader(value), int64(len(value)),
-		base64.StdEncoding.EncodeToString(check[:]), hex.EncodeToString(hash[:]), options)
+	info, err := b.putWhole(ctx, b.once, key, value, options)
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == minio.PreconditionFailed || refusal.Code == minio.NoSuchKey:
 		return "", blobError(key, ErrChanged)

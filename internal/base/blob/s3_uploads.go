@@ -37,7 +37,7 @@ func (b bucket) putInParts(ctx context.Context, key string, source io.Reader) er
 		return err
 	}
 	note := key + noteMark + rand.Text()
-	if _, err = b.core.Client.PutObject(ctx, b.name, b.root+note, strings.NewReader(id), int64(len(id)), minio.PutObjectOptions{SendContentMd5: true}); err == nil {
+	if _, err = b.putWhole(ctx, b.core.Client, note, []byte(id), minio.PutObjectOptions{}); err == nil {
 		err = b.sendParts(ctx, key, id, source)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)

@@ -16,13 +16,16 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 )
 
 const (
-	flushSize = 256 << 10
+	flushSize, readSize = 256 << 10, 32 << 10
 	// trustedCount is how much room a stored count may claim before the data proves it.
 	trustedCount = 1 << 16
 )
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // An Image is state on its way to or from a stream.
 type Image struct {
@@ -45,19 +48,22 @@ func Capture(header string, visit func(*Image)) func(io.Writer) error {
 		if captured.parts == nil {
 			return errors.New("a capture can be written only once")
 		}
-		im := &Image{out: w}
+		buffer := writeBuffers.Get().(*[]byte)
+		defer writeBuffers.Put(buffer)
+		im := &Image{out: w, buf: *buffer}
 		for _, part := range captured.parts {
 			part(im)
 		}
 		captured.parts = nil
 		im.flush()
+		*buffer = im.buf
 		return im.err
 	}
 }
 
 // Load fills what visit shows from a stream that starts with the header, which names the format and its version.
 func Load(r io.Reader, header string, visit func(*Image)) error {
-	im := &Image{in: bufio.NewReaderSize(r, flushSize)}
+	im := &Image{in: bufio.NewReaderSize(r, readSize)}
 	found := make([]byte, len(header))
 	if im.Fixed(found); im.err == nil && string(found) != header {
 		return fmt.Errorf("the data starts with %q, and this version reads only %q", found, header)
@@ -117,6 +123,7 @@ func (im *Image) flush() {
 	if im.err == nil {
 		_, im.err = im.out.Write(im.buf)
 	}
+	clear(im.buf) // It may outlive the state.
 	im.buf = im.buf[:0]
 }
 

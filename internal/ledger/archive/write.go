@@ -28,9 +28,11 @@ import (
 const (
 	// StorePatience is how long a transfer to or from the blob store may make no headway.
 	StorePatience = time.Minute
-	// archivesAtOnce is for each shard.
-	archivesAtOnce = 16
-	archiveRetry   = 5 * time.Second
+	// archivesAtOnce is for each shard. A small archive is all round trips to the store, so smallInArchive count as one.
+	archivesAtOnce, smallInArchive = 16, 4
+	// A job that reserves no more than smallJob has a small archive.
+	smallJob     = 8 << 20
+	archiveRetry = 5 * time.Second
 	// destroyAgainEvery is for the keys of jobs that wait for their archives.
 	destroyAgainEvery = 30 * time.Second
 )
@@ -54,7 +56,7 @@ func Prefix(id ident.Job) string { return "archives/" + id.String() }
 // RunShard destroys the keys of a shard's ended jobs and moves the jobs to the blob store, while this node leads it.
 // The two go side by side, so that neither waits for the other.
 func (s *Store) RunShard(ctx context.Context, sh lead.Shard, ended <-chan struct{}) {
-	archiver := &archiver{Store: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce), keySlots: semaphore.NewWeighted(archivesAtOnce)}
+	archiver := &archiver{Store: s, shard: sh, slots: semaphore.NewWeighted(archivesAtOnce * smallInArchive), keySlots: semaphore.NewWeighted(archivesAtOnce)}
 	defer archiver.tasks.Wait()
 	for {
 		select {
@@ -62,10 +64,35 @@ func (s *Store) RunShard(ctx context.Context, sh lead.Shard, ended <-chan struct
 			return
 		case <-ended:
 		}
-		if ids, err := lead.JobsThat(ctx, sh, (*kernel.Job).Ended); err == nil { // Otherwise the signal comes again.
-			archiver.begin(ctx, ids)
+		if jobs, err := endedIn(ctx, sh); err == nil { // Otherwise the signal comes again.
+			archiver.begin(ctx, jobs)
 		}
 	}
+}
+
+// An endedJob takes so many of its shard's slots while its archive is written.
+type endedJob struct {
+	id    ident.Job
+	slots int64
+}
+
+func endedIn(ctx context.Context, sh lead.Shard) ([]endedJob, error) {
+	var ended []endedJob
+	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
+		for _, j := range state.Jobs() {
+			switch {
+			case !j.Ended():
+			case j.Order().Reservation() <= smallJob:
+				ended = append(ended, endedJob{j.Order().ID, 1})
+			default:
+				ended = append(ended, endedJob{j.Order().ID, smallInArchive})
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return ended, nil
 }
 
 // An archiver writes a shard's archives side by side, so that one that is slow or fails holds up no other.
@@ -78,14 +105,14 @@ type archiver struct {
 	tasks sync.WaitGroup
 }
 
-func (a *archiver) begin(ctx context.Context, ended []ident.Job) {
+func (a *archiver) begin(ctx context.Context, ended []endedJob) {
 	begun := map[ident.Job]chan struct{}{}
-	for _, id := range ended {
-		left := a.begun[id]
+	for _, j := range ended {
+		id, left := j.id, a.begun[j.id]
 		if left == nil {
 			left = make(chan struct{})
 			a.tasks.Go(func() { a.keepKeyDestroyed(ctx, id, left) })
-			a.tasks.Go(func() { a.persist(ctx, id) })
+			a.tasks.Go(func() { a.persist(ctx, id, j.slots) })
 		}
 		begun[id] = left
 		delete(a.begun, id)
@@ -119,13 +146,13 @@ func (a *archiver) keepKeyDestroyed(ctx context.Context, id ident.Job, left <-ch
 func retryAfter(earlierFailures int) time.Duration { return archiveRetry << min(earlierFailures/2, 2) }
 
 // persist returns once a job is archived or has left its shard, or ctx has ended.
-func (a *archiver) persist(ctx context.Context, id ident.Job) {
+func (a *archiver) persist(ctx context.Context, id ident.Job, slots int64) {
 	defer a.unreadable.awaited.Delete(id)
 	since := time.Now()
 	a.unreadable.awaited.Store(id, awaitedArchive{since: since})
-	for failures := 0; a.slots.Acquire(ctx, 1) == nil; failures++ {
+	for failures := 0; a.slots.Acquire(ctx, slots) == nil; failures++ {
 		err := a.archive(ctx, a.shard, id)
-		if a.slots.Release(1); err == nil || ctx.Err() != nil {
+		if a.slots.Release(slots); err == nil || ctx.Err() != nil {
 			return
 		}
 		a.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
@@ -214,12 +241,8 @@ func (s *Store) writeArchive(ctx context.Context, archive *directory.Archive, wr
 	defer cancel()
 	from, to := io.Pipe()
 	go func() {
-		sealed, err := s.Vault.SealArchive(to, archive.Key)
-		if err == nil {
-			err = write(sealed)
-		} else {
-			_ = write(io.Discard) // the job keeps a capture until it is written
-		}
+		sealed := s.Vault.SealArchive(to, archive.Key)
+		err := write(sealed)
 		if err == nil {
 			err = sealed.Close()
 		}

@@ -190,10 +190,7 @@ func (f sealedFile) save(state func(io.Writer) error) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	sealed, err := f.vault.SealArchive(file, f.binding)
-	if err != nil {
-		return err
-	}
+	sealed := f.vault.SealArchive(file, f.binding)
 	if err := state(sealed); err != nil {
 		return err
 	}

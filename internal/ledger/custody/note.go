@@ -10,10 +10,8 @@ import (
 // SealJSON encrypts a small value for the blob store, bound to its label.
 func (v *Vault) SealJSON(value any, label string) ([]byte, error) {
 	var sealed bytes.Buffer
-	w, err := v.SealArchive(&sealed, label)
-	if err == nil {
-		err = errors.Join(json.NewEncoder(w).Encode(value), w.Close())
-	}
+	w := v.SealArchive(&sealed, label)
+	err := errors.Join(json.NewEncoder(w).Encode(value), w.Close())
 	return sealed.Bytes(), err
 }
 
