@@ -15,11 +15,17 @@ const (
 	manifestsPercent, leastManifests, manifestParts = 5, 16 << 20, 2
 	// lightManifest is the weight below which the bounds on calls are enough.
 	lightManifest = 1 << 20
+	// maxManifests are read at once, each of up to 32 MiB. Or lightInManifest light ones are, in the place of each.
+	maxManifests, lightInManifest = 8, 16
 )
 
 // roomForManifest waits for the memory that it takes to read and decode a job's manifest, and to pass it on.
 func (s *Server) roomForManifest(ctx context.Context, id ident.Job, hash ident.Hash) (give func(), err error) {
-	if weight := pack.ManifestWeight(ctx, s.Blobs, id, hash); weight >= lightManifest {
+	return s.roomForWeight(ctx, pack.ManifestWeight(ctx, s.Blobs, id, hash))
+}
+
+func (s *Server) roomForWeight(ctx context.Context, weight int64) (give func(), err error) {
+	if weight >= lightManifest {
 		return s.manifestShares.take(ctx, dirlog.TokenOf(ctx), weight)
 	}
 	return func() {}, nil
@@ -33,14 +39,18 @@ type heldManifest struct {
 }
 
 func (s *Server) holdManifest(ctx context.Context, id ident.Job, hash ident.Hash) (m heldManifest, err error) {
-	if m.giveRoom, err = s.roomForManifest(ctx, id, hash); err != nil {
+	weight, slots := pack.ManifestWeight(ctx, s.Blobs, id, hash), int64(lightInManifest)
+	if weight > 0 && weight < lightManifest { // One that the store lacked may have come since, in any size.
+		slots = 1
+	}
+	if m.giveRoom, err = s.roomForWeight(ctx, weight); err != nil {
 		return m, err
 	}
-	if err := s.manifestRoom.Acquire(ctx, 1); err != nil {
+	if err := s.manifestRoom.Acquire(ctx, slots); err != nil {
 		m.giveRoom()
 		return m, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
 	}
-	defer s.manifestRoom.Release(1)
+	defer s.manifestRoom.Release(slots)
 	if m.Manifest, m.stored, err = pack.ReadManifest(ctx, s.Blobs, id, hash); err != nil {
 		m.giveRoom()
 	}

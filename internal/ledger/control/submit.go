@@ -18,9 +18,6 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// maxManifests is how many submits have their manifests read at once. Each may hold a manifest of 32 MiB, decoded.
-const maxManifests = 8
-
 func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, error) {
 	terms := request.Terms
 	if err := terms.Validate(); err != nil {

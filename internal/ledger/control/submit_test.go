@@ -58,3 +58,16 @@ func TestAFloodOfSubmitsLoadsOnlyAFewManifestsAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestManyLightManifestsAreLoadedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &stalledStore{size: 2000}
+		c := &caller{Server: New(Config{Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Blobs: store})}
+		for range 1000 {
+			go func() { _, _ = c.checkUpload(t.Context(), ident.Job{1}, ident.Hash{1}) }()
+		}
+		if synctest.Wait(); store.reads.Load() != maxManifests*lightInManifest {
+			t.Errorf("%d manifests are being loaded", store.reads.Load())
+		}
+	})
+}
