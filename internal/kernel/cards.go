@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"capline/internal/base/sparse"
 	"capline/internal/kernel/deck"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
@@ -21,7 +22,7 @@ const (
 
 // shuffle gives the job an empty deck, and no tickets.
 func (j *Job) shuffle() {
-	j.fresh, j.named = deck.New(j.order.Seed, uint8(Fresh)), map[ident.Task][]ident.Enrollment{}
+	j.fresh, j.named = deck.New(j.order.Seed, uint8(Fresh)), sparse.Map[ident.Task, []ident.Enrollment]{}
 	j.tickets, j.listed = deck.NewDrum(j.order.Seed, deck.TicketStream, j.owner), deck.NewDrum(j.order.Seed, deck.ListStream, j.owner)
 }
 
@@ -100,7 +101,7 @@ func (j *Job) setExtra(id ident.Task, cards int) {
 // withdrawAll follows every verdict, so that only a task that needs work has cards.
 func (j *Job) withdrawAll(id ident.Task) {
 	t := j.task(id)
-	delete(j.named, id)
+	j.named.Delete(id)
 	if j.setExtra(id, 0); t.fresh == 0 {
 		return
 	}

@@ -92,7 +92,7 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 	k.out.reset(wanted)
 	for r.More() {
 		op := codec.Uint[uint8](&r)
-		if op != opTurn || k.waiting == len(k.turns) {
+		if op != opTurn && k.waiting > 0 || k.waiting == len(k.turns) {
 			k.takeTurns()
 		}
 		switch op {

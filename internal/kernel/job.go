@@ -28,7 +28,7 @@ type Job struct {
 	// attempts is in the order of charging, and is never shortened.
 	attempts paged.List[attempt]
 	// digests stand for the answers that have not been accepted, so that no lie takes the room of a result.
-	digests map[answerKey]digest
+	digests sparse.Map[answerKey, digest]
 	results results
 	// storedBytes sums up the large ones. It follows from the rest of the state.
 	storedBytes int64
@@ -41,7 +41,7 @@ type Job struct {
 	// tickets has the last owners to draw a fresh card, and listed those that the policy says are reachable.
 	tickets, listed *deck.Drum[ident.Enrollment]
 	// named has the owners who may take a task's further cards, in the seed's order.
-	named map[ident.Task][]ident.Enrollment
+	named sparse.Map[ident.Task, []ident.Enrollment]
 	// inherited is the digest of the charges that a rerun has been given so far.
 	inherited ident.Hash
 
@@ -88,7 +88,7 @@ const (
 )
 
 func open(k *Kernel, number uint32, order job.Order) *Job {
-	j := &Job{shard: k, number: number, order: &order, digests: map[answerKey]digest{}}
+	j := &Job{shard: k, number: number, order: &order}
 	j.counts.Unsettled = order.Terms.Groups
 	j.shuffle()
 	j.record(transcript.Event{Kind: transcript.Open, Number: transcript.Version})
@@ -136,7 +136,7 @@ func (j *Job) end(how ending, kind transcript.Kind) {
 	order.WrappedSecret = nil
 	j.ended, j.order = how, &order
 	j.shuffle()
-	clear(j.digests)
+	j.digests = sparse.Map[answerKey, digest]{}
 }
 
 func (j *Job) record(event transcript.Event) { j.transcript.Append(event) }

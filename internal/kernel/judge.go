@@ -45,7 +45,7 @@ func (j *Job) report(e ident.Enrollment, report *Report) (vote Answer, accepted 
 	}
 	vote, sum, isNew := j.findAnswer(report)
 	if isNew {
-		j.digests[keyOf(id, vote)] = sum
+		j.digests.Set(keyOf(id, vote), sum)
 	}
 	if j.setState(at, uint8(vote)); j.peek(id).verdict == Rechecking {
 		place, _ := slices.BinarySearch(j.rechecks, at)
@@ -81,7 +81,7 @@ func (j *Job) findAnswer(report *Report) (_ Answer, sum digest, isNew bool) {
 	}
 	sum = digestOf(report.Sealed, report.Faulty)
 	for n := Answer(1); ; n++ {
-		if earlier, taken := j.digests[keyOf(id, n)]; taken && earlier == sum || !taken && n != standing&^faultyAnswer {
+		if earlier, taken := j.digests.Lookup(keyOf(id, n)); taken && earlier == sum || !taken && n != standing&^faultyAnswer {
 			return n | flag, sum, !taken
 		}
 	}
@@ -122,7 +122,7 @@ func (j *Job) accept(answer Answer, report *Report) {
 		sealed = slices.Concat(sealed, report.Location[:])
 	}
 	j.keepResult(id, answer, sealed)
-	delete(j.digests, keyOf(id, answer))
+	j.digests.Delete(keyOf(id, answer))
 	j.record(transcript.Event{Kind: transcript.Accept, Task: id, Number: uint32(answer)})
 	j.setVerdict(id, Accepted)
 	j.countRecords(id)

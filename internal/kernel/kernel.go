@@ -46,6 +46,7 @@ package kernel
 import (
 	"slices"
 
+	"capline/internal/base/sparse"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -65,8 +66,9 @@ type Kernel struct {
 	rolledBack bool
 
 	// jobs is in the order of opening, and so of number. opened counts every job that there has been.
-	jobs   []*Job
-	opened uint32
+	jobs     []*Job
+	byNumber sparse.Map[uint32, *Job]
+	opened   uint32
 	// byID keeps a nil for each job that was dropped, so that none is opened twice.
 	byID    map[ident.Job]*Job
 	dropped []ident.Job
@@ -75,7 +77,9 @@ type Kernel struct {
 	out     outcomes
 	turns   [turnsAhead]Turn
 	waiting int
-	trails  trails
+	trails  [2]trails
+	// warmth takes what was read ahead, since a sum that went nowhere would not be read.
+	warmth uint32
 }
 
 // follow applies news from the directory. Versions only rise, so an update that is repeated or late cannot lift a bar
@@ -119,6 +123,7 @@ func (k *Kernel) follow(update *feed.Update) {
 
 func (k *Kernel) add(j *Job) {
 	k.jobs = append(k.jobs, j)
+	k.byNumber.Set(j.number, j)
 	k.know(j.order.ID, j)
 }
 
@@ -134,6 +139,7 @@ func (k *Kernel) drop(id ident.Job) {
 	if j != nil {
 		j.cancel(nil)
 		k.jobs = slices.DeleteFunc(k.jobs, func(other *Job) bool { return other == j })
+		k.byNumber.Delete(j.number)
 	} else if known {
 		return
 	}
@@ -150,20 +156,7 @@ func invariant(holds bool) {
 }
 
 // numbered returns the job with a number, or nil.
-func (k *Kernel) numbered(number uint32) *Job {
-	low, high := 0, len(k.jobs)
-	for low < high {
-		if middle := (low + high) / 2; k.jobs[middle].number < number {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	if low < len(k.jobs) && k.jobs[low].number == number {
-		return k.jobs[low]
-	}
-	return nil
-}
+func (k *Kernel) numbered(number uint32) *Job { return k.byNumber.Get(number) }
 
 // Version is the version of the directory that the shard has applied.
 func (k *Kernel) Version() uint64 { return k.version }

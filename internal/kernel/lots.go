@@ -51,20 +51,22 @@ func (j *Job) drawLot(id ident.Task, lot Lot) {
 		drum, kind = j.listed, transcript.ListedLot
 	}
 	j.record(transcript.Event{Kind: kind, Task: id, Number: uint32(lot.Names), List: []uint32{lot.LeastRoom}})
-	j.named[id] = drum.Name(int(lot.Names), func(e ident.Enrollment) bool { return j.Room(e) >= lot.LeastRoom && j.MayDraw(e, id) })
+	hasRoom := func(e ident.Enrollment) bool { return j.Room(e) >= lot.LeastRoom }
+	j.named.Set(id, drum.Name(int(lot.Names), hasRoom, func(e ident.Enrollment) bool { return j.MayDraw(e, id) }))
 }
 
 // take deals a further card to an owner that the task's lot has named. The lot ends with its last card.
 func (j *Job) take(e ident.Enrollment, id ident.Task) bool {
-	at := slices.IndexFunc(j.named[id], func(named ident.Enrollment) bool { return j.owner(named) == j.owner(e) })
+	all := j.named.Get(id)
+	at := slices.IndexFunc(all, func(named ident.Enrollment) bool { return j.owner(named) == j.owner(e) })
 	if at < 0 || j.peek(id).extra == 0 || !j.MayDraw(e, id) {
 		return false
 	}
 	j.charge(e, id, Won)
-	j.named[id] = slices.Delete(j.named[id], at, at+1)
+	j.named.Set(id, slices.Delete(all, at, at+1))
 	t := j.task(id)
 	if t.extra--; t.extra == 0 {
-		delete(j.named, id)
+		j.named.Delete(id)
 	}
 	return true
 }

@@ -61,7 +61,7 @@ var bugs = []bug{
 	{"a merge leaves an owner two tickets", "merge.go", "j.tickets.Refill(j.tickets.Tickets())", "if !BUG { @ }"},
 	{"an owner who has failed keeps its vote", "judge.go", "j.setState(at, failed)", "if !BUG { @ }"},
 	{"anyone may take a card that a lot is for", "lots.go", "j.owner(named) == j.owner(e)", "BUG || @"},
-	{"a lot outlasts its last card", "lots.go", "delete(j.named, id)", "if !BUG { @ }"},
+	{"a lot outlasts its last card", "lots.go", "j.named.Delete(id)", "if !BUG { @ }"},
 	{"a lot overlooks the least room", "lots.go", "j.Room(e) >= lot.LeastRoom", "(BUG || @)"},
 	{"the policy chooses the order of a list", "lots.go", "!slices.IsSorted(enrollments)", "@ && !BUG"},
 	{"a failure is passed off as lateness", "lots.go", "case failed:", "@ if BUG { coming++ };"},
@@ -81,7 +81,7 @@ var bugs = []bug{
 	{"a withdrawal is not on the record", "cards.go", "j.record(transcript.Event{Kind: transcript.Withdraw, Task: id, Number: uint32(Won)})", "if !BUG { @ }"},
 	{"old news is heard", "kernel.go", "|| update.To < k.version", "@ && !BUG"},
 	{"a snapshot leaves out the findings", "snapshot.go", "image.Int(im, &j.merges)", "@; if BUG && im.Loading() { j.resumed = j.findings }"},
-	{"a snapshot shares the digests", "snapshot.go", "digests := maps.Clone(j.digests)", "@; if BUG { digests = j.digests }"},
+	{"a snapshot shares the digests", "snapshot.go", "digests := j.digests.Clone()", "@; if BUG { digests = j.digests }"},
 	{"a follower differs from a leader", "turn.go", "k.review(id, m, !fresh)", "if !BUG || k.out.wanted { @ }"},
 }
 

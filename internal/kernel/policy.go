@@ -140,7 +140,7 @@ func (v JobView) Entrants(leastRoom uint32) (n int) {
 func (v JobView) Listed() []ident.Enrollment { return slices.Clone(v.j.listed.Tickets()) }
 
 // Named returns the owners who may take a task's further cards, in the seed's order.
-func (v JobView) Named(id ident.Task) []ident.Enrollment { return slices.Clone(v.j.named[id]) }
+func (v JobView) Named(id ident.Task) []ident.Enrollment { return slices.Clone(v.j.named.Get(id)) }
 
 // WithoutKeys returns a copy whose grants only name their tasks.
 func (o Outcome) WithoutKeys() Outcome {

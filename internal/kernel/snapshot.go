@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"io"
-	"maps"
 
 	"capline/internal/base/image"
 	"capline/internal/kernel/roster"
@@ -82,7 +81,9 @@ func (k *Kernel) visit(im *image.Image) {
 		j := &Job{shard: k}
 		j.visit(im, format == 2)
 		j.refillDrums()
-		k.add(j)
+		if im.Check(j.number+1 != 0) {
+			k.add(j)
+		}
 	})
 	image.Growing(im, &k.dropped, func(im *image.Image, id *ident.Job) {
 		if im.Fixed(id[:]); im.Loading() {
@@ -137,7 +138,7 @@ func (j *Job) visit(im *image.Image, accountsAsArray bool) {
 	j.transcript.Visit(im)
 	j.tickets.Visit(im)
 	j.listed.Visit(im)
-	image.Map(im, &j.named, func(im *image.Image, named *[]ident.Enrollment) { image.Slice(im, named, image.Int) })
+	j.named.Visit(im, func(im *image.Image, named *[]ident.Enrollment) { image.Slice(im, named, image.Int) })
 	image.Table(im, &j.rechecks, image.Int)
 	im.Check(int(j.frontier) <= j.groups.Len() && j.groups.Len() <= int(j.terms().Groups) && len(j.inputs) == j.combines.Len())
 	for group := 0; im.Loading() && j.counts.Skipped > 0 && group < min(int(j.frontier), j.groups.Len()); group++ {
@@ -159,9 +160,9 @@ func visitTask(im *image.Image, t *task) {
 func (j *Job) visitDigests(im *image.Image) {
 	visit := func(im *image.Image, d *digest) { im.Fixed(d[:]) }
 	if im.Loading() {
-		image.Map(im, &j.digests, visit)
+		j.digests.Visit(im, visit)
 		return
 	}
-	digests := maps.Clone(j.digests)
-	im.Later(func(im *image.Image) { image.Map(im, &digests, visit) })
+	digests := j.digests.Clone()
+	im.Later(func(im *image.Image) { digests.Visit(im, visit) })
 }

@@ -39,6 +39,39 @@ func (ts trails) follow() {
 	}
 }
 
+// reach adds a task, if its job is there and has it.
+func (ts trails) reach(j *Job, id ident.Task) trails {
+	if j == nil || !j.reached(id) {
+		return ts
+	}
+	return ts.add(j, id)
+}
+
+// priced is follow for tasks that are about to be priced, which for a combine reads its groups too. A job that is not small has
+// many under each, and warmInputs reads those together. It returns a number that means nothing, and spoils the list.
+func (ts trails) priced() (sum uint32) {
+	for _, t := range ts {
+		if sum += t.job.named.Touch(t.task); t.task.IsCombine() {
+			sum += uint32(len(t.job.Inputs(t.task)))
+		}
+	}
+	ts.follow()
+	groups := ts[:0]
+	for _, t := range ts {
+		if named := t.job.named.Get(t.task); len(named) > 0 {
+			sum += uint32(named[0])
+		}
+		if t.task.IsCombine() && len(t.job.Inputs(t.task)) > 0 {
+			groups = append(groups, trail{job: t.job, task: ident.GroupTask(t.job.Inputs(t.task)[0])})
+		}
+	}
+	for i, t := range groups {
+		groups[i].at = t.job.peek(t.task)
+	}
+	groups.follow()
+	return sum
+}
+
 func (k *Kernel) warmTurns(turns []Turn) {
 	var sum uint32
 	for i := range turns {
@@ -46,7 +79,7 @@ func (k *Kernel) warmTurns(turns []Turn) {
 			sum += uint32(len(k.machines[id].held))
 		}
 	}
-	ts := k.trails[:0]
+	won, reported := k.trails[0][:0], k.trails[1][:0]
 	for i := range turns {
 		t := &turns[i]
 		if int(t.Machine) < len(k.machines) && len(k.machines[t.Machine].held) > 0 {
@@ -54,26 +87,23 @@ func (k *Kernel) warmTurns(turns []Turn) {
 		}
 		for _, offer := range t.Offers {
 			if j := k.numbered(offer.Job); j != nil {
-				sum += j.Exposure(t.Enrollment)
+				if sum += j.accounts.Touch(t.Enrollment); offer.Deck == Won {
+					won = won.reach(j, offer.Task)
+				}
 			}
 		}
-		var j *Job
 		for n := range t.Reports {
-			held := t.Reports[n].Held
-			if j == nil || j.number != held.Job {
-				j = k.numbered(held.Job)
-			}
-			if j != nil && j.reached(held.Task) {
-				ts = ts.add(j, held.Task)
-			}
+			reported = reported.reach(k.numbered(t.Reports[n].Job), t.Reports[n].Task)
 		}
 	}
-	ts.follow()
-	for _, t := range ts {
-		sum += uint32(t.job.digests[keyOf(t.task, 1)][0])
+	for _, t := range reported {
+		sum += t.job.digests.Touch(keyOf(t.task, 1)) + t.job.named.Touch(t.task)
 	}
-	clear(ts)
-	k.trails = append(ts[:0], trail{next: sum}) // a sum that went nowhere would not be read
+	reported.follow()
+	k.warmth = sum + won.priced()
+	clear(won)
+	clear(reported)
+	k.trails = [2]trails{won, reported}
 }
 
 // warmDraws comes before each draw.
@@ -107,9 +137,7 @@ func (j *Job) warmDraws() {
 func (k *Kernel) warmHeld(held []Held) {
 	ts := make(trails, 0, exchange.MaxHeld)
 	for _, h := range held {
-		if j := k.numbered(h.Job); j != nil && j.reached(h.Task) {
-			ts = ts.add(j, h.Task)
-		}
+		ts = ts.reach(k.numbered(h.Job), h.Task)
 	}
 	ts.follow()
 }

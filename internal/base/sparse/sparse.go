@@ -4,7 +4,6 @@ package sparse
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"capline/internal/base/image"
@@ -24,7 +23,7 @@ func MostBytes(numbers, span int64) int64 { return min(numbers*slotsForEntry, sp
 type Table[K ~uint32] struct {
 	// beyond has the numbers that dense does not reach. They move there once they are enough to pay for the slots between.
 	dense  []uint32
-	beyond map[K]uint32
+	beyond Map[K, uint32]
 	span   int
 }
 
@@ -33,7 +32,15 @@ func (t *Table[K]) Get(key K) uint32 {
 	if int(key) < len(t.dense) {
 		return t.dense[key]
 	}
-	return t.beyond[key]
+	return t.beyond.Get(key)
+}
+
+// Touch is as a Map's.
+func (t *Table[K]) Touch(key K) uint32 {
+	if int(key) < len(t.dense) {
+		return t.dense[key]
+	}
+	return t.beyond.Touch(key)
 }
 
 // Set replaces a number's count.
@@ -49,16 +56,16 @@ func (t *Table[K]) Set(key K, count uint32) {
 func (t *Table[K]) Add(key K, more uint32) { t.Set(key, t.Get(key)+more) }
 
 func (t *Table[K]) setBeyond(key K, count uint32) {
-	if t.beyond == nil {
-		t.beyond = map[K]uint32{}
-	}
-	t.beyond[key], t.span = count, max(t.span, int(key)+1)
-	if missing := t.span - len(t.dense); missing <= len(t.beyond)*slotsForEntry {
+	t.beyond.Set(key, count)
+	t.span = max(t.span, int(key)+1)
+	if missing := t.span - len(t.dense); missing <= t.beyond.Len()*slotsForEntry {
 		t.dense = append(t.dense, make([]uint32, missing)...)
-		for key, count := range t.beyond {
-			t.dense[key] = count
+		for _, s := range t.beyond.slots {
+			if s.tag != 0 {
+				t.dense[s.tag-1] = s.value
+			}
 		}
-		t.beyond = nil
+		t.beyond = Map[K, uint32]{}
 	}
 }
 
@@ -73,8 +80,8 @@ func (t *Table[K]) All() iter.Seq2[K, uint32] {
 				return
 			}
 		}
-		for _, key := range slices.Sorted(maps.Keys(t.beyond)) {
-			if count := t.beyond[key]; count > 0 && !yield(key, count) {
+		for _, key := range t.beyond.Keys() {
+			if count := t.beyond.Get(key); count > 0 && !yield(key, count) {
 				return
 			}
 		}
@@ -87,7 +94,7 @@ func (t *Table[K]) Visit(im *image.Image) {
 		t.visit(im)
 		return
 	}
-	copied := Table[K]{slices.Clone(t.dense), maps.Clone(t.beyond), t.span}
+	copied := Table[K]{slices.Clone(t.dense), t.beyond.Clone(), t.span}
 	im.Later(func(im *image.Image) {
 		stored := Table[K]{span: copied.span}
 		for key, count := range copied.All() {
@@ -100,7 +107,7 @@ func (t *Table[K]) Visit(im *image.Image) {
 func (t *Table[K]) visit(im *image.Image) {
 	image.Int(im, &t.span)
 	image.Slice(im, &t.dense, image.Int)
-	image.Map(im, &t.beyond, image.Int)
+	t.beyond.Visit(im, image.Int)
 }
 
 // LoadArray loads an empty table from the form that earlier releases saved: an image.Slice with a count for each number of its span.

@@ -72,16 +72,24 @@ func (d *Drum[E]) Refill(tickets []E) {
 	}
 }
 
-// Name shuffles the tickets by the seed, anew for each lot, and returns the first n that may win.
-func (d *Drum[E]) Name(n int, may func(E) bool) (named []E) {
+// Name shuffles the tickets by the seed, anew for each lot, and returns the first n that pass every test.
+func (d *Drum[E]) Name(n int, tests ...func(E) bool) (named []E) {
 	d.lots++
-	// This is Fisher and Yates's shuffle, taken only as far as it is needed, and then undone.
+	// This is Fisher and Yates's shuffle, taken only as far as it is needed, and then undone. Each step is taken
+	// for as many tickets as are lacking, so that their misses in the processor's cache overlap.
 	t, swaps := d.tickets, make([]int, 0, 32)
-	for i := 0; i < len(t) && len(named) < n; i++ {
-		at := i + d.random(d.lots, i, len(t)-i)
-		t[i], t[at], swaps = t[at], t[i], append(swaps, at)
-		if may(t[i]) {
-			named = append(slices.Grow(named, n-len(named)), t[i])
+	for len(swaps) < len(t) && len(named) < n {
+		first, end := len(swaps), min(len(t), len(swaps)+n-len(named))
+		for i := first; i < end; i++ {
+			swaps = append(swaps, i+d.random(d.lots, i, len(t)-i))
+		}
+		for i := first; i < end; i++ {
+			t[i], t[swaps[i]] = t[swaps[i]], t[i]
+		}
+		passed := len(named)
+		named = append(named, t[first:end]...)
+		for _, test := range tests {
+			named = named[:passed+len(slices.DeleteFunc(named[passed:], func(e E) bool { return !test(e) }))]
 		}
 	}
 	for i, at := range slices.Backward(swaps) {
