@@ -44,6 +44,14 @@ func (s *Supply) endDetour() {
 	time.AfterFunc(rest, func() { s.detours.give(1) })
 }
 
+// opensWithin is how long a job may take to open before the store is called slow. The wait for a keeper is not the store's.
+func (s *Supply) opensWithin() time.Duration {
+	if s.inCrowd() {
+		return probeTime + manifestPatience
+	}
+	return probeTime
+}
+
 // readManifest also returns the manifest's bytes. It asks the keeper of the job's first pack, whose word the hash checks, and then the store.
 func (s *Supply) readManifest(ctx context.Context, job Job) (*pack.Manifest, []byte, error) {
 	if keeper := s.keepers.Of(job.ID, 0); keeper != nil && s.inCrowd() {

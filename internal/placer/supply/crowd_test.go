@@ -75,3 +75,16 @@ func TestACrowdThatIsAskedForAllAgainSparesTheStore(t *testing.T) {
 		}
 	})
 }
+
+func TestTheWaitForALentManifestIsNotHeldAgainstTheStore(t *testing.T) {
+	for _, takes := range []time.Duration{probeTime * 9 / 10, probeTime * 11 / 10} {
+		synctest.Test(t, func(t *testing.T) {
+			f, keepers := newBorrower(t, make([]int64, leastCrowd)...)
+			j := f.storeJob(1, 8, 1000, 4000)
+			f.remote.getTakes, keepers[0].takes = takes, probeTime
+			if f.deliverShared(j, 0); f.WasSlow() != (takes > probeTime) {
+				t.Errorf("a store that takes %v is misjudged", takes)
+			}
+		})
+	}
+}
