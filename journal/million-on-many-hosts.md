@@ -139,8 +139,19 @@ One host shows it. SeaweedFS 4.18 had its filer and gateway on four cores, and 3
 | no listing of versions in a bucket that never kept any | 800, within 12 s | 0 | 8 ms | 0.33 s |
 | the same, beside 144 readers of ranges | 800, within 12 s | 0 | 65 ms | 0.25 s |
 
-A lone deletion had gone only from 43 ms to 22, which made the listing look too small a cause. **A bucket with versions still has it,** and that was not tried under this load.
+A lone deletion had gone only from 43 ms to 22, which made the listing look too small a cause.
 A deletion or an archive that fails now waits up to 20 s in place of 5, whose gain was not measured.
+
+**A bucket with versions needs the listings, so they take turns.** They were not too many, but too many at once: SeaweedFS finishes one whose caller has left, so none ended in time and all were repeated.
+This is the same load with versions on, and the filer and the gateway held to two cores each. Each row is one run, on a host with a load of 30 to 70.
+
+| listings at once, for each ledger | keys destroyed | deletions that failed | a mark's median meanwhile | the longest |
+|---|---|---|---|---|
+| any number | 0 | 1,152 | 0.4 to 10 s | 20 s |
+| two | 800, within 12 s | 0 | 0.34 s | 2.1 s |
+| one | 800, within 12 s | 0 | 0.12 s | 1.5 s |
+
+It is two, since with one a store that is 0.2 s away would take all of a deletion's 10 s to serve a ledger's 48. One listing for all who wait was not built: their common prefix may hold every pack of every job.
 
 ### Placers added to it
 Commits took 0.4 s as soon as dealing resumed. Three kinds of reads grow with the number of placers. Their shares were not measured, and by the last row above reads slow marks but do not stop them.
