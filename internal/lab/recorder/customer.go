@@ -41,7 +41,7 @@ type run struct {
 	// restsUntil is when a bulk run may next be looked at.
 	restsUntil atomic.Int64
 	// closed is set once the customer has done with these documents.
-	opened, live, closed, deleting, deleted atomic.Bool
+	live, closed, deleting, deleted atomic.Bool
 }
 
 var (
@@ -136,6 +136,14 @@ func (c *customer) note(j *client.Job, docs documents, began int64, completes st
 	return r
 }
 
+// opened has each job that some status has shown.
+var opened sync.Map
+
+func recStatus(began int64, id string, s client.JobStatus, via string) {
+	opened.Store(id, true)
+	rec("status", began, M{"j": id, "s": s, "via": via})
+}
+
 func (r *run) call(kind string, do func() (client.JobStatus, error)) (client.JobStatus, error) {
 	began := now()
 	if kind != "status" {
@@ -143,8 +151,7 @@ func (r *run) call(kind string, do func() (client.JobStatus, error)) (client.Job
 	}
 	s, err := do()
 	if err == nil {
-		r.opened.Store(true)
-		rec("status", began, M{"j": r.id, "s": s, "via": kind})
+		recStatus(began, r.id, s, kind)
 	} else {
 		rec("error", began, outcome(M{"j": r.id, "via": kind}, err))
 	}
@@ -405,7 +412,7 @@ func (c *customer) matter() {
 	docs := documents{seed: dice.Uint64(), groups: int(float64(pick([]int{40, 150, 300, 600, 600, 1200, 2500})) * *scale), size: 120}
 	n := float64(*ownerCount)
 	options := client.JobOptions{Cap: client.Percent(min(100, 400/n*pick([]float64{1.3, 1.6, 2.3, 3, 5, 8}[:*caps]))), Function: client.Function{Cost: 1},
-		NoCombine: dice.IntN(4) == 0, Weight: pick([]float64{0.1, 1, 1, 10})}
+		NoCombine: dice.IntN(4) == 0, Weight: pick([]float64{0.1, 1, 1, 10}), Readers: c.someReaders()}
 	if dice.IntN(6) == 0 {
 		options.Checks, options.Cap = 2, client.Percent(min(100, options.Cap.Fraction()*150))
 	}
@@ -471,7 +478,7 @@ func (c *customer) matter() {
 			break
 		}
 		of := pick(append(chain, chain[len(chain)-1]))
-		rerun := client.RerunOptions{Name: fmt.Sprint("r", now()), Failed: dice.IntN(2) == 0}
+		rerun := client.RerunOptions{Name: fmt.Sprint("r", now()), Failed: dice.IntN(2) == 0, Readers: c.someReaders()}
 		if options.Module != nil {
 			rerun.Data = someData(pick([]byte{1, 2}))
 		}
@@ -487,7 +494,7 @@ func (c *customer) matter() {
 			if made.Job != nil {
 				r = c.note(made.Job, docs, first, map[bool]string{true: of.id}[rerun.Failed])
 			}
-			e := outcome(M{"of": of.id, "failed": rerun.Failed, "nothing": errors.Is(err, client.ErrNothingFailed)}, err)
+			e := outcome(M{"of": of.id, "failed": rerun.Failed, "readers": rerun.Readers, "nothing": errors.Is(err, client.ErrNothingFailed)}, err)
 			if err == nil {
 				e["j"] = r.id
 			}

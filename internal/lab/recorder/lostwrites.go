@@ -121,9 +121,10 @@ func (l loss) seemsMended() bool {
 		})
 	}
 	lacking := func(key string) bool {
-		opened := func(r *run) bool { return r.opened.Load() && under(key, "archives/manifests/"+r.id) }
-		if under(key, "archives/manifests/") && !slices.ContainsFunc(everyRun(), opened) {
-			return false
+		if spare, is := strings.CutPrefix(key, "p/archives/manifests/"); is {
+			if _, seen := opened.Load(spare[:shortID]); !seen {
+				return false
+			}
 		}
 		return under(key, "archives/", "register/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key) && !slices.Contains(l.unused, key)
 	}

@@ -38,6 +38,7 @@ var (
 	largeShare  = flag.Float64("large", 0.4, "the share of jobs with large results")
 	bulk        = flag.Float64("bulk", 0, "also carry this share of the drill large-results, with faults until that is done")
 	moduleShare = flag.Float64("modules", 0.25, "the share of jobs with a module and data")
+	guarded     = flag.Float64("readers", 0.3, "the share of jobs and reruns that exclude owners or require a tag")
 	zoned       = flag.Bool("zones", false, "put the servers in three zones")
 	liars       = flag.Bool("liars", true, "have owners in league lie")
 	linger      = flag.Bool("linger", false, "never cancel a running job that stands still")
@@ -63,6 +64,7 @@ func main() {
 		customers = append(customers, newCustomer(fmt.Sprint("cust", i)))
 	}
 	invite(*ownerCount)
+	tagFounders()
 	nap(2, 2)
 
 	var busy sync.WaitGroup
@@ -150,7 +152,7 @@ func startLoad(busy *sync.WaitGroup) {
 			fault(pick(split(*second)))
 		})
 	}
-	for _, actor := range []func(){prober, churn, merger, barrer} {
+	for _, actor := range []func(){prober, churn, merger, barrer, tagger} {
 		busy.Go(actor)
 	}
 }

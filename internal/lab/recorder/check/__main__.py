@@ -12,6 +12,7 @@ import budgets
 import data
 import jobs
 import losses
+import readers
 import rewinds
 from history import Event, Findings, History
 from plant import PLANTS
@@ -22,7 +23,7 @@ def judge(events: list[Event]) -> Findings:
     findings.check("the run came to its end", any(e["k"] == "end" for e in events), events[-1])
     for branch in rewinds.branches(events):
         history = History(branch, findings)
-        for area in budgets, accounts, jobs, losses, data:
+        for area in budgets, accounts, jobs, losses, data, readers:
             for check in area.CHECKS:
                 check(history)
     rewinds.check_across(events, findings)

@@ -51,7 +51,7 @@ def check_exposure_shown(h: History, e: Event) -> None:
     for members, groups in seen.items():
         if len(groups) > h.cap(upload):
             numbers = {h.number[o] for o in members}
-            shown = any(numbers <= set(o["enrollments"]) and set(groups) <= set(o["groups"]) for o in s.get("overruns", ()))
+            shown = any(numbers <= set(o["enrollments"]) and set(groups) <= set(o["groups"]) for o in s.get("overruns", ()) if not o.get("forbidden"))
             h.check("an overrun is shown", shown, e, sorted(members))
 
 
@@ -70,8 +70,9 @@ def check_statuses(h: History) -> None:
             for o in s.get("overruns", ()):
                 heads = [name for name, n in h.number.items() if n == o["owner"]]
                 merged = any(set(o["enrollments"]) <= {h.number.get(m) for m in h.maybe(head, e["t"])} for head in heads)
-                h.check("overruns are real", len(o["groups"]) > cap and len(o["enrollments"]) > 1 and merged, e, o["enrollments"])
-                h.check("held for an overrun", s["state"] != "running" or o.get("acknowledged"), e, o["enrollments"])
+                h.check("overruns are real", len(o["groups"]) > (0 if o.get("forbidden") else cap) and len(o["enrollments"]) > 1 and merged, e, o["enrollments"])
+                if not o.get("forbidden") or h.jobs[j]["in"] == j:  # A rerun also shows those of other runs.
+                    h.check("held for an overrun", s["state"] != "running" or o.get("acknowledged"), e, o["enrollments"])
 
 
 def check_lists(h: History) -> None:

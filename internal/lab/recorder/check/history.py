@@ -123,6 +123,9 @@ class History:
     def followed(self) -> list[tuple[str, list[Event]]]:
         return [(j, some) for j, some in self.statuses.items() if j in self.jobs and some]
 
+    def earlier_runs(self, job: str) -> int:
+        return int(self.statuses[job][0]["s"].get("rerun", {}).get("earlier_runs", 0))
+
     def cap(self, job: str) -> int:
         return int(self.jobs[job]["terms"]["cap_groups"])
 

@@ -121,11 +121,8 @@ def check_course(h: History) -> None:
 
 
 def check_runs(h: History) -> None:
-    def earlier_runs(some: list[Event]) -> int:
-        return int(some[0]["s"].get("rerun", {}).get("earlier_runs", 0))
-
     for (j, own), (k, other) in itertools.permutations(h.followed(), 2):
-        if h.jobs[j]["in"] == h.jobs[k]["in"] and earlier_runs(other) >= earlier_runs(own):
+        if h.jobs[j]["in"] == h.jobs[k]["in"] and h.earlier_runs(k) >= h.earlier_runs(j):
             h.check("one run at a time", all(e["t0"] < other[0]["t"] or has_ended(e) for e in own), h.jobs[k], j)
     for j, _ in h.followed():
         for needed in ({h.jobs[j]["in"], h.jobs[j]["completes"]} - {j}) & h.deleted.keys():
@@ -156,7 +153,7 @@ def check_missing(h: History, e: Event) -> None:
 
 
 def check_errors(h: History) -> None:
-    for kind in "error", "merge", "standing", "quota", "rerun", "delete", "preview":
+    for kind in "error", "merge", "standing", "quota", "rerun", "delete", "preview", "tags", "readers":
         for e in h.of[kind]:
             code, j = e.get("code"), e.get("j", "")
             if code is None or code == "rolled_back" and h.may_be_rolled_back(e):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from data import COPIES, USERS, in_copies
 from history import NEVER, SECOND, Event, History, succeeded
 from losses import WRITTEN_AGAIN, lost_input
+from readers import forbidden_readers, required
 from rewinds import Rewind
 
 # A plant changes events in place, and returns any that it adds.
@@ -112,7 +113,54 @@ def key_after_bar(h: History) -> list[Event]:
 
 @breaks("an overrun is shown")
 def hidden_overrun(h: History) -> None:
-    [e["s"] for e in h.of["status"] if e["s"].get("overruns") and not e["s"].get("exposure_incomplete")][-1]["overruns"] = []
+    [e["s"] for e in h.of["status"] if e["s"]["largest_exposure"] > e["s"]["terms"]["cap_groups"] and not e["s"].get("exposure_incomplete")][-1]["overruns"] = []
+
+
+@breaks("no key to an excluded owner")
+def excluded_owner_reads(h: History) -> None:
+    key = h.keys[0]
+    h.jobs[key["j"]]["terms"]["readers"] = {"exclude": [h.number[key["o"]]]}
+
+
+@breaks("no key without the tags")
+def key_after_untagging(h: History) -> list[Event]:
+    taken = [e for e in h.of["tags"] if succeeded(e) and not e["has"]][-1]
+    return [just_after(taken["t"], [e for e in h.keys if taken["tag"] in required(h, e["j"])][0], o=taken["names"][0])]
+
+
+@breaks("a change of tags lasts")
+def lost_tags(h: History) -> None:
+    for account in h.of["owners"][-1]["list"]:
+        account.pop("tags", None)
+
+
+@breaks("a job has the readers asked for")
+def dropped_readers(h: History) -> None:
+    del [e["s"]["terms"] for e in h.of["status"] if "readers" in e["s"]["terms"]][0]["readers"]
+
+
+@breaks("a rerun admits no more")
+def wider_rerun(h: History) -> None:
+    [h.jobs[j]["terms"] for j, _ in h.followed() if h.earlier_runs(j) and "readers" in h.jobs[h.jobs[j]["in"]]["terms"]][0].pop("readers")
+
+
+@breaks("a forbidden reader is shown")
+def hidden_forbidden_reader(h: History) -> None:
+    list(forbidden_readers(h)).pop()
+    for e in h.of["status"]:
+        e["s"]["overruns"] = [o for o in e["s"].get("overruns", ()) if not o.get("forbidden")]
+
+
+@breaks("the audit shows a forbidden reader")
+def lenient_audits(h: History) -> None:
+    list(forbidden_readers(h)).pop()
+    for e in h.of["audit"]:
+        e["rc"] = 0
+
+
+@breaks("forbidden readers are real")
+def false_forbidden_reader(h: History) -> None:
+    h.of["status"][0]["s"]["overruns"] = [{"owner": 0, "enrollments": [], "groups": [0], "forbidden": True}]
 
 
 @breaks("doubt is shown")

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from budgets import check_cap, check_texts
 from history import SECOND, Event, Findings, History, succeeded
 
-DECISIONS = {"merge", "standing", "quota", "cstanding", "reissue", "delete", "invited", "cinvited"}
+DECISIONS = {"merge", "tags", "standing", "quota", "cstanding", "reissue", "delete", "invited", "cinvited"}
 ANSWERS = {"status", "read", "given", "exposures", "labels", "since", "owners", "customers", "machines", "jobs"}
 OBSERVATIONS = ANSWERS | {"audit", "token", "preview", "still"}
 

@@ -1,0 +1,111 @@
+"""Who may read, as docs/readers.md has it."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+
+from history import NEVER, Event, History, Names, succeeded
+
+
+class Tags:
+    """An enrollment starts with none, and the operator waits for each change."""
+
+    def __init__(self, h: History) -> None:
+        self.changes: dict[tuple[str, str], list[Event]] = defaultdict(list)
+        for e in h.of["tags?"] + list(filter(succeeded, h.of["tags"])):
+            for name in e["names"]:
+                self.changes[name, e["tag"]].append(e)
+
+    def possible(self, name: str, tag: str, since: float, until: float) -> set[bool]:
+        changes = self.changes[name, tag]
+        done = max((e["t0"] for e in changes if e["k"] == "tags" and e["t"] < since), default=0)
+        return {e["has"] for e in changes if done <= e["t0"] < until} | (set() if done else {False})
+
+    def surely_lack(self, members: Names, required: set[str], since: float, until: float) -> bool:
+        return any(True not in self.possible(name, tag, since, until) for name in members for tag in required)
+
+
+def conditions(terms: Event) -> set[int | str]:
+    """The numbers of excluded owners, and the required tags."""
+    return {condition for some in terms.get("readers", {}).values() for condition in some}
+
+
+def required(h: History, job: str) -> set[str]:
+    return {tag for tag in conditions(h.jobs[job]["terms"]) if isinstance(tag, str)}
+
+
+def excludes(h: History, job: str, members: Names) -> bool:
+    return bool(conditions(h.jobs[job]["terms"]) & {h.number.get(name) for name in members})
+
+
+def check_terms(h: History) -> None:
+    for e in filter(succeeded, h.of["readers"]):
+        meant = {*e["asked"].get("require", ()), *(h.number[name] for name in e["asked"].get("exclude", ()))}
+        h.check("a job has the readers asked for", conditions({"readers": e["got"]}) == meant, e, e["asked"], e["got"])
+    for e in filter(succeeded, h.of["rerun"]):
+        if "j" in e:
+            h.check("a job has the readers asked for", conditions(e) <= conditions(h.jobs[e["j"]]["terms"]), e)
+    for j, some in h.followed():
+        for e in some:
+            h.check("a job has the readers asked for", conditions(e["s"]["terms"]) == conditions(h.jobs[j]["terms"]), e)
+    for (j, _), (k, _) in itertools.permutations(h.followed(), 2):
+        if h.jobs[j]["in"] == h.jobs[k]["in"] and h.earlier_runs(j) < h.earlier_runs(k) and (kept := conditions(h.jobs[j]["terms"])):
+            h.check("a rerun admits no more", kept <= conditions(h.jobs[k]["terms"]), h.jobs[k], j)
+
+
+def check_keys(h: History) -> None:
+    tags = Tags(h)
+    for e in h.keys:
+        if "readers" in h.jobs[e["j"]]["terms"]:
+            members = h.surely(e["o"], e["floor"])
+            h.check("no key to an excluded owner", not excludes(h, e["j"], members), e, e["o"], sorted(members))
+            h.check("no key without the tags", not tags.surely_lack(members, required(h, e["j"]), e["floor"], e["t"]), e, e["o"], sorted(members))
+
+
+def check_tags(h: History) -> None:
+    tags, known = Tags(h), {e["tag"] for e in h.of["tags?"]}
+    for e in h.of["owners"]:
+        for a, tag in itertools.product(e["list"], known):
+            h.check("a change of tags lasts", (tag in a.get("tags", ())) in tags.possible(a["name"], tag, e["t0"], e["t"]), e, a, tag)
+
+
+def forbidden_readers(h: History) -> Iterator[tuple[Event, str, Names, set[int]]]:
+    """Each merge that surely left an owner outside a run's terms, with the groups that the run had given it."""
+    tags, keys = Tags(h), h.by("key", "j")
+    for merge in filter(succeeded, h.of["merge"]):
+        if set(merge["names"]) <= h.maybe(merge["names"][0], merge["t0"]):
+            continue  # They may have been one already.
+        members = h.surely(merge["names"][0], merge["t"] + 1)
+        for j in h.jobs:
+            if excludes(h, j, members) or tags.surely_lack(members, required(h, j), merge["t0"], merge["t"]):
+                if groups := {g for k in keys[j] if k["o"] in members and k["t"] < merge["t0"] for g in k["g"]}:
+                    yield merge, j, members, groups
+
+
+def check_reports(h: History) -> None:
+    for merge, run, members, groups in forbidden_readers(h):
+        numbers = {h.number[name] for name in members}
+        for e in h.of["status"] + h.of["audit"]:
+            if e["t0"] < merge["t"] or h.jobs.get(e["j"], {}).get("in") != h.jobs[run]["in"]:
+                continue
+            if h.delete_asked.get(run, NEVER) < e["t"] or h.may_forget(run, h.jobs[run]["t0"], e["t"]):
+                continue
+            if e["k"] == "audit":
+                h.check("the audit shows a forbidden reader", e["rc"] != 0, e, run, sorted(members))
+            else:
+                shown = any(o.get("forbidden") and numbers <= set(o["enrollments"]) and groups <= set(o["groups"]) for o in e["s"].get("overruns", ()))
+                h.check("a forbidden reader is shown", shown, e, run, sorted(members))
+
+
+def check_reported(h: History) -> None:
+    tags, runs = Tags(h), h.by("job", "in")
+    for j, some in h.followed():
+        own = [run["j"] for run in runs[h.jobs[j]["in"]]]
+        for e, o in ((e, o) for e in some for o in e["s"].get("overruns", ()) if o.get("forbidden")):
+            members = frozenset(name for name, n in h.number.items() if n in o["enrollments"])
+            since = min((m["t0"] for m in h.of["merging"] if members & set(m["names"])), default=NEVER)
+            untagged = any(False in tags.possible(name, tag, since, e["t"]) for run in own for tag in required(h, run) for name in members)
+            h.check("forbidden readers are real", untagged or any(excludes(h, run, members) for run in own), e, o["enrollments"])
+
+
+CHECKS = [check_terms, check_keys, check_tags, check_reports, check_reported]
