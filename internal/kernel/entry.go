@@ -95,6 +95,9 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 		if op != opTurn && k.waiting > 0 || k.waiting == len(k.turns) {
 			k.takeTurns()
 		}
+		if op != opDrawLot && len(k.lots) > 0 || len(k.lots) == lotsAhead {
+			k.drawLots()
+		}
 		switch op {
 		case opTurn:
 			k.turns[k.waiting].read(&r)
@@ -125,6 +128,7 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 		panic(err)
 	}
 	k.takeTurns()
+	k.drawLots()
 	return k.out.Outcome
 }
 
@@ -137,6 +141,23 @@ func (k *Kernel) takeTurns() {
 		clear(turns[i].Reports) // they point into the entry
 	}
 	k.waiting = 0
+}
+
+// A dueLot has been read, and is drawn before any command of another kind runs.
+type dueLot struct {
+	job  *Job
+	task ident.Task
+	Lot
+}
+
+// drawLots draws, in order, the lots that have been read.
+func (k *Kernel) drawLots() {
+	k.warmLots(k.lots)
+	for _, due := range k.lots {
+		due.job.drawLot(due.task, due.Lot)
+	}
+	clear(k.lots)
+	k.lots = k.lots[:0]
 }
 
 // command runs one that names a job. For a job that the shard lacks, it runs on an ended one that nobody sees.
@@ -168,7 +189,7 @@ func (k *Kernel) command(op uint8, r *codec.Reader) {
 	case opList:
 		j.list(codec.List[ident.Enrollment](r, nil, anyLength))
 	case opDrawLot:
-		j.drawLot(codec.Uint[ident.Task](r), Lot{codec.Uint[uint8](r), codec.Uint[uint32](r), r.Bool()})
+		k.lots = append(k.lots, dueLot{j, codec.Uint[ident.Task](r), Lot{codec.Uint[uint8](r), codec.Uint[uint32](r), r.Bool()}})
 	case opSplit:
 		j.split(codec.Uint[ident.Task](r))
 	case opGiveUp:

@@ -73,10 +73,11 @@ type Kernel struct {
 	byID    map[ident.Job]*Job
 	dropped []ident.Job
 
-	// The rest is Apply's own. The first so many turns are waiting.
+	// The rest is Apply's own. The first so many turns are waiting, or else the lots.
 	out     outcomes
 	turns   [turnsAhead]Turn
 	waiting int
+	lots    []dueLot
 	trails  [2]trails
 	// warmth takes what was read ahead, since a sum that went nowhere would not be read.
 	warmth uint32

@@ -3,6 +3,7 @@ package kernel
 import (
 	"slices"
 
+	"capline/internal/kernel/deck"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -46,13 +47,17 @@ func (j *Job) drawLot(id ident.Task, lot Lot) {
 	if j.changed(id); j.peek(id).extra == 0 {
 		return
 	}
-	drum, kind := j.tickets, transcript.Lot
-	if lot.Listed {
-		drum, kind = j.listed, transcript.ListedLot
-	}
+	drum, kind := j.drumFor(lot)
 	j.record(transcript.Event{Kind: kind, Task: id, Number: uint32(lot.Names), List: []uint32{lot.LeastRoom}})
 	hasRoom := func(e ident.Enrollment) bool { return j.Room(e) >= lot.LeastRoom }
 	j.named.Set(id, drum.Name(int(lot.Names), hasRoom, func(e ident.Enrollment) bool { return j.MayDraw(e, id) }))
+}
+
+func (j *Job) drumFor(lot Lot) (*deck.Drum[ident.Enrollment], transcript.Kind) {
+	if lot.Listed {
+		return j.listed, transcript.ListedLot
+	}
+	return j.tickets, transcript.Lot
 }
 
 // take deals a further card to an owner that the task's lot has named. The lot ends with its last card.

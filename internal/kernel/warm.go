@@ -9,7 +9,7 @@ import (
 // Uniform draws make every machine, card, task and attempt a miss in the processor's cache, and one at a time those misses
 // are most of what a grant costs. Reading many in a tight loop lets them overlap. Nothing here affects the state.
 
-const turnsAhead, drawsAhead = 16, 16
+const turnsAhead, drawsAhead, lotsAhead, namesAhead = 16, 16, 16, 6
 
 // A trail leads from a task through its attempts. next is as task.latest.
 type trail struct {
@@ -104,6 +104,37 @@ func (k *Kernel) warmTurns(turns []Turn) {
 	clear(won)
 	clear(reported)
 	k.trails = [2]trails{won, reported}
+}
+
+func (k *Kernel) warmLots(lots []dueLot) {
+	type entrant struct {
+		job    *Job
+		ticket *ident.Enrollment
+	}
+	ts, entrants := make(trails, 0, lotsAhead), make([]entrant, 0, lotsAhead*namesAhead)
+	var last *deck.Drum[ident.Enrollment]
+	after := 0
+	for _, due := range lots {
+		if due.job.Ended() {
+			continue
+		}
+		drum, _ := due.job.drumFor(due.Lot)
+		if after++; drum != last {
+			after, last = 0, drum
+		}
+		for place := range min(namesAhead, len(drum.Tickets())) {
+			entrants = append(entrants, entrant{due.job, drum.Forecast(after, place)})
+		}
+		ts = ts.reach(due.job, due.task)
+	}
+	sum := ts.priced()
+	for _, e := range entrants {
+		sum += uint32(*e.ticket)
+	}
+	for _, e := range entrants {
+		sum += e.job.accounts.Touch(*e.ticket)
+	}
+	k.warmth = sum
 }
 
 // warmDraws comes before each draw.

@@ -7,6 +7,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed reports input that is cut short, out of range or followed by more.
@@ -65,7 +66,9 @@ func Uint[T Unsigned](r *Reader) T {
 
 // List reads a counted list of at most limit varints onto dst.
 func List[T Unsigned](r *Reader, dst []T, limit int) []T {
-	for range r.Len(limit) {
+	n := r.Len(limit)
+	dst = slices.Grow(dst, n)
+	for range n {
 		dst = append(dst, Uint[T](r))
 	}
 	return dst

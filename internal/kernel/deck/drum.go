@@ -52,8 +52,9 @@ func (d *Drum[E]) flip(e E) {
 func (d *Drum[E]) Enter(e E) {
 	if !d.Has(e) {
 		d.flip(e)
-		d.tickets = append(d.tickets, e)
-		d.Resize(d.size)
+		if d.tickets = append(d.tickets, e); len(d.tickets) > d.size {
+			d.Resize(d.size)
+		}
 	}
 }
 
@@ -66,7 +67,8 @@ func (d *Drum[E]) Resize(size int) {
 
 // Refill replaces the tickets with the first of each owner's among these. After a merge, refill a drum with its own.
 func (d *Drum[E]) Refill(tickets []E) {
-	d.tickets, d.entered = nil, nil
+	d.tickets = make([]E, 0, len(tickets))
+	clear(d.entered)
 	for _, e := range tickets {
 		d.Enter(e)
 	}
@@ -96,6 +98,12 @@ func (d *Drum[E]) Name(n int, tests ...func(E) bool) (named []E) {
 		t[i], t[at] = t[at], t[i]
 	}
 	return named
+}
+
+// Forecast returns where the ticket lies that a later lot will likely try in some place, after so many other lots.
+// It does not read the ticket, so that the caller can read many together.
+func (d *Drum[E]) Forecast(after, place int) *E {
+	return &d.tickets[place+d.random(d.lots+uint64(after)+1, place, len(d.tickets)-place)]
 }
 
 // Visit saves or loads the drum. After a load it must be refilled, once its owners are known.
