@@ -159,7 +159,7 @@ func (g *Gate) pulse() {
 
 func (g *Gate) pulseFrame() []byte {
 	cluster := g.config.Layout()
-	shards := ident.Shard(min(max(len(cluster.Groups)-1, 0), wire.MaxShard)) // One group is the directory.
+	shards := ident.Shard(min(cluster.ShardCount(), wire.MaxShard))
 	return (&wire.Pulse{Number: uint64(g.pulses), Placers: uint32(g.Placers()), Shards: shards, Ledgers: cluster.Addrs()}).Append(nil)
 }
 

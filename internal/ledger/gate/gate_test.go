@@ -307,7 +307,11 @@ func TestAShardWithNothingToDealGathersRequestsForItsLongestRound(t *testing.T) 
 
 func TestAPulseCountsShardsThatHaveNoLeader(t *testing.T) {
 	for groups, want := range map[int]ident.Shard{0: 0, 25: 24} {
-		g := &Gate{config: Config{Layout: func() layout.Layout { return layout.Layout{Groups: make([]layout.Group, groups)} }}}
+		var cluster layout.Layout
+		for id := range ident.Shard(groups) {
+			cluster.Groups = append(cluster.Groups, layout.Group{ID: id})
+		}
+		g := &Gate{config: Config{Layout: func() layout.Layout { return cluster }}}
 		if got := g.pulseFrame(); !bytes.Equal(got, (&wire.Pulse{Shards: want}).Append(nil)) {
 			t.Errorf("with %d groups the pulse is %x", groups, got)
 		}

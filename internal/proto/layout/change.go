@@ -27,7 +27,7 @@ func (l Layout) Add(place string) (Layout, error) {
 	if err = cmp.Or(err, l.checkZones()); err != nil {
 		return Layout{}, err
 	}
-	for l.shardCount() < ShardsPerNode*len(l.staying()) && len(l.Groups) < maxGroups {
+	for l.ShardCount() < ShardsPerNode*len(l.staying()) && len(l.Groups) < maxGroups {
 		l.Groups = append(l.Groups, Group{ID: ident.Shard(len(l.Groups)), Members: []NodeID{added}, Creating: true})
 		l.fill(&l.Groups[len(l.Groups)-1])
 	}
@@ -109,7 +109,7 @@ func (h Health) Advance() (Layout, bool) {
 
 // Changing reports whether a shard is being made or a node is leaving.
 func (l Layout) Changing() bool {
-	return len(l.staying()) < len(l.Nodes) || l.shardCount() > len(l.ReadyShards())
+	return len(l.staying()) < len(l.Nodes) || l.ShardCount() > len(l.ReadyShards())
 }
 
 // bringIn adds a node, or takes back the one that is leaving that address. So a change that cannot finish can be undone.
@@ -154,7 +154,8 @@ func (l Layout) count(match func(Group) bool) (n int) {
 	return n
 }
 
-func (l Layout) shardCount() int { return l.count(func(g Group) bool { return g.ID != Directory }) }
+// ShardCount leaves out the directory.
+func (l Layout) ShardCount() int { return l.count(func(g Group) bool { return g.ID != Directory }) }
 
 func (l Layout) held(id NodeID) int {
 	return l.count(func(g Group) bool { return slices.Contains(g.Members, id) })
