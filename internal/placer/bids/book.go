@@ -184,6 +184,7 @@ func (k *Book) Join(b *Bidder, enrollment ident.Enrollment) {
 	}
 	b.position, b.home.members = len(b.home.members), append(b.home.members, b)
 	k.bidders++
+	b.home.stir()
 }
 
 // Leave forgets a bidder whose connection has closed. The caller must first Release its offers.
@@ -201,24 +202,29 @@ func (k *Book) Leave(b *Bidder) {
 			delete(k.households, home.enrollment)
 		}
 		k.bidders--
+		home.stir()
 	}
 	*b = Bidder{}
 }
 
 // Place takes a machine's bid in place of its last. Stand must follow, once the letters that came with it are under way.
 func (b *Bidder) Place(bid *wire.Bid) {
+	b.home.stir()
 	b.serial++
 	b.standing, b.want, b.idle, b.sated, b.told = len(bid.Sealed) > 0, int(bid.Want), int(bid.Idle), false, false
 	b.cores, b.taken = cmp.Or(int(bid.Cores), b.cores), int(min(b.dealt-bid.Seen, exchange.MaxHeld))
 }
 
 // Withdraw ends a machine's bid.
-func (b *Bidder) Withdraw() { b.standing = false }
+func (b *Bidder) Withdraw() {
+	b.standing = false
+	b.home.stir()
+}
 
 // Lapse ends a machine's bid, and tells it to bid again.
 func (b *Bidder) Lapse() {
 	if b.standing {
-		b.standing = false
+		b.Withdraw()
 		b.bidAgain()
 	}
 }
@@ -341,6 +347,7 @@ func (k *Book) offer(b *Bidder, at *table, noFresh bool, now Moment) Offer {
 // The offer's credit stays spent until Delivered or Release.
 func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict, now Moment) {
 	b.place(id).occupied = false
+	b.home.stir()
 	if at := k.table(id); at != nil && len(verdict.Sealed) > 0 {
 		k.seat(b, id, verdict.Cores)
 	}
@@ -400,6 +407,7 @@ func (k *Book) Tick(now Moment) {
 		k.out[0], k.out = sent{}, k.out[1:]
 		if b := oldest.bidder; b.out != nil && b.outSince == oldest.since {
 			b.out = nil
+			b.home.stir()
 			k.enter(b, now)
 		}
 	}

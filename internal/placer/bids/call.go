@@ -25,6 +25,8 @@ type call struct {
 	home *household
 	// listed is set only within setCalls.
 	listed bool
+	// stuck is set from when no machine could answer until one's bid changes.
+	stuck bool
 	callPace
 }
 
@@ -64,11 +66,11 @@ func (k *Book) setCalls(at *table) {
 func (k *Book) call(at *table, now Moment) {
 	for _, c := range at.calls {
 		home := c.home
-		if c.due > now || c.out != nil && c.out.out == at {
+		if c.stuck || c.due > now || c.out != nil && c.out.out == at {
 			continue
 		}
 		b := home.toCall(at, c.made == 0)
-		if b == nil {
+		if c.stuck = b == nil; c.stuck {
 			continue
 		}
 		if c.made++; c.made >= len(home.members) {
@@ -105,6 +107,18 @@ func (h *household) toCall(at *table, idleFirst bool) (chosen *Bidder) {
 		}
 	}
 	return chosen
+}
+
+// stir follows whatever may let one of its machines answer a call. A bidder that has not joined has a nil household.
+func (h *household) stir() {
+	if h == nil {
+		return
+	}
+	for _, c := range h.calls {
+		if c != nil {
+			c.stuck = false
+		}
+	}
 }
 
 // answered starts an enrollment's calls afresh, for any further task. It leaves time for the offer to drop the enrollment.
