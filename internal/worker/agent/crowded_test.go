@@ -62,3 +62,24 @@ func TestTheLargerACrowdTheLessOftenItKnocks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUrgentResultWaitsOnlyForTasksThatAreNearlyDone(t *testing.T) {
+	for _, c := range []struct{ task, roundTrip, want time.Duration }{
+		{time.Millisecond, 100 * time.Millisecond, 50 * time.Millisecond},
+		{time.Millisecond, time.Minute, batchTime / 2},
+		{time.Second, 100 * time.Millisecond, 0},
+		{0, 100 * time.Millisecond, 0},
+	} {
+		a := &Agent{log: silent, config: Config{Cores: 1, Memory: DefaultMemory}}
+		a.assemble()
+		a.link, a.pace.task, a.pace.roundTrip = &link{}, c.task, c.roundTrip
+		l := a.lane(1)
+		l.tasks = []*task{{lane: l, work: work{Prompt: true}}, {lane: l}}
+		a.move(l.tasks[0], awaited)
+		a.move(l.tasks[1], awaited)
+		a.settle(l.tasks[0], exchange.Report{}, 0)
+		if due := a.requestDue(need{}, 0); due != c.want {
+			t.Errorf("%+v: it writes at %v", c, due)
+		}
+	}
+}

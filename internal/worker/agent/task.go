@@ -93,9 +93,21 @@ func (a *Agent) settle(t *task, report exchange.Report, now moment) {
 	report.Job, report.Task = t.Job, t.Task
 	t.report = report
 	a.move(t, finished)
-	if t.lane.reportAt = min(t.lane.reportAt, now+a.resultsWait()); t.Urgency() > 0 || report.Failure.Untried() || a.uplink.waiting > a.uplink.slots*slotBytes/2 {
-		t.lane.reportAt = now
+	wait := a.resultsWait()
+	if report.Failure.Untried() || a.uplink.waiting > a.uplink.slots*slotBytes/2 {
+		wait = 0
+	} else if t.Urgency() > 0 {
+		wait = a.urgentWait()
 	}
+	t.lane.reportAt = min(t.lane.reportAt, now+wait)
+}
+
+// urgentWait is how long an urgent result waits for tasks that are nearly done. Behind its letter they would wait a whole round trip.
+func (a *Agent) urgentWait() time.Duration {
+	if a.pace.task == 0 || !a.pace.soonDone(a.held(), 1) {
+		return 0
+	}
+	return min(a.pace.roundTrip, batchTime) / 2
 }
 
 // resultsWait is how long a result waits for others. At a crowded placer that is until the machine must write in any case.
