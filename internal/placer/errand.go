@@ -81,11 +81,10 @@ func (e *errand) leave() {
 	if e.open.Add(-1) > 0 {
 		return
 	}
-	if e.brought.Load() {
-		e.session.send(nil)
-	}
 	if !e.passedOn.Load() {
-		e.session.placer.board.delivered(&e.offer)
+		e.session.sendDeal(nil, &e.offer)
+	} else if e.brought.Load() {
+		e.session.send(nil)
 	}
 }
 

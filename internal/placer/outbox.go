@@ -2,6 +2,7 @@ package placer
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,6 +58,18 @@ func (o *outbox) join(frames []byte) bool {
 	}
 	o.frames.bytes = append(o.frames.bytes, frames...)
 	return true
+}
+
+// writeDue follows an answer, under the switchboard's lock. A write is most of what a request costs, so all that comes of one shares a write:
+// an answer waits for the others and for input. Input waits only at a crowded placer, and never for a bid.
+func (s *session) writeDue() bool {
+	due := s.dealsOnTheWay == 0 && (len(s.open) == 0 || s.dealWaits && !s.hasOpenLetter())
+	s.dealWaits = s.dealWaits && !due
+	return due
+}
+
+func (s *session) hasOpenLetter() bool {
+	return slices.ContainsFunc(s.open, func(r *request) bool { return r.letter })
 }
 
 // sendWithOutbox has small frames share the outbox's write, if there is to be one.
