@@ -98,17 +98,11 @@ func (a *attention) takeChunk(c *core, q askers, start, end int) {
 	a.multiply(t, c.found[:a.HeadSize*lanes], a.values.Data[start*a.values.Pitch+q.head*a.HeadSize:], 1, a.values.Pitch)
 }
 
-// multiply fills each line of to from a row of left, in tiles of about equal height.
+// multiply fills each line of to from a row of left.
 func (a *attention) multiply(t *vector.Tile, to, left []float32, pitch, step int) {
 	t.LeftPitch, t.LeftStep = 4*pitch, 4*step
-	for top, rows := 0, len(to)/lanes; top < rows; top += t.Rows {
-		t.Rows = min(rows-top, vector.TileRows)
-		if rest := rows - top; rest > vector.TileRows && rest < 2*vector.TileRows {
-			t.Rows = rest / 2
-		}
-		t.To, t.Left = to[top*lanes:], vector.View[byte](left[top*pitch:])
-		a.set.MultiplyFloats(t)
-	}
+	t.To, t.Rows, t.Left = to, len(to)/lanes, vector.View[byte](left)
+	a.set.MultiplyFloats(t)
 }
 
 // transpose moves each asker's head into a lane of lines, or out of it.

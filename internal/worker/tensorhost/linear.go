@@ -26,9 +26,12 @@ type product struct {
 	aheadStep         int
 }
 
+// stripRows is how many rows go through a panel between two activations. Their outputs stay in the first cache beside it.
+const stripRows = 4 * vector.TileRows
+
 type productScratch struct {
 	group        [tensor.MaxWidth]float32
-	outputs, ups [vector.TileRows * lanes]float32
+	outputs, ups [stripRows * lanes]float32
 }
 
 // fetchRows is how many rows' products take as long as fetching their weights from memory.
@@ -100,15 +103,14 @@ func (p *product) tileSteps() int { return len(p.gains) * p.Bits / 32 * p.set.Pa
 
 func (p *product) do(c *core, panel int) {
 	columns := min(lanes, p.to.Width-panel*lanes)
-	for top := 0; top < p.to.Count; top += vector.TileRows {
-		rows := min(vector.TileRows, p.to.Count-top)
+	for top := 0; top < p.to.Count; top += stripRows {
+		rows := min(stripRows, p.to.Count-top)
 		to, outputs, ups := p.to.Data[top*p.to.Pitch+panel*lanes:], c.outputs[:rows*lanes], c.ups[:rows*lanes]
 		// The last step writes whole lines, so where fewer columns are wanted it writes to the scratch.
 		last, pitch := to, p.to.Pitch
 		if columns < lanes {
 			last, pitch = outputs, lanes
 		}
-		c.tile.Home, c.tile.HomePitch = &to[0], p.to.Pitch
 		switch {
 		case p.ups != nil:
 			p.tile(c, outputs, lanes, p.panels, panel, top)
@@ -133,12 +135,13 @@ func (p *product) do(c *core, panel int) {
 func (p *product) tile(c *core, to []float32, pitch int, panels []byte, panel, top int) {
 	t, own := &c.tile, panels[panel*p.panelBytes:][:p.panelBytes]
 	numbers := vector.View[float32](own[:(1+p.groups)*vector.LineBytes])
-	t.To, t.ToPitch, t.Rows = to, pitch, min(vector.TileRows, p.to.Count-top)
+	t.To, t.ToPitch, t.Rows = to, pitch, min(stripRows, p.to.Count-top)
 	t.Left, t.LeftPitch, t.Roundings = p.block.rows[top*p.pitch:], p.pitch, p.block.roundings[top*p.groups:]
 	t.Biases, t.Scales, t.Right = (*vector.Line)(numbers), numbers[lanes:], own[4*len(numbers):]
 	t.Groups, t.Steps = p.groups, p.Group*p.Bits/32
 
-	t.Ahead = &panels[min(len(panels)-1, (panel+1)*p.panelBytes+top/vector.TileRows*p.tileSteps()*p.aheadStep)]
+	t.Home, t.HomePitch = address(p.to.Data[top*p.to.Pitch+panel*lanes:]), p.to.Pitch
+	t.Ahead = address(numbers) + uintptr(p.panelBytes+top/vector.TileRows*p.tileSteps()*p.aheadStep)
 	t.AheadStep = p.aheadStep
 	if p.Bits == 8 {
 		p.set.MultiplyBytes(t)

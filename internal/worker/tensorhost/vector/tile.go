@@ -2,14 +2,14 @@ package vector
 
 import "unsafe"
 
-// TileRows is the most rows of a Tile. With six, every set keeps all its sums in registers.
+// TileRows is how many rows of a Tile are multiplied at once. With six, every set keeps all its sums in registers.
 const TileRows = 6
 
 // LineBytes is the size of one step of a tile's right.
 const LineBytes = 4 * Lanes
 
-// A Tile is the product of a few rows with Lanes columns. A step takes four bytes of each row and of each column:
-// four integers of 8 bits, two of 16, or one float.
+// A Tile is the product of rows with Lanes columns. A step takes four bytes of each row and of each column:
+// four integers of 8 bits, two of 16, or one float. Multiplying uses it up: its rows and hints move on.
 type Tile struct {
 	// To has Rows rows of Lanes numbers, ToPitch numbers apart.
 	To            []float32
@@ -18,17 +18,18 @@ type Tile struct {
 	Left, Right      []byte
 	LeftPitch, Steps int
 
-	// Integers come in Groups of Steps each. Roundings has TileRows entries for each group, and Scales a line.
+	// Integers come in Groups of Steps each. Scales has a line for each group. Roundings has TileRows entries for each
+	// group of the first TileRows rows, and so on.
 	Groups    int
 	Roundings []Rounding
 	Scales    []float32
 	Biases    *Line
 	// Ahead is what will be needed next. Each step has the cache fetch from there, and moves on by AheadStep bytes.
 	// That is a hint, which can neither fault nor change a result.
-	Ahead     *byte
+	Ahead     uintptr
 	AheadStep int
 	// Home is where the outputs will end up, in rows HomePitch numbers apart. It is such a hint too.
-	Home      *float32
+	Home      uintptr
 	HomePitch int
 
 	// A row's floats are LeftStep bytes apart. Only the first Columns are wanted, and the others may be left alone.
@@ -51,36 +52,59 @@ func (s *Set) MultiplyBytes(t *Tile) {
 	} else {
 		t.checkIntegers(4)
 	}
-	s.bytes(t)
+	s.multiplyIntegers(t, s.bytes)
 }
 
 // MultiplyWords is MultiplyBytes for 16 bits. A group's sum wraps around at 32.
 func (s *Set) MultiplyWords(t *Tile) {
 	t.checkIntegers(4)
-	s.words(t)
+	s.multiplyIntegers(t, s.words)
+}
+
+func (s *Set) multiplyIntegers(t *Tile, some func(*Tile)) {
+	rest := t.Rows
+	for t.Rows = TileRows; rest > TileRows; rest -= TileRows {
+		some(t)
+		t.moveOn()
+		t.Roundings = t.Roundings[t.Groups*TileRows:]
+		t.Ahead, t.Home = t.Ahead+uintptr(t.Groups*t.Steps*s.Passes*t.AheadStep), t.Home+uintptr(4*TileRows*t.HomePitch)
+	}
+	t.Rows = rest
+	some(t)
+}
+
+// moveOn passes the rows that have been multiplied.
+func (t *Tile) moveOn() {
+	t.To = t.To[t.Rows*t.ToPitch:]
+	t.Left = t.Left[t.Rows*t.LeftPitch:]
 }
 
 // MultiplyFloats sets To to the product of floats.
 func (s *Set) MultiplyFloats(t *Tile) {
 	t.check(t.Steps, t.LeftStep, 4)
 	need(Lanes, t.Columns, 1, 1)
+	some, rest := s.floats, t.Rows
 	if t.Columns <= Lanes*3/4 {
-		s.fewFloats(t)
-	} else {
-		s.floats(t)
+		some = s.fewFloats
 	}
+	for ; rest > TileRows; rest -= t.Rows {
+		t.Rows = min(TileRows, rest/2) // A last part of one or two rows would leave the processor waiting.
+		some(t)
+		t.moveOn()
+	}
+	t.Rows = rest
+	some(t)
 }
 
 func (t *Tile) checkIntegers(stepBytes int) {
 	need(len(t.Right), t.Steps, t.Groups, 0) // So their product is a true one.
 	t.check(t.Groups*t.Steps, stepBytes, stepBytes)
-	need(len(t.Roundings), t.Groups, TileRows, TileRows)
+	need(len(t.Roundings), (t.Rows+TileRows-1)/TileRows, t.Groups*TileRows, t.Groups*TileRows)
 	need(len(t.Scales), t.Groups, Lanes, Lanes)
 	_ = *t.Biases
 }
 
 func (t *Tile) check(steps, leftStep, stepBytes int) {
-	need(TileRows, t.Rows, 1, 1)
 	need(len(t.To), t.Rows, t.ToPitch, Lanes)
 	need(len(t.Right), steps, LineBytes, LineBytes)
 	need(len(t.Left), steps, leftStep, stepBytes)

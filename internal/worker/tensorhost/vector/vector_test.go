@@ -25,12 +25,12 @@ func TestATileThatPassesItsSlicesNeverRuns(t *testing.T) {
 		}
 		common := []func(*Tile){
 			func(t *Tile) { t.To = t.To[1:] }, func(t *Tile) { t.Left = t.Left[1:] }, func(t *Tile) { t.Right = t.Right[1:] },
-			func(t *Tile) { t.Rows = 0 }, func(t *Tile) { t.Rows, t.ToPitch, t.LeftPitch = 7, 0, 0 }, func(t *Tile) { t.Steps = 0 },
+			func(t *Tile) { t.Rows = 0 }, func(t *Tile) { t.Rows++ }, func(t *Tile) { t.Steps = 0 },
 			func(t *Tile) { t.ToPitch = -1 }, func(t *Tile) { t.LeftPitch = math.MinInt },
 		}
 		integers := slices.Concat(common, []func(*Tile){
 			func(t *Tile) { t.Scales = t.Scales[1:] }, func(t *Tile) { t.Roundings = t.Roundings[1:] }, func(t *Tile) { t.Biases = nil },
-			func(t *Tile) { t.Groups = 0 }, func(t *Tile) { t.Groups, t.Steps = -1, -4 },
+			func(t *Tile) { t.Groups = 0 }, func(t *Tile) { t.Groups, t.Steps = -1, -4 }, func(t *Tile) { t.Rows, t.ToPitch, t.LeftPitch = 7, 0, 0 },
 		})
 		floats := slices.Concat(common, []func(*Tile){func(t *Tile) { t.Columns++ }, func(t *Tile) { t.LeftStep = -4 }})
 		check := func(name string, multiply func(*Tile), stepBytes int, faults []func(*Tile)) {
