@@ -61,7 +61,7 @@ The two kernels of products take 10.4 ms of about 15, where the core's limit is 
 | a row loop's parts take their steps in turn: powers and GELU | 0.96 to 1.09 | 0.86 to 0.99 |
 | an encoder runs a few words as it starts, so that no call fills the allocator's and JSON's caches: the module and the kernel | 2.1 to 2.5 | 1.8 to 1.9 |
 | all after attention in blocks of 66 rows; and a pitch of an odd number of lines | | no gain |
-| one check for a tall tile, and not one for each six rows ([patch](../experiments/models/tall-tiles.patch)) | | 1 to 3% of a product at best, and nothing in attention. Not taken, since it touches the bounds |
+| one check for a tall tile, and not one for each six rows | | 1 to 3% of a product at best, and nothing in attention. It was taken later |
 
 With its start, MiniLM ran at 1.45 and 1.38 times ONNX Runtime's speed on 1,600 mails, beside a third round in which other work doubled the peer's time.
 On 1,000 mails and a core that was better shielded it gave 1.41, 1.24 and 1.30. SmolLM2 gave 1.96 and 1.82 on 60, with a third round spoiled likewise.

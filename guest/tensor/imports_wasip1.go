@@ -82,7 +82,15 @@ func (imports) Rotate(x Rows, headSize int, turns uint64) { rotate(x.view(), uin
 //go:noescape
 func attend(to, queries, keys, values unsafe.Pointer, headSize uint32, scale float32, causal bool)
 
+//go:wasmimport capline_tensor_1 attend_rounded
+//go:noescape
+func attendRounded(to, queries, keys, values unsafe.Pointer, headSize uint32, scale float32)
+
 func (imports) Attend(to, queries, keys, values Rows, a Attention) {
+	if a.Rounded && !a.Causal {
+		attendRounded(to.view(), queries.view(), keys.view(), values.view(), uint32(a.HeadSize), a.Scale)
+		return
+	}
 	attend(to.view(), queries.view(), keys.view(), values.view(), uint32(a.HeadSize), a.Scale, a.Causal)
 }
 

@@ -21,6 +21,8 @@ const (
 	// MaxTokens bounds the keys that Attend is given, and MaxHeadSize the width of one head.
 	MaxTokens   = 1 << 17
 	MaxHeadSize = 1 << 10
+	// MaxRoundedTokens is the most keys for which Attention.Rounded has an effect.
+	MaxRoundedTokens = 1 << 10
 )
 
 // A Host has the operations. In a module, Open returns it.
@@ -141,4 +143,8 @@ type Attention struct {
 	Scale    float32
 	// Causal says that the queries are those of the last keys, and that each sees no key after its own.
 	Causal bool
+	// Rounded multiplies integers of about 13 bits in place of floats, which is faster. Each 64 columns have one scale
+	// for all rows, so a row's result then depends a little on the others. It has an effect only on an encoder's
+	// shapes: not Causal, keys as wide as queries, a width that 64 divides, and an even HeadSize that divides 64.
+	Rounded bool
 }

@@ -44,6 +44,8 @@ const (
 
 func (e *encoder) open(host tensor.Host, t *tokenizer.Tokenizer) {
 	e.host, e.tokenizer = host, t
+	// Beside products of 8 bits, rounding attention loses nothing. A model that needs 16 keeps its floats.
+	e.Attention.Rounded = len(e.Layers) > 0 && e.Layers[0].Project.Bits == 8
 	e.state, e.mixed = newFloats(e.Tokens*e.Width), newFloats(e.Tokens*e.Width)
 	e.wide = newFloats(e.Tokens * max(3*e.Width, e.Inner))
 }

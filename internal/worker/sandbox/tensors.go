@@ -140,6 +140,9 @@ var tensorImports = []struct {
 	{"attend", "iiiiifi", func(h *tensorhost.Host, a *arguments) {
 		h.Attend(a.rows(), a.rows(), a.rows(), a.rows(), tensor.Attention{HeadSize: a.number(), Scale: a.float(), Causal: a.flag()})
 	}},
+	{"attend_rounded", "iiiiif", func(h *tensorhost.Host, a *arguments) {
+		h.Attend(a.rows(), a.rows(), a.rows(), a.rows(), tensor.Attention{HeadSize: a.number(), Scale: a.float(), Rounded: true})
+	}},
 }
 
 func (m *machine) exportTensors(host wazero.HostModuleBuilder) {

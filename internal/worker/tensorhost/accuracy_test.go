@@ -80,25 +80,76 @@ func randomAttention(random *rand.Rand) (to, queries, keys, values tensor.Rows, 
 func TestAttentionIsASoftmax(t *testing.T) {
 	eachSet(t, 30, func(t *testing.T, set *vector.Set, random *rand.Rand) {
 		to, queries, keys, values, a := randomAttention(random)
-		var weights []float64
-		checkRows(t, to, 5e-5, func() { NewWith(nil, set).Attend(to, queries, keys, values, a) }, func(i, j int) float64 {
-			seen, shared := keys.Count, j/a.HeadSize/(queries.Width/keys.Width)*a.HeadSize
-			if a.Causal {
-				seen += i + 1 - queries.Count
-			}
-			if j%a.HeadSize == 0 {
-				weights = weights[:0]
-				for n := range seen {
-					weights = append(weights, math.Exp(float64(a.Scale)*dot(queries.Row(i)[j:][:a.HeadSize], keys.Row(n)[shared:])))
-				}
-			}
-			var sum, total float64
-			for n, w := range weights {
-				sum, total = sum+w*float64(values.Row(n)[shared+j%a.HeadSize]), total+w
-			}
-			return sum / total
-		})
+		checkRows(t, to, 5e-5, func() { NewWith(nil, set).Attend(to, queries, keys, values, a) }, softmax(queries, keys, values, a))
 	})
+}
+
+func TestRoundedAttentionIsNearlyASoftmax(t *testing.T) {
+	eachSet(t, 20, func(t *testing.T, set *vector.Set, random *rand.Rand) {
+		a := tensor.Attention{HeadSize: pick(random, 2, 16, 32, 64), Scale: pick[float32](random, 0.1, 0.5), Rounded: true}
+		askers, tokens, width := pick(random, 1, 9, 70), pick(random, 1, 2, 5, 96, 97, 195), pick(random, 64, 128)
+		to, queries, keys, values := gapped(random, askers, width), gapped(random, askers, width), gapped(random, tokens, width), gapped(random, tokens, width)
+		checkRows(t, to, 4e-3, func() { NewWith(nil, set).Attend(to, queries, keys, values, a) }, softmax(queries, keys, values, a))
+	})
+}
+
+func TestRoundedAttentionAtItsLimits(t *testing.T) {
+	eachSet(t, 1, func(t *testing.T, set *vector.Set, random *rand.Rand) {
+		h, to, a := NewWith(nil, set), gapped(random, 1, lanes), tensor.Attention{HeadSize: lanes, Scale: 1, Rounded: true}
+		// Every sum is the largest that there can be. If a score wrapped around, the first key would win.
+		ones := tensor.Dense(slices.Repeat([]float32{1}, tensor.MaxRoundedTokens*lanes), tensor.MaxRoundedTokens, lanes)
+		clear(ones.Row(0))
+		checkRows(t, to, 1e-6, func() { h.Attend(to, ones.Slice(1, 2), ones, ones, a) }, func(int, int) float64 { return 1 })
+
+		query := gapped(random, 1, lanes)
+		query.Data[0] = float32(math.Inf(1))
+		if h.Attend(to, query, ones, ones, a); !math.IsInf(float64(to.Data[0]), -1) {
+			t.Errorf("a query that had overflowed gave %g", to.Data[0])
+		}
+	})
+}
+
+func TestAttentionOfOtherShapesIsNotRounded(t *testing.T) {
+	h, random := New(nil), rand.New(rand.NewPCG(1, 1))
+	for _, s := range []struct {
+		tokens, width, sharers, size int
+		causal, rounds               bool
+	}{
+		{tensor.MaxRoundedTokens, 64, 1, 32, false, true}, {tensor.MaxRoundedTokens + 1, 64, 1, 32, false, false}, {9, 64, 1, 32, true, false},
+		{9, 96, 1, 32, false, false}, {9, 64, 2, 32, false, false}, {9, 64, 1, 1, false, false}, {9, 192, 1, 48, false, false}, {9, 128, 1, 128, false, false},
+	} {
+		queries, keys := dense(random, 2, s.width*s.sharers), dense(random, s.tokens, s.width)
+		attend := func(rounded bool) []float32 {
+			to := dense(random, 2, queries.Width)
+			h.Attend(to, queries, keys, keys, tensor.Attention{HeadSize: s.size, Scale: 0.1, Causal: s.causal, Rounded: rounded})
+			return to.Data
+		}
+		if slices.Equal(attend(true), attend(false)) == s.rounds {
+			t.Errorf("%+v is not so", s)
+		}
+	}
+}
+
+// softmax must be asked for a row's columns in order.
+func softmax(queries, keys, values tensor.Rows, a tensor.Attention) func(row, column int) float64 {
+	var weights []float64
+	return func(i, j int) float64 {
+		seen, shared := keys.Count, j/a.HeadSize/(queries.Width/keys.Width)*a.HeadSize
+		if a.Causal {
+			seen += i + 1 - queries.Count
+		}
+		if j%a.HeadSize == 0 {
+			weights = weights[:0]
+			for n := range seen {
+				weights = append(weights, math.Exp(float64(a.Scale)*dot(queries.Row(i)[j:][:a.HeadSize], keys.Row(n)[shared:])))
+			}
+		}
+		var sum, total float64
+		for n, w := range weights {
+			sum, total = sum+w*float64(values.Row(n)[shared+j%a.HeadSize]), total+w
+		}
+		return sum / total
+	}
 }
 
 // A prompt's cached keys, and generation, rest on this.

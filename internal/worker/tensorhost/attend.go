@@ -44,6 +44,10 @@ func (h *Host) Attend(to, queries, keys, values tensor.Rows, a tensor.Attention)
 	sharers := queries.Width / keys.Width
 	h.attention = attention{a, h.set, to, queries, keys, values, sharers, count(queries.Count*sharers, lanes)}
 	work := int64(max(queries.Count*sharers, lanes/4)) * int64(keys.Width) * int64(keys.Count) * attentionWork
+	if rounded := (*roundedAttention)(&h.attention); rounded.applies() {
+		h.run(rounded, keys.Width/lanes, work/2)
+		return
+	}
 	h.run(&h.attention, keys.Width/a.HeadSize*h.attention.blocks, work)
 }
 
@@ -57,11 +61,9 @@ func (a *attention) do(c *core, piece int) {
 	queries, found := c.queries[:a.HeadSize*lanes], c.found[:a.HeadSize*lanes]
 
 	a.transpose(c, queries, a.queries, q, true)
-	fill(&c.kept, a.Scale*math.Log2E)
+	c.kept = lineOf(a.Scale * math.Log2E)
 	a.set.Scale(queries, &c.kept)
-	clear(found)
-	c.totals = vector.Line{}
-	fill(&c.highest, -math.MaxFloat32)
+	c.beginSoftmax(found)
 	for start, seen := 0, a.seen(q.first+q.count-1); start < seen; start += chunk {
 		a.takeChunk(c, q, start, min(start+chunk, seen))
 	}
@@ -88,14 +90,24 @@ func (a *attention) takeChunk(c *core, q askers, start, end int) {
 		copy(scores[(key-start)*lanes:], hidden[:blind])
 	}
 
-	c.kept = c.highest
-	a.set.Highest(scores, &c.highest)
-	a.set.Powers(c.kept[:], &c.highest, &c.unused)
-	a.set.Scale(c.totals[:], &c.kept)
+	c.raiseHighest(a.set, scores)
 	a.set.Powers(scores, &c.highest, &c.totals)
 
 	t.Right, t.Steps, t.Keep = vector.View[byte](scores), end-start, &c.kept
 	a.multiply(t, c.found[:a.HeadSize*lanes], a.values.Data[start*a.values.Pitch+q.head*a.HeadSize:], 1, a.values.Pitch)
+}
+
+func (s *attentionScratch) beginSoftmax(found []float32) {
+	clear(found)
+	s.totals, s.highest = vector.Line{}, lowest
+}
+
+// raiseHighest takes in a chunk's scores, and sets kept to the factors by which earlier chunks now count for less.
+func (s *attentionScratch) raiseHighest(set *vector.Set, scores []float32) {
+	s.kept = s.highest
+	set.Highest(scores, &s.highest)
+	set.Powers(s.kept[:], &s.highest, &s.unused)
+	set.Scale(s.totals[:], &s.kept)
 }
 
 // multiply fills each line of to from a row of left.
@@ -108,13 +120,13 @@ func (a *attention) multiply(t *vector.Tile, to, left []float32, pitch, step int
 // transpose moves each asker's head into a lane of lines, or out of it.
 func (a *attention) transpose(c *core, lines []float32, rows tensor.Rows, q askers, inward bool) {
 	const side = vector.Side
-	heads, strips := &c.from, &c.to
+	heads, strips, size := &c.from, &c.to, len(lines)/lanes
 	row, sharer := q.first/a.sharers, q.first%a.sharers
 	for lane := 0; lane < q.count; lane += side {
 		for i := range side {
 			head := c.nowhere[:]
 			if lane+i < q.count {
-				head = rows.Data[row*rows.Pitch+(q.head*a.sharers+sharer)*a.HeadSize:][:a.HeadSize]
+				head = rows.Data[row*rows.Pitch+(q.head*a.sharers+sharer)*size:][:size]
 			}
 			heads[i], strips[i] = head, lines[:cap(lines)][i*lanes+lane:]
 			if sharer++; sharer == a.sharers {
@@ -122,11 +134,11 @@ func (a *attention) transpose(c *core, lines []float32, rows tensor.Rows, q aske
 			}
 		}
 		if inward {
-			a.set.Transpose(strips, heads, side*lanes, side, a.HeadSize/side)
+			a.set.Transpose(strips, heads, side*lanes, side, size/side)
 		} else {
-			a.set.Transpose(heads, strips, side, side*lanes, a.HeadSize/side)
+			a.set.Transpose(heads, strips, side, side*lanes, size/side)
 		}
-		for n := a.HeadSize / side * side; n < a.HeadSize; n++ {
+		for n := size / side * side; n < size; n++ {
 			for i, head := range heads {
 				if inward {
 					lines[n*lanes+lane+i] = head[n]
@@ -138,14 +150,12 @@ func (a *attention) transpose(c *core, lines []float32, rows tensor.Rows, q aske
 	}
 }
 
-// hidden has the scores of a key that is not seen.
-var hidden = func() (line vector.Line) {
-	fill(&line, float32(math.Inf(-1)))
-	return line
-}()
+// hidden has the scores of a key that is not seen, and lowest the least that are finite.
+var hidden, lowest = lineOf(float32(math.Inf(-1))), lineOf(-math.MaxFloat32)
 
-func fill(line *vector.Line, x float32) {
+func lineOf(x float32) (line vector.Line) {
 	for i := range line {
 		line[i] = x
 	}
+	return line
 }

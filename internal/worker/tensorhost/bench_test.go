@@ -55,10 +55,11 @@ func BenchmarkLinear(b *testing.B) {
 func BenchmarkAttend(b *testing.B) {
 	for _, s := range []struct {
 		queries, keys, size, heads, shared int
-		causal                             bool
+		causal, rounded                    bool
 	}{
-		{128, 128, 32, 12, 12, false}, {256, 256, 32, 12, 12, false}, {512, 512, 64, 12, 12, false},
-		{512, 512, 64, 9, 3, true}, {512, 2048, 128, 32, 8, true}, {1, 512, 64, 9, 3, true},
+		{128, 128, 32, 12, 12, false, false}, {256, 256, 32, 12, 12, false, false}, {512, 512, 64, 12, 12, false, false},
+		{128, 128, 32, 12, 12, false, true}, {256, 256, 32, 12, 12, false, true}, {512, 512, 64, 12, 12, false, true},
+		{512, 512, 64, 9, 3, true, false}, {512, 2048, 128, 32, 8, true, false}, {1, 512, 64, 9, 3, true, false},
 	} {
 		pairs := s.queries * s.keys
 		if s.causal {
@@ -69,7 +70,7 @@ func BenchmarkAttend(b *testing.B) {
 			h, to, all := NewWith(nil, set), dense(random, s.queries, wide), dense(random, s.keys, wide+2*narrow)
 			return func() {
 				h.Attend(to, all.Slice(0, s.queries).Columns(0, wide), all.Columns(wide, wide+narrow), all.Columns(wide+narrow, all.Width),
-					tensor.Attention{HeadSize: s.size, Scale: 0.125, Causal: s.causal})
+					tensor.Attention{HeadSize: s.size, Scale: 0.125, Causal: s.causal, Rounded: s.rounded})
 			}
 		})
 	}

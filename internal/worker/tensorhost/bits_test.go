@@ -108,6 +108,15 @@ func (c *trial) operate(h *Host) {
 	}
 }
 
+func (c *trial) attendRounded(h *Host) {
+	queries, keys, width := pick(c.Rand, 1, 7, 17, 65), 1+c.IntN(14)+pick(c.Rand, 0, 90), pick(c.Rand, 64, 128)
+	var r [4]tensor.Rows
+	for _, i := range c.Perm(len(r)) {
+		r[i] = c.rows([]int{queries, keys}[i/2], width)
+	}
+	h.Attend(r[0], r[1], r[2], r[3], tensor.Attention{HeadSize: c.odd(pick(c.Rand, 2, 16, 32, 64)), Scale: pick(c.Rand, 1, c.data[0]), Rounded: true})
+}
+
 // A bench has a host for each set, whose scratch keeps what earlier trials left there.
 type bench struct {
 	memory, data []float32
@@ -123,7 +132,7 @@ func newBench(t testing.TB) bench {
 }
 
 // try runs a trial on every set, and on a host that has run no other. It returns what they all left in the memory.
-func (b bench) try(t *testing.T, seed uint64) (left []uint32, refused Misuse) {
+func (b bench) try(t *testing.T, seed uint64, operate func(*trial, *Host)) (left []uint32, refused Misuse) {
 	filler := trial{Rand: rand.New(rand.NewPCG(seed, 0))}
 	filler.fill(b.memory)
 	filler.fill(b.data)
@@ -131,7 +140,7 @@ func (b bench) try(t *testing.T, seed uint64) (left []uint32, refused Misuse) {
 	before := slices.Clone(memory)
 	for i, h := range append([]*Host{New(vector.View[byte](b.data))}, b.hosts...) {
 		copy(memory, before)
-		misuse := misuseOf(func() { (&trial{Rand: rand.New(rand.NewPCG(seed, 1)), memory: b.memory, data: b.data}).operate(h) })
+		misuse := misuseOf(func() { operate(&trial{Rand: rand.New(rand.NewPCG(seed, 1)), memory: b.memory, data: b.data}, h) })
 		if i == 0 {
 			left, refused = slices.Clone(memory), misuse
 		} else if misuse != refused || !slices.Equal(memory, left) {
@@ -162,17 +171,22 @@ func misuseOf(operation func()) (misuse Misuse) {
 
 // The digest ties the architectures together.
 func TestHostileArgumentsGiveTheSameBitsEverywhere(t *testing.T) {
+	checkTrials(t, (*trial).operate, 1000, 7, "36c6e8a91fb55c4e94ace5c0859cb1873f1586a97bfe6751a501c41fc674d669")
+	checkTrials(t, (*trial).attendRounded, 300, 4, "5e0d655f7e2c51ff765083422f2dd636a49fbb965678d9c41dfcd7fe90c7a7b6")
+}
+
+func checkTrials(t *testing.T, operate func(*trial, *Host), trials, leastOutcomes int, want string) {
 	b, digest, outcomes := newBench(t), sha256.New(), map[Misuse]int{}
-	for seed := range uint64(1000) {
-		left, refused := b.try(t, seed)
+	for seed := range uint64(trials) {
+		left, refused := b.try(t, seed, operate)
 		digest.Write(vector.View[byte](left))
 		digest.Write([]byte(refused))
 		outcomes[refused]++
 	}
-	if len(outcomes) < 7 || outcomes[""] < 500 {
+	if len(outcomes) < leastOutcomes || outcomes[""] < trials/2 {
 		t.Errorf("the trials are too much alike: %v", outcomes)
 	}
-	if got := hex.EncodeToString(digest.Sum(nil)); got != "36c6e8a91fb55c4e94ace5c0859cb1873f1586a97bfe6751a501c41fc674d669" {
+	if got := hex.EncodeToString(digest.Sum(nil)); got != want {
 		t.Errorf("the results of %s have changed, to %s", tensor.Set, got)
 	}
 }
@@ -180,7 +194,10 @@ func TestHostileArgumentsGiveTheSameBitsEverywhere(t *testing.T) {
 func FuzzOperations(f *testing.F) {
 	b := newBench(f)
 	f.Add(uint64(1) << 40)
-	f.Fuzz(func(t *testing.T, seed uint64) { _, _ = b.try(t, seed) })
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		_, _ = b.try(t, seed, (*trial).operate)
+		_, _ = b.try(t, seed, (*trial).attendRounded)
+	})
 }
 
 func TestOperandsMustMatchAndNotOverlap(t *testing.T) {

@@ -59,6 +59,7 @@ func ScratchBytes(cores int) int64 {
 type core struct {
 	productScratch
 	attentionScratch
+	bandScratch
 	tile     vector.Tile
 	to, from [vector.Side][]float32
 	// help is the body of its goroutine, made once.

@@ -59,7 +59,7 @@ func (p *rounding) rotate(group, from, gains []float32) (peak float32) {
 			p.set.Butterfly(group[i:i+half], group[i+half:])
 		}
 	}
-	return p.set.Peak(group)
+	return p.set.Peak(group, lanes)
 }
 
 func (p *rounding) round(to []byte, group []float32, peak float32) vector.Rounding {
@@ -72,9 +72,9 @@ func (p *rounding) round(to []byte, group []float32, peak float32) vector.Roundi
 	}
 	var sum float32
 	if p.inputBytes == 2 {
-		sum = p.set.RoundWords(vector.View[int16](to), group, limit/size, limit)
+		sum = p.set.RoundWords(vector.View[int16](to), group, lanes, limit/size, limit)
 	} else {
-		sum = p.set.RoundBytes(vector.View[int8](to), group, limit/size, limit)
+		sum = p.set.RoundBytes(vector.View[int8](to), group, lanes, limit/size, limit)
 	}
 	// Only bytes use the sum, which is exact for them.
 	const _ = uint(1<<24 - byteLimit*tensor.MaxWidth)

@@ -11,7 +11,7 @@ import (
 )
 
 // frozen is the digest of what exercise gives. If a change alters it, that change makes a new tensor.Set.
-const frozen = "dc9e1906bea5a910de8b8e197395c2d5528b306e534f7e475a447ce44761e0a1"
+const frozen = "5e0a24a6915faa77ea9f0120856c50911e0b603d0344fb1bebd9ed148bceaf6c"
 
 // SelfTest reports whether a set of instructions gives, on this processor, the results that all machines must.
 func SelfTest(set *vector.Set) error {
@@ -49,6 +49,10 @@ func exercise(set *vector.Set) string {
 			h.Attend(to, values.Slice(0, queries), keys, values, tensor.Attention{HeadSize: 2 * n, Scale: 1, Causal: n%2 == 0})
 			record()
 		}
+		to = tensor.Dense(out, 11*n, lanes)
+		keys, values := all.Slice(0, []int{1, 2, 3, 4, 5, chunk + 3}[n-1]).Columns(0, lanes), others.Columns(0, lanes)
+		h.Attend(to, values.Slice(0, to.Count), keys, values.Slice(0, keys.Count), tensor.Attention{HeadSize: 1 << n, Scale: 1, Rounded: true})
+		record()
 	}
 	return hex.EncodeToString(digest.Sum(nil))
 }

@@ -9,7 +9,7 @@ func rowSumAVX512(x []float32) float32
 func rowSquaresAVX512(x []float32, mean float32) float32
 
 //go:noescape
-func rowPeakAVX512(x []float32) float32
+func rowPeakAVX512(x []float32, pitch int) float32
 
 //go:noescape
 func rowWeighAVX512(to []float32, from []float32, gains []float32) float32
@@ -21,16 +21,22 @@ func rowSpreadAVX512(to []float32, from []float32, gains []float32) float32
 func rowButterflyAVX512(a []float32, b []float32)
 
 //go:noescape
-func rowRoundBytesAVX512(to []int8, from []float32, factor float32, limit float32) float32
+func rowRoundBytesAVX512(to []int8, from []float32, pitch int, factor float32, limit float32) float32
 
 //go:noescape
-func rowRoundWordsAVX512(to []int16, from []float32, factor float32, limit float32) float32
+func rowRoundWordsAVX512(to []int16, from []float32, pitch int, factor float32, limit float32) float32
+
+//go:noescape
+func rowRoundPairsAVX512(to []float32, a []float32, b []float32, pitch int, factor float32, limit float32)
 
 //go:noescape
 func rowHighestAVX512(x []float32, highest *Line)
 
 //go:noescape
 func rowPowersAVX512(x []float32, highest *Line, totals *Line)
+
+//go:noescape
+func rowPowerPairsAVX512(a []float32, b []float32, highest *Line, totals *Line)
 
 //go:noescape
 func rowScaleAVX512(x []float32, factors *Line)
@@ -74,8 +80,10 @@ var rowsAVX512 = Rows{
 	Butterfly:  rowButterflyAVX512,
 	RoundBytes: rowRoundBytesAVX512,
 	RoundWords: rowRoundWordsAVX512,
+	RoundPairs: rowRoundPairsAVX512,
 	Highest:    rowHighestAVX512,
 	Powers:     rowPowersAVX512,
+	PowerPairs: rowPowerPairsAVX512,
 	Scale:      rowScaleAVX512,
 	Divide:     rowDivideAVX512,
 	Add:        rowAddAVX512,
@@ -96,7 +104,7 @@ func rowSumAVX2(x []float32) float32
 func rowSquaresAVX2(x []float32, mean float32) float32
 
 //go:noescape
-func rowPeakAVX2(x []float32) float32
+func rowPeakAVX2(x []float32, pitch int) float32
 
 //go:noescape
 func rowWeighAVX2(to []float32, from []float32, gains []float32) float32
@@ -108,16 +116,22 @@ func rowSpreadAVX2(to []float32, from []float32, gains []float32) float32
 func rowButterflyAVX2(a []float32, b []float32)
 
 //go:noescape
-func rowRoundBytesAVX2(to []int8, from []float32, factor float32, limit float32) float32
+func rowRoundBytesAVX2(to []int8, from []float32, pitch int, factor float32, limit float32) float32
 
 //go:noescape
-func rowRoundWordsAVX2(to []int16, from []float32, factor float32, limit float32) float32
+func rowRoundWordsAVX2(to []int16, from []float32, pitch int, factor float32, limit float32) float32
+
+//go:noescape
+func rowRoundPairsAVX2(to []float32, a []float32, b []float32, pitch int, factor float32, limit float32)
 
 //go:noescape
 func rowHighestAVX2(x []float32, highest *Line)
 
 //go:noescape
 func rowPowersAVX2(x []float32, highest *Line, totals *Line)
+
+//go:noescape
+func rowPowerPairsAVX2(a []float32, b []float32, highest *Line, totals *Line)
 
 //go:noescape
 func rowScaleAVX2(x []float32, factors *Line)
@@ -161,8 +175,10 @@ var rowsAVX2 = Rows{
 	Butterfly:  rowButterflyAVX2,
 	RoundBytes: rowRoundBytesAVX2,
 	RoundWords: rowRoundWordsAVX2,
+	RoundPairs: rowRoundPairsAVX2,
 	Highest:    rowHighestAVX2,
 	Powers:     rowPowersAVX2,
+	PowerPairs: rowPowerPairsAVX2,
 	Scale:      rowScaleAVX2,
 	Divide:     rowDivideAVX2,
 	Add:        rowAddAVX2,
@@ -202,6 +218,15 @@ func wordsAVX2(t *Tile)
 
 //go:noescape
 func floatsAVX2(t *Tile)
+
+//go:noescape
+func pairsAVX512(t *Tile)
+
+//go:noescape
+func pairsAVXVNNI(t *Tile)
+
+//go:noescape
+func pairsAVX2(t *Tile)
 
 //go:noescape
 func transposeAVX2(to, from *[Side][]float32, toStep, fromStep, squares int)

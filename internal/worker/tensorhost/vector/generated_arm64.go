@@ -9,7 +9,7 @@ func rowSumNEON(x []float32) float32
 func rowSquaresNEON(x []float32, mean float32) float32
 
 //go:noescape
-func rowPeakNEON(x []float32) float32
+func rowPeakNEON(x []float32, pitch int) float32
 
 //go:noescape
 func rowWeighNEON(to []float32, from []float32, gains []float32) float32
@@ -21,16 +21,22 @@ func rowSpreadNEON(to []float32, from []float32, gains []float32) float32
 func rowButterflyNEON(a []float32, b []float32)
 
 //go:noescape
-func rowRoundBytesNEON(to []int8, from []float32, factor float32, limit float32) float32
+func rowRoundBytesNEON(to []int8, from []float32, pitch int, factor float32, limit float32) float32
 
 //go:noescape
-func rowRoundWordsNEON(to []int16, from []float32, factor float32, limit float32) float32
+func rowRoundWordsNEON(to []int16, from []float32, pitch int, factor float32, limit float32) float32
+
+//go:noescape
+func rowRoundPairsNEON(to []float32, a []float32, b []float32, pitch int, factor float32, limit float32)
 
 //go:noescape
 func rowHighestNEON(x []float32, highest *Line)
 
 //go:noescape
 func rowPowersNEON(x []float32, highest *Line, totals *Line)
+
+//go:noescape
+func rowPowerPairsNEON(a []float32, b []float32, highest *Line, totals *Line)
 
 //go:noescape
 func rowScaleNEON(x []float32, factors *Line)
@@ -74,8 +80,10 @@ var rowsNEON = Rows{
 	Butterfly:  rowButterflyNEON,
 	RoundBytes: rowRoundBytesNEON,
 	RoundWords: rowRoundWordsNEON,
+	RoundPairs: rowRoundPairsNEON,
 	Highest:    rowHighestNEON,
 	Powers:     rowPowersNEON,
+	PowerPairs: rowPowerPairsNEON,
 	Scale:      rowScaleNEON,
 	Divide:     rowDivideNEON,
 	Add:        rowAddNEON,
@@ -97,6 +105,9 @@ func wordsNEON(t *Tile)
 
 //go:noescape
 func floatsNEON(t *Tile)
+
+//go:noescape
+func pairsNEON(t *Tile)
 
 //go:noescape
 func transposeNEON(to, from *[Side][]float32, toStep, fromStep, squares int)

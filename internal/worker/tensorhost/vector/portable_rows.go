@@ -4,8 +4,8 @@ import "capline/internal/worker/tensorhost/vector/curve"
 
 var rowsGo = Rows{
 	Sum: sumGo, Squares: squaresGo, Peak: peakGo, Weigh: weighGo, Spread: spreadGo, Butterfly: butterflyGo,
-	RoundBytes: roundGo[int8], RoundWords: roundGo[int16],
-	Highest: highestGo, Powers: powersGo, Scale: scaleGo, Divide: divideGo,
+	RoundBytes: roundGo[int8], RoundWords: roundGo[int16], RoundPairs: roundPairsGo,
+	Highest: highestGo, Powers: powersGo, PowerPairs: powerPairsGo, Scale: scaleGo, Divide: divideGo,
 	Add: addGo, Normalize: normalizeGo, Turn: turnGo, Multiply: multiplyGo,
 	GELU: activationGo(gelu), GELUTanh: activationGo(geluTanh), SiLU: activationGo(silu), ReLU: activationGo(relu), Tanh: activationGo(tanh),
 }
@@ -36,9 +36,12 @@ func squaresGo(x []float32, mean float32) float32 {
 	return fold(&totals)
 }
 
-func peakGo(x []float32) (peak float32) {
-	for _, v := range x {
-		peak = greater(magnitude(v), peak)
+// pitched is the place of the ith number of lines that begin pitch apart.
+func pitched(i, pitch int) int { return i/Lanes*pitch + i%Lanes }
+
+func peakGo(x []float32, pitch int) (peak float32) {
+	for i := 0; pitched(i, pitch) < len(x); i++ {
+		peak = greater(magnitude(x[pitched(i, pitch)]), peak)
 	}
 	return peak
 }
@@ -47,7 +50,7 @@ func weighGo(to, from, gains []float32) float32 {
 	for i := range to {
 		to[i] = from[i] * gains[i]
 	}
-	return peakGo(to)
+	return peakGo(to, Lanes)
 }
 
 func spreadGo(to, from, gains []float32) float32 {
@@ -57,7 +60,7 @@ func spreadGo(to, from, gains []float32) float32 {
 			butterflyGo(to[i:i+half], to[i+half:])
 		}
 	}
-	return peakGo(to)
+	return peakGo(to, Lanes)
 }
 
 func butterflyGo(a, b []float32) {
@@ -66,14 +69,26 @@ func butterflyGo(a, b []float32) {
 	}
 }
 
-func roundGo[T int8 | int16](to []T, from []float32, factor, limit float32) float32 {
+// toInteger rounds x * factor within ±limit, and leaves curve.ToInteger added.
+func toInteger(x, factor, limit float32) float32 {
+	return lesser(greater(mul(x, factor), -limit), limit) + curve.ToInteger
+}
+
+func roundGo[T int8 | int16](to []T, from []float32, pitch int, factor, limit float32) float32 {
 	var totals Line
-	for i, v := range from {
-		whole := (lesser(greater(mul(v, factor), -limit), limit) + curve.ToInteger) - curve.ToInteger
+	for i := 0; pitched(i, pitch) < len(from); i++ {
+		whole := toInteger(from[pitched(i, pitch)], factor, limit) - curve.ToInteger
 		to[i] = T(whole)
 		totals[i%Lanes] += whole
 	}
 	return fold(&totals)
+}
+
+func roundPairsGo(to, a, b []float32, pitch int, factor, limit float32) {
+	for i := range to {
+		at := pitched(i, pitch)
+		View[uint32](to)[i] = pair(toInteger(a[at], factor, limit), toInteger(b[at], factor, limit))
+	}
 }
 
 func highestGo(x []float32, highest *Line) {
@@ -86,6 +101,18 @@ func powersGo(x []float32, highest, totals *Line) {
 	for i, v := range x {
 		x[i] = powerPlus(v-highest[i%Lanes], -curve.Least)
 		totals[i%Lanes] += x[i]
+	}
+}
+
+func powerPairsGo(a, b []float32, highest, totals *Line) {
+	for i := range a {
+		power := func(x float32) float32 {
+			fraction, whole := splitPower(x-highest[i%Lanes], curve.PairedBits)
+			part := polynomial(fraction, curve.RoughPower)
+			totals[i%Lanes] = fma(part, whole, totals[i%Lanes])
+			return fma(part, whole, curve.ToInteger)
+		}
+		View[uint32](a)[i] = pair(power(a[i]), power(b[i]))
 	}
 }
 
@@ -121,14 +148,14 @@ func turnGo(a, b, cosines, sines []float32) {
 
 func multiplyGo(to []float32, pitch int, a, b []float32) {
 	for i := range a {
-		to[i/Lanes*pitch+i%Lanes] = clean(a[i] * b[i])
+		to[pitched(i, pitch)] = clean(a[i] * b[i])
 	}
 }
 
 func activationGo(f func(float32) float32) Activation {
 	return func(to []float32, pitch int, from []float32) {
 		for i, v := range from {
-			to[i/Lanes*pitch+i%Lanes] = clean(f(v))
+			to[pitched(i, pitch)] = clean(f(v))
 		}
 	}
 }

@@ -53,13 +53,21 @@ func polynomial(x float32, terms []float32) float32 {
 	return sum
 }
 
+// splitPower takes 2^(x + more) apart, into 2^fraction times a whole power of two. more is an integer.
+func splitPower(x, more float32) (fraction, whole float32) {
+	x = greater(x, curve.LowestPower)
+	exponent := x + (curve.ToExponent + more)
+	return x - (exponent - (curve.ToExponent + more)), math.Float32frombits(math.Float32bits(exponent) << 23)
+}
+
 // powerPlus is 2^x + c, for x up to curve.HighestPower.
 func powerPlus(x, c float32) float32 {
-	x = greater(x, curve.LowestPower)
-	exponent := x + curve.ToExponent
-	fraction := x - (exponent - curve.ToExponent)
-	return fma(polynomial(fraction, curve.Power), math.Float32frombits(math.Float32bits(exponent)<<23), c)
+	fraction, whole := splitPower(x, 0)
+	return fma(polynomial(fraction, curve.Power), whole, c)
 }
+
+// pair takes two numbers to which curve.ToInteger was added, and whose lowest bits are therefore integers.
+func pair(a, b float32) uint32 { return math.Float32bits(a)&math.MaxUint16 | math.Float32bits(b)<<16 }
 
 // logistic is top / (1 + 2^x).
 func logistic(top, x float32) float32 { return top / powerPlus(lesser(curve.HighestPower, x), 1) }

@@ -37,12 +37,30 @@ func integersGo(t *Tile, step func(sums *[Lanes]int32, left *[4]byte, right *[Li
 
 func floatsGo(t *Tile) {
 	left, right := View[float32](t.Left), View[float32](t.Right)
+	storeGo(t, func(i, j int) (sum float32) {
+		for k := range t.Steps {
+			sum = fma(left[(i*t.LeftPitch+k*t.LeftStep)/4], right[k*Lanes+j], sum)
+		}
+		return sum
+	})
+}
+
+func pairsGo(t *Tile) {
+	left, right := View[int16](t.Left), View[int16](t.Right)
+	storeGo(t, func(i, j int) float32 {
+		var sum int32
+		for k := range t.Steps {
+			a, b := left[(i*t.LeftPitch+k*t.LeftStep)/2:], right[2*(k*Lanes+j):]
+			sum += int32(a[0])*int32(b[0]) + int32(a[1])*int32(b[1])
+		}
+		return mul(float32(sum), t.Factor)
+	})
+}
+
+func storeGo(t *Tile, product func(row, column int) float32) {
 	for i := range t.Rows {
 		for j := range t.Columns {
-			var sum float32
-			for k := range t.Steps {
-				sum = fma(left[(i*t.LeftPitch+k*t.LeftStep)/4], right[k*Lanes+j], sum)
-			}
+			sum := product(i, j)
 			if t.Keep != nil {
 				sum = fma(t.To[i*t.ToPitch+j], t.Keep[j], sum)
 			}

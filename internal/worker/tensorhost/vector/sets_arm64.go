@@ -8,6 +8,6 @@ func native() []*Set {
 	}
 	return []*Set{{
 		Name: "neon", Rows: rowsNEON, Passes: 4,
-		bytes: bytesNEON, words: wordsNEON, floats: floatsNEON, fewFloats: floatsNEON, transpose: transposeNEON,
+		bytes: bytesNEON, words: wordsNEON, floats: floatsNEON, pairs: pairsNEON, fewFloats: floatsNEON, transpose: transposeNEON,
 	}}
 }

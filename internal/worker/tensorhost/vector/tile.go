@@ -36,6 +36,8 @@ type Tile struct {
 	LeftStep, Columns int
 	// Keep, if set, has the factors by which what To held is added to a product of floats.
 	Keep *Line
+	// Factor scales a product of pairs.
+	Factor float32
 }
 
 // A Rounding is what a group of integers needs beside them.
@@ -81,12 +83,20 @@ func (t *Tile) moveOn() {
 
 // MultiplyFloats sets To to the product of floats.
 func (s *Set) MultiplyFloats(t *Tile) {
+	if t.Columns <= Lanes*3/4 {
+		t.multiply(s.fewFloats)
+	} else {
+		t.multiply(s.floats)
+	}
+}
+
+// MultiplyPairs is MultiplyFloats with two 16-bit integers in the place of each float of Left and Right. A sum wraps around at 32.
+func (s *Set) MultiplyPairs(t *Tile) { t.multiply(s.pairs) }
+
+func (t *Tile) multiply(some func(*Tile)) {
 	t.check(t.Steps, t.LeftStep, 4)
 	need(Lanes, t.Columns, 1, 1)
-	some, rest := s.floats, t.Rows
-	if t.Columns <= Lanes*3/4 {
-		some = s.fewFloats
-	}
+	rest := t.Rows
 	for ; rest > TileRows; rest -= t.Rows {
 		t.Rows = min(TileRows, rest/2) // A last part of one or two rows would leave the processor waiting.
 		some(t)

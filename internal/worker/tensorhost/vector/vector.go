@@ -26,20 +26,24 @@ type Rows struct {
 	// Sum adds x up, and Squares the squares of x - mean.
 	Sum     func(x []float32) float32
 	Squares func(x []float32, mean float32) float32
-	// Peak is the largest magnitude that is no NaN.
-	Peak func(x []float32) float32
+	// Peak is the largest magnitude that is no NaN. Here and in rounding, the lines that are read begin pitch numbers apart.
+	Peak func(x []float32, pitch int) float32
 	// Weigh sets to to from * gains, and Spread multiplies each line of that by Hadamard's matrix. Both return its Peak.
 	Weigh, Spread func(to, from, gains []float32) float32
 	// Butterfly sets a and b to their sum and their difference.
 	Butterfly func(a, b []float32)
 	// RoundBytes and RoundWords round from * factor to even, within ±limit. They return the sum of what they wrote.
-	RoundBytes func(to []int8, from []float32, factor, limit float32) float32
-	RoundWords func(to []int16, from []float32, factor, limit float32) float32
+	RoundBytes func(to []int8, from []float32, pitch int, factor, limit float32) float32
+	RoundWords func(to []int16, from []float32, pitch int, factor, limit float32) float32
+	// RoundPairs rounds so too, and writes in the place of each float a word of a and then one of b.
+	RoundPairs func(to, a, b []float32, pitch int, factor, limit float32)
 
 	// Highest raises each lane of highest to the greatest that any line of x has there.
 	Highest func(x []float32, highest *Line)
 	// Powers sets x to 2^(x - highest), which is exactly 0 from 2^-60 down, and adds its lines to totals.
 	Powers func(x []float32, highest, totals *Line)
+	// PowerPairs is a rougher Powers of a and b, times 2^curve.PairedBits. It writes them to a as RoundPairs would.
+	PowerPairs func(a, b []float32, highest, totals *Line)
 	// Scale multiplies each line by factors, and Divide by their reciprocals. Both are clean.
 	Scale, Divide func(x []float32, factors *Line)
 
@@ -61,14 +65,17 @@ type Set struct {
 	// Passes is how often a product of bytes goes through a tile's steps, each time for other columns.
 	Passes int
 
-	bytes, words, floats func(*Tile)
+	bytes, words, floats, pairs func(*Tile)
 	// fewFloats is floats for a tile of which a quarter or more is not wanted.
 	fewFloats func(*Tile)
 	transpose func(to, from *[Side][]float32, toStep, fromStep, squares int)
 }
 
 // Portable runs anywhere, and is about a hundred times slower than the others. Its row loops take any length.
-var Portable = &Set{Name: "go", Rows: rowsGo, Passes: 1, bytes: bytesGo, words: wordsGo, floats: floatsGo, fewFloats: floatsGo, transpose: transposeGo}
+var Portable = &Set{
+	Name: "go", Rows: rowsGo, Passes: 1,
+	bytes: bytesGo, words: wordsGo, floats: floatsGo, pairs: pairsGo, fewFloats: floatsGo, transpose: transposeGo,
+}
 
 // Sets returns those that this processor can run, fastest first. The last is Portable.
 func Sets() []*Set { return append(native(), Portable) }

@@ -46,6 +46,7 @@ func TestATileThatPassesItsSlicesNeverRuns(t *testing.T) {
 		check("bytes", set.MultiplyBytes, map[bool]int{false: 4, true: 8}[set.Widens], integers)
 		check("words", set.MultiplyWords, 4, integers)
 		check("floats", set.MultiplyFloats, 4, floats)
+		check("pairs", set.MultiplyPairs, 4, floats)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	Least       = 0x1p-60
 	// HighestPower of two is infinity.
 	HighestPower = 128
+	// PairedBits is the power of two that 1 becomes when powers are rounded.
+	PairedBits = 13
 
 	// tanhSlope is -2 log2(e) √(2/π).
 	tanhSlope = -2 * math.Log2E * math.Sqrt2 / math.SqrtPi
@@ -23,6 +25,8 @@ const (
 var (
 	// Power is 2^x between -1/2 and 1/2, within 6 parts in a million, and exactly 1 at 0.
 	Power = []float32{0.00966636852, 0.0559219758, 0.240223490, 0.693121034, 1}
+	// RoughPower is Power within about a part in 10,000.
+	RoughPower = []float32{0.05500893, 0.24221097, 0.69328293, 1}
 	// Tail to the power of -16 is erfc(x/√2): Abramowitz and Stegun, 7.1.28.
 	Tail = []float32{
 		0.0000430638 / 8, 0.0002765672 / 4 / math.Sqrt2, 0.0001520143 / 4, 0.0092705272 / 2 / math.Sqrt2,

@@ -32,7 +32,7 @@ func (x avx) enter(l *loop) {
 		}
 		x.emit("MOVQ %s_base+%d(FP), %s", p.name, p.offset, avxAddresses[p.index])
 		x.emit("MOVQ %s_len+%d(FP), R%d", p.name, p.offset+8, 8+p.index)
-		if p.pitched { // As 32 bits without a sign, no pitch leads backwards.
+		if p.hasPitch { // As 32 bits without a sign, no pitch leads backwards.
 			x.emit("MOVQ pitch+%d(FP), CX", p.offset+sliceBytes)
 			x.emit("MOVL CX, CX")
 		}
@@ -84,7 +84,7 @@ func (x avx) step(s step, resultOffset int) {
 	case "return":
 		x.emit("VMOVSS X%d, ret+%d(FP)", s.a, resultOffset)
 	case "shift":
-		x.emit("VPSLLD $23, %s, %s", a, d)
+		x.emit("VPSLLD $%d, %s, %s", s.lane, a, d)
 	case "swap":
 		x.swap(d, a, s.lane)
 	case "fma":

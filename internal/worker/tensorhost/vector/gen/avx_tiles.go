@@ -16,6 +16,9 @@ func writeAMD64(o *output) {
 		{avx: narrow, name: "bytesAVX2", vectors: 2, product: narrow.multiplyWords, offsets: true, widens: true},
 		{avx: narrow, name: "wordsAVX2", vectors: 2, product: narrow.multiplyWords},
 		{avx: narrow, name: "floatsAVX2", vectors: 2, product: narrow.instruction("VFMADD231PS"), floats: true},
+		{avx: wide, name: "pairsAVX512", vectors: 4, product: wide.instruction("VPDPWSSD"), floats: true, pairs: true},
+		{avx: narrow, name: "pairsAVXVNNI", vectors: 2, product: narrow.vex("VPDPWSSD", 0x52), floats: true, pairs: true},
+		{avx: narrow, name: "pairsAVX2", vectors: 2, product: narrow.multiplyWords, floats: true, pairs: true},
 	} {
 		t.write()
 	}
@@ -56,6 +59,8 @@ type avxTile struct {
 	product func(sum, right, left int)
 	// widens takes each byte to 16 bits, since VPMADDUBSW saturates. A column then has two sums, side by side.
 	floats, offsets, widens bool
+	// pairs are laid out as floats are, and their sums become floats.
+	pairs bool
 }
 
 var avxLeftRows = [tileRows]string{"(AX)", "(AX)(BX*1)", "(AX)(BX*2)", "(R8)", "(R8)(BX*1)", "(R8)(BX*2)"}
@@ -147,6 +152,13 @@ func (t avxTile) steps(rows int, leftStep string) {
 func (t avxTile) passOfFloats(rows int) {
 	t.emit("MOVQ Tile_LeftStep(DI), R10")
 	t.steps(rows, "R10")
+	if t.pairs {
+		t.emit("VBROADCASTSS Tile_Factor(DI), %s", t.register(t.left()))
+		for i := range rows * t.vectors {
+			t.emit("VCVTDQ2PS %s, %[1]s", t.register(i))
+			t.emit("VMULPS %s, %s, %[2]s", t.register(t.left()), t.register(i))
+		}
+	}
 	t.emit("CMPQ Tile_Keep(DI), $0")
 	t.emit("JEQ store%d", rows)
 	t.atColumns("Keep", "R11")

@@ -12,7 +12,7 @@ type value int
 type step struct {
 	op         string
 	d, a, b, c value
-	// A load or a store is of the parameter's numbers from lane on. A swap is of lanes that far apart.
+	// A load or a store is of the parameter's numbers from lane on. A swap is of lanes that far apart, and a shift by so many bits.
 	parameter *parameter
 	lane      int
 	// bits has one word for all lanes of a constant, or one for each.
@@ -22,9 +22,9 @@ type step struct {
 // A parameter is a slice that the loop walks, a line that it does not, or a float.
 type parameter struct {
 	name, kind string
-	// size is that of a slice's elements. A pitched one is followed by the distance between its lines.
-	size            int
-	walked, pitched bool
+	// size is that of a slice's elements. The lines of all that are pitched lie one distance apart, which follows the one that hasPitch.
+	size                      int
+	walked, pitched, hasPitch bool
 	// offset is its place among the arguments, and index its place among those that are addresses.
 	offset, index int
 }
@@ -62,7 +62,11 @@ func (l *loop) slice(name, element string, size int) *parameter {
 func (l *loop) floats(name string) *parameter { return l.slice(name, "float32", 4) }
 
 func (l *loop) pitched(name string) *parameter {
-	return l.declare(parameter{name: name, kind: "[]float32, pitch int", size: 4, walked: true, pitched: true}, sliceBytes+8)
+	return l.declare(parameter{name: name, kind: "[]float32, pitch int", size: 4, walked: true, pitched: true, hasPitch: true}, sliceBytes+8)
+}
+
+func (l *loop) pitchedAlike(name string) *parameter {
+	return l.declare(parameter{name: name, kind: "[]float32", size: 4, walked: true, pitched: true}, sliceBytes)
 }
 
 func (l *loop) line(name string) *parameter {
@@ -165,6 +169,10 @@ func (l *loop) fold(op string, totals []value) {
 		total = l.do(op, total, l.swap(total, half))
 	}
 	l.after, l.returns = append(l.after, step{op: "return", a: total}), true
+}
+
+func (l *loop) shift(x value, bits int) value {
+	return l.add(l.current, step{op: "shift", a: x, lane: bits})
 }
 
 func (l *loop) swap(x value, distance int) value {

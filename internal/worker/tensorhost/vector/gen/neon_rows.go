@@ -9,7 +9,7 @@ const neonSpare = 31
 // neonCodes has the instructions for which Go's assembler has no name, with their registers zero.
 var neonCodes = map[string]uint32{
 	"add": 0x4e20d400, "sub": 0x4ea0d400, "mul": 0x6e20dc00, "div": 0x6e20fc00, "fmla": 0x4e20cc00, "fcmgt": 0x6ea0e400,
-	"and": 0x4e201c00, "sdot": 0x4e809400, "smlal": 0x0e608000, "smlal2": 0x4e608000,
+	"and": 0x4e201c00, "or": 0x4ea01c00, "sdot": 0x4e809400, "smlal": 0x0e608000, "smlal2": 0x4e608000,
 	"scvtf": 0x4e21d800, "fcvtns": 0x4e21a800, "xtn.h": 0x0e612800, "xtn.b": 0x0e212800,
 }
 
@@ -32,7 +32,7 @@ func (x neon) enter(l *loop) {
 		}
 		x.emit("MOVD %s_base+%d(FP), R%d", p.name, p.offset, p.index)
 		x.emit("MOVD %s_len+%d(FP), R%d", p.name, p.offset+8, 4+p.index)
-		if p.pitched { // As 32 bits without a sign, no pitch leads backwards.
+		if p.hasPitch { // As 32 bits without a sign, no pitch leads backwards.
 			x.emit("MOVD pitch+%d(FP), R8", p.offset+sliceBytes)
 			x.emit("MOVWU R8, R8")
 		}
@@ -81,7 +81,7 @@ func (x neon) step(s step, resultOffset int) {
 	case "return":
 		x.emit("FMOVS F%d, ret+%d(FP)", a, resultOffset)
 	case "shift":
-		x.emit("VSHL $23, V%d.S4, V%d.S4", a, d)
+		x.emit("VSHL $%d, V%d.S4, V%d.S4", s.lane, a, d)
 	case "swap":
 		if s.lane == 1 {
 			x.emit("VREV64 V%d.S4, V%d.S4", a, d)

@@ -17,7 +17,8 @@ func writeARM64(o *output) {
 	o.writeRows("NEON", x)
 	x.writeTile("bytesNEON", func(rows int) { x.passOfIntegers(rows, x.stepOfBytes) })
 	x.writeTile("wordsNEON", func(rows int) { x.passOfIntegers(rows, x.stepOfWords) })
-	x.writeTile("floatsNEON", x.passOfFloats)
+	x.writeTile("floatsNEON", func(rows int) { x.passOfFloats(rows, x.sumFloats) })
+	x.writeTile("pairsNEON", func(rows int) { x.passOfFloats(rows, x.sumPairs) })
 	x.writeTranspose()
 }
 
@@ -95,7 +96,7 @@ func (x neon) stepOfWords(rows int) {
 	x.emit("VLD2 (R8), [V24.H8, V25.H8]")
 	x.emit("VLD2 (R19), [V26.H8, V27.H8]")
 	for i := range rows {
-		x.emit("VLD2R.P 4(R%d), [V28.H8, V29.H8]", 1+i)
+		x.emit("VLD2R.P (R%d)(R7), [V28.H8, V29.H8]", 1+i)
 		for word := range 2 {
 			for j := range 4 {
 				x.encode([]string{"smlal", "smlal2"}[j%2], 4*i+j, neonRight+j/2*2+word, neonLeft+word)
@@ -142,12 +143,26 @@ func (x neon) passOfIntegers(rows int, step func(rows int)) {
 	x.emit("MOVD $%d, R9", lanes)
 }
 
-func (x neon) passOfFloats(rows int) {
-	x.emit("MOVD Tile_LeftStep(R0), R7")
+func (x neon) sumFloats(rows int) {
 	x.steps(rows, func(rows int) {
 		x.loadRight(8)
 		x.products(rows, "fmla")
 	})
+}
+
+func (x neon) sumPairs(rows int) {
+	x.steps(rows, x.stepOfWords)
+	x.emit("FMOVS Tile_Factor(R0), F%d", neonLeft)
+	x.emit("VDUP V%d.S[0], V%[1]d.S4", neonLeft)
+	for sum := range 4 * rows {
+		x.encode("scvtf", sum, sum, 0)
+		x.encode("mul", sum, sum, neonLeft)
+	}
+}
+
+func (x neon) passOfFloats(rows int, sum func(rows int)) {
+	x.emit("MOVD Tile_LeftStep(R0), R7")
+	sum(rows)
 	x.emit("MOVD Tile_Keep(R0), R11")
 	x.emit("CBZ R11, store%d", rows)
 	x.emit("ADD R12, R11")

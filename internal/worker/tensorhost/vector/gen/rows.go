@@ -12,8 +12,8 @@ var rows = []struct {
 	describe func(*loop)
 }{
 	{"Sum", sum}, {"Squares", squares}, {"Peak", peak}, {"Weigh", weigh}, {"Spread", spread}, {"Butterfly", butterfly},
-	{"RoundBytes", round("int8", 1)}, {"RoundWords", round("int16", 2)},
-	{"Highest", highest}, {"Powers", powers}, {"Scale", scale(false)}, {"Divide", scale(true)},
+	{"RoundBytes", round("int8", 1)}, {"RoundWords", round("int16", 2)}, {"RoundPairs", roundPairs},
+	{"Highest", highest}, {"Powers", powers}, {"PowerPairs", powerPairs}, {"Scale", scale(false)}, {"Divide", scale(true)},
 	{"Add", add}, {"Normalize", normalize}, {"Turn", turn}, {"Multiply", multiply},
 	{"GELU", activation(gelu)}, {"GELUTanh", activation(geluTanh)}, {"SiLU", activation(silu)},
 	{"ReLU", activation(relu)}, {"Tanh", activation(tanh)},
@@ -35,7 +35,7 @@ func squares(l *loop) {
 }
 
 func peak(l *loop) {
-	x, peaks := l.floats("x"), l.zeros()
+	x, peaks := l.pitched("x"), l.zeros()
 	l.each(func(i int) { l.accumulate("max", l.magnitude(l.load(x, i)), peaks[i]) })
 	l.fold("max", peaks)
 }
@@ -95,16 +95,31 @@ func butterfly(l *loop) {
 
 func round(element string, size int) func(*loop) {
 	return func(l *loop) {
-		to, from, factor, limit := l.slice("to", element, size), l.floats("from"), l.scalar("factor"), l.scalar("limit")
+		to, from, factor, limit := l.slice("to", element, size), l.pitched("from"), l.scalar("factor"), l.scalar("limit")
 		floor, totals := l.do("mul", limit, l.number(-1)), l.zeros()
 		l.each(func(i int) {
-			v := l.do("min", l.do("max", l.do("mul", l.load(from, i), factor), floor), limit)
-			v = l.do("sub", l.do("add", v, l.number(curve.ToInteger)), l.number(curve.ToInteger))
+			v := l.do("sub", l.toInteger(l.load(from, i), factor, floor, limit), l.number(curve.ToInteger))
 			l.store(to, i, v)
 			l.accumulate("add", v, totals[i])
 		})
 		l.fold("add", totals)
 	}
+}
+
+func roundPairs(l *loop) {
+	to, a, b, factor, limit := l.floats("to"), l.pitchedAlike("a"), l.pitched("b"), l.scalar("factor"), l.scalar("limit")
+	floor := l.do("mul", limit, l.number(-1))
+	l.each(func(i int) {
+		l.store(to, i, l.pair(l.toInteger(l.load(a, i), factor, floor, limit), l.toInteger(l.load(b, i), factor, floor, limit)))
+	})
+}
+
+func (l *loop) toInteger(x, factor, floor, limit value) value {
+	return l.do("add", l.do("min", l.do("max", l.do("mul", x, factor), floor), limit), l.number(curve.ToInteger))
+}
+
+func (l *loop) pair(a, b value) value {
+	return l.do("or", l.do("and", a, l.word(math.MaxUint16)), l.shift(b, 16))
 }
 
 // update runs a loop whose parts change a line, which is in registers meanwhile.
@@ -127,6 +142,20 @@ func powers(l *loop) {
 		v := l.powerPlus(l.do("sub", l.load(x, i), l.load(top, i)), -curve.Least)
 		l.store(x, i, v)
 		l.accumulate("add", v, total)
+	})
+}
+
+func powerPairs(l *loop) {
+	a, b, top := l.floats("a"), l.floats("b"), l.line("highest")
+	l.update(l.line("totals"), func(i int, total value) {
+		highest := l.load(top, i)
+		power := func(from *parameter) value {
+			fraction, whole := l.splitPower(l.do("sub", l.load(from, i), highest), curve.PairedBits)
+			part := l.polynomial(fraction, curve.RoughPower)
+			l.add(l.current, step{op: "fma", d: total, a: part, b: whole, c: total})
+			return l.fma(part, whole, l.number(curve.ToInteger))
+		}
+		l.store(a, i, l.pair(power(a), power(b)))
 	})
 }
 
@@ -191,11 +220,15 @@ func (l *loop) polynomial(x value, terms []float32) value {
 	return sum
 }
 
-func (l *loop) powerPlus(x value, c float32) value {
+func (l *loop) splitPower(x value, more float32) (fraction, whole value) {
 	x = l.do("max", x, l.number(curve.LowestPower))
-	exponent := l.do("add", x, l.number(curve.ToExponent))
-	fraction := l.do("sub", x, l.do("sub", exponent, l.number(curve.ToExponent)))
-	return l.fma(l.polynomial(fraction, curve.Power), l.do("shift", exponent, 0), l.number(c))
+	exponent := l.do("add", x, l.number(curve.ToExponent+more))
+	return l.do("sub", x, l.do("sub", exponent, l.number(curve.ToExponent+more))), l.shift(exponent, 23)
+}
+
+func (l *loop) powerPlus(x value, c float32) value {
+	fraction, whole := l.splitPower(x, 0)
+	return l.fma(l.polynomial(fraction, curve.Power), whole, l.number(c))
 }
 
 func (l *loop) logistic(top, x value) value {
