@@ -95,15 +95,19 @@ The twentieth for each run has since [come back](bug-k37.md).
 
 ### Ten thousand seeds at `82c1e154`
 Seeds 1 to 10,000 ran in four ranges, in 64 minutes on a busy host. 9,997 passed. None raised a false alarm of a rollback, or broke the cap, one result, independence or the audit.
-The three that failed are not mended, and may have stopped short of later checks.
+The three that failed may have stopped short of later checks.
 
 | seed | what happened | further runs that failed |
 |---|---|---|
 | 112, 9140 | After an overload, 991 groups were dealt where 900 would do, and 956 for 908: [queued tasks are copied as slow](bug-sudden-overload-makes-copies.md) | 12 of 50, and 0 of 6 |
-| 7187 | A job still ran ten minutes after the storm. From the fourth minute its last 19 combines went only to two machines that fail them, about three a minute. It was not established whether any sound owner could have taken them | 1 of 16. At `a981d6a3` none of 16, but one took nearly nine minutes |
+| 7187 | A job still ran ten minutes after the storm. From the fourth minute its last 19 combines went only to two machines that fail them, about three a minute. The sound owners were full or had read them. Each failure was a new read, so the job never stood idle, and asked for no owners | 1 of 16. At `a981d6a3` none of 16, but one took nearly nine minutes |
 
 At `a981d6a3`, which changes the policy, the first 150 of the 505 seeds with an overload ran again. Seed 112 failed as before. Seed 539 took 114 keys for 108 grants, one more than is allowed.
-Its history was not kept, and it passed 20 runs on each commit.
+It did so again in 1 of 150 runs. Three machines' requests from before a 32 s outage were answered just as they got new deals, so each of six keys came twice to the same machine.
+That makes no new reader, so it cannot touch the cap, which is judged first. It is not mended.
+
+**Seed 7187 is mended.** A read by a machine in poor standing no longer ends a job's idleness, so the job is held for owners. It now ends after 206 to 301 s in 16 runs, where five took 279 to 547.
+Letting resting machines answer old calls was quicker, at 70 to 199 s, and was not kept. It left fresh cards waiting, and a failure that passes would spend a tight job's reads at once, which is what rests prevent.
 
 ## What the first simulator found
 This is of the state machine that is now frozen in `internal/migrate`.

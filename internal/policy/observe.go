@@ -132,6 +132,7 @@ func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
 		}
 		r.tasks.keepVote(closed.Task, v)
 	default:
+		r.stall.idleFor = 0
 		if r.tasks.judgeVotes(&p.fleet, closed.Task, v); !closed.Task.IsCombine() {
 			r.combiner.collect(closed.Task.Index())
 			r.retries.noteAccepted(closed.Task)
@@ -175,6 +176,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 				return false
 			})
 		}
+		r.stall.soundReader = r.stall.soundReader || p.fleet.excess(m) <= tolerance
 		h := p.hold(a.Machine, r, held.Task)
 		work = max(work, r.workInHand(m, idle))
 		h.inputDelay, h.firstRelayAt = min(a.InputDelay, LostAfter), firstRelayAt

@@ -27,19 +27,24 @@ type stall struct {
 	// Both are next looked into at turnAt.
 	waitsItsTurn, hindered bool
 	turnAt                 Moment
-	// The job has stood idle for idleFor since it had so many reads. A task that costs none brings it no nearer to its end.
+	// The job has stood idle for idleFor. Until it is accepted, a task brings it no nearer to its end if it costs no read,
+	// or a machine in poor standing takes it between two rests.
 	idleFor time.Duration
-	reads   uint64
+	// It had so many reads at the last check, and soundReader is set if any other machine has got a task since.
+	reads       uint64
+	soundReader bool
 }
 
 // check is told whether the job could deal, and has lately given out nothing.
 func (s *stall) check(quiet bool) {
 	j, f, elapsed := s.job, s.fleet, s.fleet.now-s.checkedAt
 	if s.checkedAt = f.now; s.reads != j.Counts().Reads {
-		s.reads, s.idleFor = j.Counts().Reads, 0
-		j.note.PassingMinutes = 0
-		s.countMinute(false)
+		s.reads, j.note.PassingMinutes = j.Counts().Reads, 0
+		if s.countMinute(false); s.soundReader {
+			s.idleFor = 0
+		}
 	}
+	s.soundReader = false
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
 	nobodyMay := quiet && !j.holdersSuffice && s.lacksTakers()
