@@ -141,6 +141,7 @@ func (k *Kernel) drop(id ident.Job) {
 		j.cancel(nil)
 		k.jobs = slices.DeleteFunc(k.jobs, func(other *Job) bool { return other == j })
 		k.byNumber.Delete(j.number)
+		k.out.grants = nil // The rest of its array may point into the job.
 	} else if known {
 		return
 	}

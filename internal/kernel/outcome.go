@@ -80,22 +80,23 @@ func ByJob(grants []Grant) iter.Seq[[]Grant] {
 	}
 }
 
-// outcomes gathers an Outcome. The lists of one entry's replies are cut from two arrays, to spare an allocation for each.
+// outcomes gathers an Outcome. The replies' lists are cut from two arrays, to spare an allocation for each.
+// What one entry leaves of them serves the next.
 type outcomes struct {
 	Outcome
 	wanted bool
 	grants []Grant
 	closed []Closed
-	// grantsUsed and closedUsed count what this entry has needed, which is the guess for the next.
-	grantsUsed, closedUsed int
 }
 
+const outcomeArray = 16 * exchange.MaxGrants
+
 func (o *outcomes) reset(wanted bool) {
-	last := *o
-	if *o = (outcomes{wanted: wanted}); wanted {
-		o.Replies = make([]Reply, 0, len(last.Replies))
-		o.grants, o.closed = make([]Grant, 0, last.grantsUsed), make([]Closed, 0, last.closedUsed)
+	if !wanted {
+		*o = outcomes{}
+		return
 	}
+	o.Outcome, o.wanted = Outcome{Replies: make([]Reply, 0, len(o.Replies))}, true
 }
 
 func (o *outcomes) begin(reply Reply) {
@@ -104,10 +105,10 @@ func (o *outcomes) begin(reply Reply) {
 	}
 	o.Replies = append(o.Replies, reply)
 	if cap(o.grants) < exchange.MaxGrants {
-		o.grants = make([]Grant, 0, exchange.MaxHeld+o.grantsUsed/2)
+		o.grants = make([]Grant, 0, outcomeArray)
 	}
 	if cap(o.closed) < exchange.MaxGrants {
-		o.closed = make([]Closed, 0, exchange.MaxHeld+o.closedUsed/2)
+		o.closed = make([]Closed, 0, outcomeArray)
 	}
 }
 
@@ -122,8 +123,8 @@ func (o *outcomes) end() {
 		return
 	}
 	reply, grants, closed := &o.Replies[len(o.Replies)-1], len(o.grants), len(o.closed)
-	reply.Grants, o.grants, o.grantsUsed = o.grants[:grants:grants], o.grants[grants:], o.grantsUsed+grants
-	reply.Closed, o.closed, o.closedUsed = o.closed[:closed:closed], o.closed[closed:], o.closedUsed+closed
+	reply.Grants, o.grants = o.grants[:grants:grants], o.grants[grants:]
+	reply.Closed, o.closed = o.closed[:closed:closed], o.closed[closed:]
 }
 
 func (o *outcomes) change(held Held) {
