@@ -23,10 +23,12 @@ type stuckShard struct {
 	lead.Shard
 	k      *kernel.Kernel
 	listed atomic.Bool
+	stuck  atomic.Int32
 }
 
 func (s *stuckShard) Do(ctx context.Context, _ []byte, read func(*kernel.Kernel, *policy.Policy)) error {
 	if s.listed.Swap(true) {
+		s.stuck.Add(1)
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -64,4 +66,24 @@ func TestEndedJobsLoseTheirKeysSideBySideAndAgainWhileTheyStay(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestMoreSmallArchivesAreWrittenAtOnceThanLargeOnes(t *testing.T) {
+	for groups, want := range map[uint32]int32{1000: archivesAtOnce * smallInArchive, 1_000_000: archivesAtOnce} {
+		synctest.Test(t, func(t *testing.T) {
+			sh, vault := &stuckShard{k: new(kernel.Kernel)}, custody.NewVault(custody.Secret{1}, ident.Hash{1})
+			vault.UseStore(new(slowStore))
+			for i := range uint64(200) {
+				order := job.Order{ID: ident.Job{byte(i)}, Terms: job.Terms{Groups: groups, Cap: 1, Checks: 1, Weight: 1}}
+				sh.k.Apply(kernel.NewEntry(nil).Follow(&feed.Update{From: i, To: i + 1, Open: []job.Order{order}}).Cancel(order.ID, "unwanted"), false)
+			}
+			ended := make(chan struct{}, 1)
+			ended <- struct{}{}
+			go New(Config{Vault: vault, Logger: slog.New(slog.DiscardHandler)}).RunShard(t.Context(), sh, ended)
+			if synctest.Wait(); sh.stuck.Load() != want {
+				t.Errorf("%d jobs of %d groups are being archived, want %d", sh.stuck.Load(), groups, want)
+			}
+			time.Sleep(destroyAgainEvery / 2) // The store's deletions must end within the test.
+		})
+	}
 }

@@ -7,8 +7,9 @@ import (
 
 // A Headroom is how much each of some owners has read. The zero one has no owners.
 type Headroom struct {
-	// read is in order, and before[i] is the sum of those before read[i].
+	// read is in order, and starts with so many zeros. before[i] is the sum of the first i after those.
 	read   []uint32
+	zeros  int
 	before []int64
 	// newcomers have read nothing.
 	newcomers int
@@ -17,8 +18,9 @@ type Headroom struct {
 // HeadroomOf takes what each owner has read, and keeps the list.
 func HeadroomOf(read []uint32) Headroom {
 	slices.Sort(read)
-	h := Headroom{read: read, before: make([]int64, len(read)+1)}
-	for i, groups := range read {
+	zeros, _ := slices.BinarySearch(read, 1)
+	h := Headroom{read: read, zeros: zeros, before: make([]int64, len(read)-zeros+1)}
+	for i, groups := range read[zeros:] {
 		h.before[i+1] = h.before[i] + int64(groups)
 	}
 	return h
@@ -43,8 +45,8 @@ func (h Headroom) Below(limit uint32) int {
 func (h Headroom) Under(limit uint32) int64 {
 	below := h.Below(limit)
 	room := int64(below) * int64(limit)
-	if below > h.newcomers {
-		room -= h.before[below-h.newcomers]
+	if readers := below - h.newcomers - h.zeros; readers > 0 {
+		room -= h.before[readers]
 	}
 	return room
 }
