@@ -9,18 +9,30 @@ import (
 
 func (in *Input) text(row uint32) uint64 { return in.Digest(row).Text }
 
+// findCopies takes room for every row. A blank document has nothing to expose, and is no copy.
+func (in *Input) findCopies(room []uint32) {
+	for range room {
+		in.hasCopy.add(false)
+	}
+	for alike := range runs(sortAlike(inOrder(room), in.text), in.text) {
+		for _, row := range alike {
+			*in.hasCopy.at(row) = len(alike) > 1 && in.text(row) != 0
+		}
+	}
+}
+
 // withCopies is units, with the copies of a text that are in no family together, in the place of the first.
 func (in *Input) withCopies(g Grouping) iter.Seq2[[]uint32, bool] {
 	if g.Copies < 2 {
 		return in.units(g)
 	}
-	loose := make([]uint32, 0, len(in.families.ends))
+	var loose []uint32
 	for rows, isFamily := range in.units(g) {
-		if !isFamily && in.text(rows[0]) != 0 { // A blank document has nothing to expose.
+		if !isFamily && *in.hasCopy.at(rows[0]) {
 			loose = append(loose, rows[0])
 		}
 	}
-	loose = sortAlike(loose, in.text)
+	sortBy(loose, in.text)
 	// Each run of copies is under its first row, and the others have nil.
 	copies := map[uint32][]uint32{}
 	for alike := range runs(loose, in.text) {
@@ -49,17 +61,22 @@ func (in *Input) withCopies(g Grouping) iter.Seq2[[]uint32, bool] {
 
 // Repeats counts the texts that are in more than one group, and the groups of the one that is in most.
 func (in *Input) Repeats() (texts, mostGroups int) {
-	// all has a row for each text of each group.
-	all := make([]uint32, 0, in.Documents)
+	// all has a row for each copied text of each group.
+	var all []uint32
 	var room []keyedRow
 	for group := range in.Groups {
 		start := len(all)
-		all = append(all, in.layout.rowsOf(group)...)
+		for _, row := range in.layout.rowsOf(group) {
+			if *in.hasCopy.at(row) {
+				all = append(all, row)
+			}
+		}
 		room = sortBucket(all[start:], in.text, room)
 		all = all[:start+len(slices.CompactFunc(all[start:], func(a, b uint32) bool { return in.text(a) == in.text(b) }))]
 	}
-	for alike := range runs(sortAlike(all, in.text), in.text) {
-		if len(alike) > 1 && in.text(alike[0]) != 0 {
+	sortBy(all, in.text)
+	for alike := range runs(all, in.text) {
+		if len(alike) > 1 {
 			texts, mostGroups = texts+1, max(mostGroups, len(alike))
 		}
 	}

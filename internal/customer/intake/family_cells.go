@@ -33,7 +33,7 @@ var kindOfMember = regexp.MustCompile(`(?i)^(parent|attachment|child|stand-?alon
 
 const namesNoFamily = "which does not say of which family: name the column that does with --family-column, or pass --no-families"
 
-func checkFamilyCell(r record) error {
+func checkFamilyCell(r *record) error {
 	if len(r.family) > len("stand-alone") || bytes.ContainsAny(r.family, "0123456789") || !kindOfMember.Match(r.family) {
 		return nil
 	}
@@ -64,7 +64,7 @@ var nones = []string{"0", "-1", "00000000-0000-0000-0000-000000000000"}
 var likeNone = regexp.MustCompile(`(?i)^\W*([0-]+|none|blank|empty|nil|null|undefined|unknown)\W*$`)
 
 // noteDoubtful keeps the first few names that may mean none. For a parent that is any name without a number.
-func (s *scanner) noteDoubtful(r record) {
+func (s *scanner) noteDoubtful(r *record) {
 	const most, longest = 16, 40
 	if len(s.doubtful) < most && len(r.family) > 0 && len(r.family) <= longest && !bytes.ContainsAny(r.family, "123456789") && (r.familyIsParent || likeNone.Match(r.family)) {
 		if name := string(r.family); !slices.Contains(s.doubtful, name) && !slices.Contains(nones, name) {

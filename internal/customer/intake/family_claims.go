@@ -19,12 +19,12 @@ type claim struct {
 var namesDocuments = regexp.MustCompile(`att|range|child|parent`)
 
 // noteClaims takes each row in turn, once it has its names.
-func (s *scanner) noteClaims(row uint32, r record) {
+func (s *scanner) noteClaims(row uint32, r *record) {
 	s.noteRange(row, r)
 	if !r.hasFamilyColumn {
 		return
 	}
-	key := keyOf(r)
+	key := r.name()
 	note := func(id []byte) {
 		if hash := nameHash(id); hash != s.family(row) && !bytes.Equal(id, key) {
 			s.claims.add(claim{hash, row})
@@ -46,7 +46,7 @@ func eachIDLike(id, cell []byte, show func([]byte)) {
 	if len(cell) == 0 {
 		return
 	}
-	stem, slack := []byte(stemOf(id)), suffixBytes
+	stem, slack := stemOf(id), suffixBytes
 	if isNumber(id) {
 		slack = 1
 	}

@@ -53,9 +53,9 @@ type ranges struct {
 }
 
 // noteRange takes each row in turn.
-func (s *scanner) noteRange(row uint32, r record) {
+func (s *scanner) noteRange(row uint32, r *record) {
 	g := &s.ranges
-	if first, last := endsOf(r); len(last) > 0 && isOneNumbering(keyOf(r), first) {
+	if first, last := endsOf(r); len(last) > 0 && isOneNumbering(r.name(), first) {
 		from, numbering := pageOf(first)
 		to, start := pageOf(last)
 		if start != numbering { // As in ABC001 to ABC001_0004, where attachments count afresh.
@@ -68,17 +68,17 @@ func (s *scanner) noteRange(row uint32, r record) {
 		}
 	}
 	if len(g.all) > 0 {
-		page, _ := pageOf(keyOf(r))
+		page, _ := pageOf(r.name())
 		g.pages.add(page)
 	}
 }
 
 // endsOf returns those of a row's range, which is in two cells, or in one that repeats its ID's stem.
-func endsOf(r record) (first, last []byte) {
+func endsOf(r *record) (first, last []byte) {
 	if len(r.familyEnd) > 0 || !r.familyNamesDocuments || bytes.ContainsAny(r.family, ",;|") {
-		return familyOf(r), r.familyEnd
+		return r.familyName(), r.familyEnd
 	}
-	key := keyOf(r)
+	key := r.name()
 	stem, number := cutNumber(key)
 	rest := bytes.TrimPrefix(bytes.TrimLeft(bytes.TrimPrefix(r.family, stem), digits), key[len(stem)+len(number):])
 	at := bytes.Index(rest, stem)
@@ -104,7 +104,7 @@ func (s *scanner) checkRanges() error {
 		if err != nil {
 			return err
 		}
-		page, _ := pageOf(keyOf(r))
+		page, _ := pageOf(r.name())
 		g.pages.add(page)
 	}
 	page := func(row uint32) uint64 { return *g.pages.at((row + g.pages.length - above) % g.pages.length) }

@@ -34,7 +34,7 @@ type exportColumns struct {
 }
 
 // noteColumns takes each record in turn, before it is admitted.
-func (s *scanner) noteColumns(r record, followsHeader bool) {
+func (s *scanner) noteColumns(r *record, followsHeader bool) {
 	shard := s.in.source.shardAt(r.offset)
 	if last := len(s.exports) - 1; last < 0 || s.exports[last].header != r.section {
 		s.exports = append(s.exports, exportRows{s.in.Rows(), shard, &exportColumns{header: r.section}})
@@ -110,11 +110,11 @@ func (s *scanner) settleJoinedFamilies(byID []uint32) error {
 			return err
 		}
 		// A document's ID means the same in every export, but any small number is some document's.
-		if _, isID := s.rowOf(byID, s.family(last)); isID && (s.byParent || !isNumber(familyOf(r))) {
+		if _, isID := s.rowOf(byID, s.family(last)); isID && (s.byParent || !isNumber(r.familyName())) {
 			continue
 		}
 		if s.options.JoinedFamilies != apartFamilies {
-			s.ask(r.offset, "an earlier export has family %.40q too: pass --joined-families shared if a name means one family throughout, or --joined-families apart if each export has its own", familyOf(r))
+			s.ask(r.offset, "an earlier export has family %.40q too: pass --joined-families shared if a name means one family throughout, or --joined-families apart if each export has its own", r.familyName())
 			return nil
 		}
 		for _, row := range family {

@@ -136,7 +136,7 @@ func (in *Input) Names(row uint32) (id, family string, err error) {
 	if err != nil {
 		return "", "", err
 	}
-	return string(record.id), string(familyOf(record)), nil
+	return string(record.id), string(record.familyName()), nil
 }
 
 // Measure returns a group's count of documents and their size, without reading them.

@@ -16,7 +16,7 @@ const (
 )
 
 // with takes a record's ID for a number unless its file says that it is text. A load file cannot, and dataframes read its digits as numbers.
-func (t IDType) with(r record) IDType {
+func (t IDType) with(r *record) IDType {
 	if t == 0 || r.isListed || r.idIsText {
 		return 0
 	}

@@ -24,7 +24,7 @@ type kinds struct {
 	lastKey kindKey
 }
 
-func kindOf(r record) kindKey {
+func kindOf(r *record) kindKey {
 	if r.section != nil {
 		return kindKey{section: r.section}
 	}
@@ -35,7 +35,7 @@ func (k *kinds) add(row uint32, r *record, size int, isEmpty bool) {
 	if r.isListed || size >= hugeBytes {
 		return
 	}
-	key, own := kindOf(*r), k.last
+	key, own := kindOf(r), k.last
 	if key != k.lastKey {
 		own = k.byKey[key]
 	}

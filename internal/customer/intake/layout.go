@@ -18,6 +18,11 @@ type layout struct {
 	ends []uint32 // where in rows each group ends
 }
 
+// familiesOfOne takes over room for every row.
+func familiesOfOne(room []uint32) layout {
+	return layout{inOrder(room), inOrder(make([]uint32, len(room)+1))[1:]}
+}
+
 func (l *layout) rowsOf(group int) []uint32 {
 	if group == 0 {
 		return l.rows[:l.ends[0]]
@@ -75,16 +80,17 @@ func runs(rows []uint32, key func(uint32) uint64) iter.Seq[[]uint32] {
 	}
 }
 
-// findDuplicates takes room for every row.
-func (s *scanner) findDuplicates(room []uint32) {
+// findDuplicates takes room for every row, and reports whether any have one nameHash.
+func (s *scanner) findDuplicates(room []uint32) (namesRecur bool) {
 	for alike := range runs(sortAlike(inOrder(room), s.id), s.id) {
 		if len(alike) == 1 {
 			continue
 		}
+		namesRecur = true
 		firstAt := map[string]int64{}
 		for _, row := range alike {
 			if s.full() {
-				return
+				return true
 			}
 			offset := s.in.places.at(row).offset
 			record, err := s.reader.recordAt(offset)
@@ -98,6 +104,7 @@ func (s *scanner) findDuplicates(room []uint32) {
 			}
 		}
 	}
+	return namesRecur
 }
 
 // followParents moves an attachment of an attachment into the family of the

@@ -114,14 +114,14 @@ func (s *scout) read(pace pace) {
 			if strictest.section != r.section { // The scanner has found a header since the row above was read.
 				row.above = -1
 			}
-			_, mayBeHeader := table.current.namesIn(table.row.fields, table.options)
+			_, mayBeHeader := table.current.namesIn(table.row.fields, &table.options)
 			if above = r.offset; !strictest.passesAnywhere(table, lines, r) || mayBeHeader && table.mayHaveHeaders() {
 				continue
 			}
 			row.span, row.signs, row.outline = table.spanOf(lines, s.again, *r, s.isSettled), table.signs(), strictest.outline
 		}
 		// A line of some text may read as a row, so no scout opens a file that a row names.
-		if len(r.path) > 0 || len(r.text) >= hugeBytes || s.reader.check(r) != nil || checkFamilyCell(*r) != nil {
+		if len(r.path) > 0 || len(r.text) >= hugeBytes || s.reader.check(r) != nil || checkFamilyCell(r) != nil {
 			continue
 		}
 		row.summary = summarize(r, r.text)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"unicode"
+	"unicode/utf8"
 )
 
 // maxNameBytes is longer than the name of any column that Capline knows.
@@ -62,7 +63,7 @@ const (
 // next returns the header that a row is, or nil if it is a document. A header that cannot be read is an error.
 // One that would also do as a document is in doubt.
 func (h *header) next(fields [][]byte, around neighbours, options Options) (_ *header, inDoubt bool, _ error) {
-	repeated, mayBeHeader := h.namesIn(fields, options)
+	repeated, mayBeHeader := h.namesIn(fields, &options)
 	if !mayBeHeader {
 		return nil, false, nil
 	}
@@ -96,7 +97,7 @@ func (h *header) next(fields [][]byte, around neighbours, options Options) (_ *h
 }
 
 // namesIn counts the names that a row repeats. One that cannot be a header is a document, whatever its neighbours.
-func (h *header) namesIn(fields [][]byte, options Options) (repeated int, mayBeHeader bool) {
+func (h *header) namesIn(fields [][]byte, options *Options) (repeated int, mayBeHeader bool) {
 	namesAnID := false
 	for _, field := range fields {
 		if field = bytes.TrimSpace(field); len(field) <= maxNameBytes {
@@ -110,7 +111,7 @@ func (h *header) namesIn(fields [][]byte, options Options) (repeated int, mayBeH
 
 func (h *header) isKnownName(cell []byte, options Options) bool {
 	name := plainName(string(cell))
-	return h.isName[string(cell)] || isIDName(cell, options) || textNames.has(name) || pathNames.has(name)
+	return h.isName[string(cell)] || isIDName(cell, &options) || textNames.has(name) || pathNames.has(name)
 }
 
 func (h *header) contentOf(fields [][]byte) []byte {
@@ -118,11 +119,38 @@ func (h *header) contentOf(fields [][]byte) []byte {
 }
 
 // isIDName is quick to rule out a cell, since it is asked of all.
-func isIDName(cell []byte, options Options) bool {
+func isIDName(cell []byte, options *Options) bool {
 	if options.IDColumn != "" {
-		return IsSameName(string(cell), options.IDColumn)
+		return initialsOf(cell) == initialsOf([]byte(options.IDColumn)) && IsSameName(string(cell), options.IDColumn)
 	}
-	return !bytes.ContainsAny(cell, "0123456789") && idNames.has(plainName(string(cell)))
+	first := initialsOf(cell)
+	return (idInitials[first] || idInitials[initials{first[0], first[1]}]) && !hasDigit(cell) && idNames.has(plainName(string(cell)))
+}
+
+// initials are the start of a plainName.
+type initials [3]rune
+
+func initialsOf(name []byte) (first initials) {
+	for n := 0; n < len(first) && len(name) > 0; {
+		r, size := utf8.DecodeRune(name)
+		if name, r = name[size:], plainRune(r); r >= 0 {
+			first[n], n = r, n+1
+		}
+	}
+	return first
+}
+
+// idInitials has those of each word that one of idNames may start with. The shortest have two letters.
+var idInitials = func() map[initials]bool {
+	all := map[initials]bool{}
+	for _, word := range slices.Concat(idNames.usual, strings.Fields(numberWords)) {
+		all[initialsOf([]byte(word))] = true
+	}
+	return all
+}()
+
+func hasDigit(cell []byte) bool {
+	return slices.ContainsFunc(cell, func(b byte) bool { return '0' <= b && b <= '9' })
 }
 
 func cellAt(fields [][]byte, i int) []byte {

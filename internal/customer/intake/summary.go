@@ -46,7 +46,7 @@ func summarize(r *record, content []byte) summary {
 	return summary{
 		place:  place{r.offset, uint32(len(content)), checksum(r.id, content)},
 		digest: digestOf(r.id, content, sum),
-		names:  names{nameHash(r.id), nameHash(familyOf(*r))},
+		names:  names{nameHash(r.id), nameHash(r.familyName())},
 		sum:    sum,
 	}
 }

@@ -2,9 +2,7 @@
 package parquetrows
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -18,8 +16,6 @@ const (
 	Magic = "PAR1\x15"
 	// ResultsKey is in the metadata of every file of results that Capline writes.
 	ResultsKey = "capline.results"
-
-	batchRows = 64
 )
 
 // A File is an open Parquet file.
@@ -76,45 +72,13 @@ func (f *File) Columns() (names []string) {
 // WriteLines writes a line for each row, and counts the bytes. A value that has no exact text is an error only in the needed columns.
 func (f *File) WriteLines(ctx context.Context, w io.Writer, needed []string) (written int64, err error) {
 	defer recoverDamage(&err)
-	if err := f.checkCodecs(); err != nil {
+	if err := f.checkCodecs(); err != nil || f.IsEmpty() {
 		return 0, err
 	}
-	out := &lineWriter{to: w, root: newNode(f.file.Root(), nil, needed, false), index: f.index}
+	out := &speller{root: newNode(f.file.Root(), nil, needed, false), index: f.index}
 	for _, name := range slices.Sorted(maps.Keys(f.constants)) {
 		out.ending = appendText(append(appendText(append(out.ending, ','), name), ':'), f.constants[name])
 	}
 	out.ending = append(out.ending, '}', '\n')
-	for _, group := range f.file.RowGroups() {
-		if err = out.writeGroup(ctx, group); err != nil {
-			break
-		}
-	}
-	if err = cmp.Or(out.flush(), err); err == nil && out.rows != f.file.NumRows() {
-		err = damaged(fmt.Sprintf("it has %d rows, and its footer says %d", out.rows, f.file.NumRows()))
-	}
-	return out.written, err
-}
-
-func (w *lineWriter) writeGroup(ctx context.Context, group parquet.RowGroup) (err error) {
-	defer recoverDamage(&err)
-	if group.NumRows() == 0 {
-		return nil
-	}
-	rows, batch := rowsOf(group), make([]parquet.Row, batchRows)
-	defer func() { _ = rows.Close() }() // They were only read.
-	for ctx.Err() == nil {
-		n, end := rows.ReadRows(batch)
-		if end != nil && !errors.Is(end, io.EOF) {
-			return damaged(end)
-		}
-		for _, row := range batch[:n] {
-			if err := w.add(row); err != nil {
-				return err
-			}
-		}
-		if end != nil || n == 0 {
-			return nil
-		}
-	}
-	return ctx.Err()
+	return out.write(ctx, w, f)
 }
