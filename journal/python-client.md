@@ -39,7 +39,8 @@ A string became its letters, and a set lost its order. Such columns are now refu
 A generator for `exclude=` worked once. After a `plan`, or in a retry or a second batch, it was empty, and that job excluded nobody. Refusing only an empty one would miss one that is half used, so all are refused.
 
 IDs were trimmed, so `"a "` joined no row. A string now comes back as it was. Its digests are still those of the trimmed ID: otherwise a frame and its CSV would be two sets of IDs,
-and `finish` would not find the documents of earlier jobs. Refusing such IDs would have turned away every `CHAR(n)` column. The cost is that earlier lists know a file whose name starts or ends with a space, or such an ID of a Go program, by its text alone.
+and `finish` would not find the documents of earlier jobs. Refusing such IDs would have turned away every `CHAR(n)` column.
+At first every ID was trimmed for its digest. But earlier lists have files' names and programs' IDs whole, so those got a second budget behind a prompt. Only rows' IDs are trimmed.
 
 ## Not checked
 

@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,6 +15,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/customer/intake"
+	"capline/internal/lab/clustertest"
 )
 
 // A script has letters, what stands between its words, some boilerplate, and the legacy charsets that can spell it.
@@ -133,4 +136,18 @@ func TestSpacesAroundAnIDComeBackAndGiveNoSecondBudget(t *testing.T) {
 	if rows := firm.run(exitOK, "finish", id, export("D%d", ""), "--json"); !strings.Contains(rows, `"id":" D7 "`) {
 		t.Errorf("the rows are %.200s", rows)
 	}
+}
+
+func TestFilesWhoseNamesStartWithASpaceAreKnownToTheLastReleasesList(t *testing.T) {
+	t.Parallel()
+	folder := func(prompt string) string {
+		dir := t.TempDir()
+		for row, text := range scripts[0].matter(rand.New(rand.NewPCG(2, 41))) {
+			noError(t, os.WriteFile(filepath.Join(dir, fmt.Sprintf(" m%d.txt", row)), []byte(prompt+text), 0o600))
+		}
+		return dir
+	}
+	firm := newIdleCustomer(t)
+	firm.submitWith(clustertest.Release(t, "73d01d6"), folder(""), "--cap", "100%")
+	firm.run(exitHeld, "submit", folder("Is this responsive? "), "--cap", "100%")
 }

@@ -21,8 +21,17 @@ type Digest struct {
 	ID   uint64
 }
 
-// DigestOfID returns the part of a Digest that an ID gives, whatever spaces are around it.
-func DigestOfID(id []byte) uint64 { return xxhash.Sum64(bytes.TrimSpace(id)) }
+// DigestOfID returns the part of a Digest that an ID gives. A row is known by its ID without the spaces around it,
+// and a file or a program's document by all of it.
+func DigestOfID(id []byte) uint64 { return xxhash.Sum64(id) }
+
+// knownID returns what a document with some ID is known by. A folder's files are its first rows.
+func (in *Input) knownID(row uint32, id string) string {
+	if int(row) < in.Files {
+		return id
+	}
+	return strings.TrimSpace(id)
+}
 
 // DigestOf returns what Scan finds for a document.
 func DigestOf(doc Document) Digest {
@@ -90,22 +99,31 @@ func (in *Input) Finder() Finder {
 // Find returns the documents with some IDs.
 func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, _ error) {
 	reader := f.in.source.newReader()
-	for n, id := range ids {
-		wanted := DigestOfID([]byte(id))
-		i, _ := slices.BinarySearchFunc(f.byID, wanted, func(row uint32, id uint64) int { return cmp.Compare(f.in.Digest(row).ID, id) })
-		for ; len(docs) == n && i < len(f.byID) && f.in.Digest(f.byID[i]).ID == wanted; i++ {
-			found, err := f.in.fetch(ctx, reader, f.byID[i:i+1])
-			if err != nil {
-				return nil, err
-			}
-			// Only files' names can differ in nothing but the spaces around them, and files are the first rows.
-			if found[0].ID == id || int(f.byID[i]) >= f.in.Files && strings.TrimSpace(found[0].ID) == strings.TrimSpace(id) {
-				docs = append(docs, Document{id, found[0].Bytes})
-			}
+	for _, id := range ids {
+		found, err := f.find(ctx, reader, id, id)
+		if found == nil && err == nil {
+			found, err = f.find(ctx, reader, id, strings.TrimSpace(id))
 		}
-		if len(docs) == n {
+		if err != nil {
+			return nil, err
+		} else if found == nil {
 			return nil, fmt.Errorf("%s has no document %q", f.in.source.path, id)
 		}
+		docs = append(docs, Document{id, found.Bytes})
 	}
 	return docs, nil
+}
+
+func (f Finder) find(ctx context.Context, reader *reader, id, known string) (*Document, error) {
+	wanted := DigestOfID([]byte(known))
+	i, _ := slices.BinarySearchFunc(f.byID, wanted, func(row uint32, id uint64) int { return cmp.Compare(f.in.Digest(row).ID, id) })
+	for ; i < len(f.byID) && f.in.Digest(f.byID[i]).ID == wanted; i++ {
+		found, err := f.in.fetch(ctx, reader, f.byID[i:i+1])
+		if err != nil {
+			return nil, err
+		} else if row := f.byID[i]; f.in.knownID(row, found[0].ID) == f.in.knownID(row, id) {
+			return &found[0], nil
+		}
+	}
+	return nil, nil
 }

@@ -81,7 +81,12 @@ func (o Origin) add(b familyBatch) {
 }
 
 // FamilyOf is empty for a document in no named family.
-func (o Origin) FamilyOf(id string) string { return o.Families[intake.DigestOfID([]byte(id))] }
+func (o Origin) FamilyOf(id string) string {
+	if name, found := o.Families[intake.DigestOfID([]byte(id))]; found {
+		return name
+	}
+	return o.Families[intake.DigestOfID(bytes.TrimSpace([]byte(id)))]
+}
 
 // SaveOrigin must come before the input is settled.
 func (j *Job) SaveOrigin(in *intake.Input) error {

@@ -1,6 +1,7 @@
 package jobdir
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -76,7 +77,7 @@ func mayShare(jobs []*Job) (bool, error) {
 	seen := map[uint64]int32{}
 	for i, j := range jobs {
 		for id, err := range j.IDs() {
-			digest := intake.DigestOfID([]byte(id))
+			digest := intake.DigestOfID(bytes.TrimSpace([]byte(id))) // Earlier releases trimmed the IDs of rows.
 			if earlier, found := seen[digest]; err != nil || found && int(earlier) != i {
 				return true, err
 			}
