@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"capline/internal/base/codec"
 	"capline/internal/base/inorder"
 	"capline/internal/base/sleep"
 	"capline/internal/customer/jobdir"
@@ -160,46 +159,10 @@ func (rd *Reader) withRecords(ctx context.Context, id ident.Job, pages pageSourc
 // largeGroupPages is groupPages for large results. It fetches them in the order in which they were accepted,
 // which is nearly that of their segments, and so reads each of those in a request or two.
 func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint32) iter.Seq2[[]SealedResult, error] {
-	return func(yield func([]SealedResult, error) bool) {
-		ordered, err := j.InInputOrder(func(put func(uint32, []byte) error) error {
-			var stub, entry []byte
-			settled := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
-				return rd.settledPages(ctx, j, new(api.Position))
-			}
-			for result, err := range flatten(ctx, rd.withRecords(ctx, j.ID(), settled)) {
-				if err == nil {
-					stub = result.Append(stub[:0])
-					entry = append(codec.AppendBytes(entry[:0], stub), result.Records...)
-					err = put(result.Task.Index(), entry)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer ordered.Discard()
-		for place := from; place < j.Terms().Groups; {
-			var page []SealedResult
-			for size := 0; place < j.Terms().Groups && size < reorderedPage && err == nil; place++ {
-				var entry []byte
-				if entry, err = ordered.Get(nil, place); err != nil || len(entry) == 0 {
-					continue
-				}
-				r := codec.NewReader(entry)
-				if page, err = appendPage(page, r.Bytes(len(entry))); err == nil {
-					page[len(page)-1].Records, size = r.Rest(), size+len(entry)
-				}
-			}
-			if !yield(page, err) || err != nil {
-				return
-			}
-		}
+	settled := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
+		return rd.settledPages(ctx, j, new(api.Position))
 	}
+	return inInputOrder(j, from, flatten(ctx, rd.withRecords(ctx, j.ID(), settled)))
 }
 
 // openLarge opens pages side by side and yields them in order, so that no core waits for the slowest at the end of each.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"iter"
 
+	"capline/internal/base/codec"
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
@@ -77,15 +78,20 @@ func (rd *Reader) opened(ctx context.Context, j *jobdir.Job, from ident.Task, pr
 
 // groupPages fetches all of the groups' results, and then yields those from a place in the input on, in its order.
 func (rd *Reader) groupPages(ctx context.Context, j *jobdir.Job, from uint32) iter.Seq2[[]SealedResult, error] {
+	return inInputOrder(j, from, rd.SealedResults(ctx, j.ID(), ident.GroupTask(0)))
+}
+
+func inInputOrder(j *jobdir.Job, from uint32, all iter.Seq2[SealedResult, error]) iter.Seq2[[]SealedResult, error] {
 	return func(yield func([]SealedResult, error) bool) {
 		ordered, err := j.InInputOrder(func(put func(uint32, []byte) error) error {
-			var entry []byte
-			for result, err := range rd.SealedResults(ctx, j.ID(), ident.GroupTask(0)) {
+			var stub, entry []byte
+			for result, err := range all {
 				if err == nil {
 					err = checkIsGroup(j, result.Task)
 				}
 				if err == nil {
-					entry = result.Append(entry[:0])
+					stub = result.Append(stub[:0])
+					entry = append(codec.AppendBytes(entry[:0], stub), result.Records...)
 					err = put(result.Task.Index(), entry)
 				}
 				if err != nil {
@@ -99,16 +105,18 @@ func (rd *Reader) groupPages(ctx context.Context, j *jobdir.Job, from uint32) it
 			return
 		}
 		defer ordered.Discard()
-		var entry []byte
-		for place := from; place < j.Record().Terms.Groups; {
-			var encoded []byte
-			for ; place < j.Record().Terms.Groups && len(encoded) < reorderedPage && err == nil; place++ {
-				entry, err = ordered.Get(entry, place)
-				encoded = append(encoded, entry...)
-			}
+		for place := from; place < j.Terms().Groups; {
 			var page []SealedResult
-			if err == nil {
-				page, err = appendPage(nil, encoded)
+			for size := 0; place < j.Terms().Groups && size < reorderedPage && err == nil; place++ {
+				var entry []byte
+				if entry, err = ordered.Get(nil, place); err != nil || len(entry) == 0 {
+					continue
+				}
+				r := codec.NewReader(entry)
+				page, err = appendPage(page, r.Bytes(len(entry)))
+				if size += len(entry); err == nil && r.More() {
+					page[len(page)-1].Records = r.Rest()
+				}
 			}
 			if !yield(page, err) || err != nil {
 				return
