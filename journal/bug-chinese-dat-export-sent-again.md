@@ -6,7 +6,7 @@
 
 **Fix.** It also tries the row as the file has it, and, in charsets of several bytes, with a break only where AE ends no letter.
 
-**Limit.** A row that has AE both as a break and as a letter's first or only byte, as in CP866, has no right reading, and is new.
+**Limit.** A row that has AE both as a break and as a letter's first or only byte, as in CP866, has no right reading. It is known by its [blind form](known-documents.md#a-byte-that-is-a-letter-and-a-line-break).
 
 **Cost.** Up to twice the work in that search, for rows that have the mark.
 

@@ -108,6 +108,20 @@ Three faults lay elsewhere.
 
 On the real texts above, misses stay at 1, 0, 0, also when the prompt is taken away. False matches are 0, 12, 0, where they were 0, 8, 0. The other variants were not run again.
 
+## A byte that is a letter and a line break
+
+A DAT file's line break is the byte AE, with which a letter starts in ten of the charsets: "о" in CP866, "時" in Big5. A row that has both has no right reading, and got a second budget.
+The test has six charsets in both orders, and 11 of the 12 were sent again. None is now.
+
+| option | why not, or why |
+|---|---|
+| try each AE both ways | A page of Russian has hundreds. |
+| leave such letters out of every text | "он" would be a copy of "но", and a letter of two bytes still would not decode. |
+| **compare bytes with no AE, and only a doubtful text with a sound one** | A sound text is encoded in each charset in which it has such a letter. Each side records one kind of form and seeks the other. |
+
+A text with such a letter, as nearly all Russian is, costs one more conversion, 8 bytes in the list and 32 in memory, for each such charset.
+A text that was itself saved in one is doubtful, so there "он" does match "но", which costs a refusal or a row that runs at home.
+
 ## Repeats of older commands
 
 The code that repeated commands of `7781b03` is deleted: its misreadings, its groups, its own files as documents, its rerun terms, and the guess that its `--fresh-budget` had succeeded. Its folders and lists still open.

@@ -1,17 +1,17 @@
 package cli
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/htmlindex"
+
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/base/words"
 	"capline/internal/lab/clustertest"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 )
 
@@ -70,10 +70,32 @@ func TestWhatADeletedJobOfTheLastReleaseKeptStopsALoginWithoutTheKey(t *testing.
 	keeper.keyless().checkStopsAtKeeper(id, input)
 }
 
-func TestKnownADATWithOneByteForALetterAndALineBreakIsNew(t *testing.T) {
+func TestADATWithOneByteForALetterAndALineBreakIsKnownInEitherOrder(t *testing.T) {
+	t.Parallel()
+	cluster := newIdleCustomer(t)
+	for charset, text := range map[string]string{
+		"ibm866": "Договор\nпоставки", "iso-8859-2": "Žaloba\nproti firme", "macintosh": "Ærø\nkommune", "windows-874": "กฎหมาย\nแรงงาน",
+		"shift_jis": "ｼｮｳﾋﾝ\n契約", "big5": "付款時間\n合同",
+	} {
+		saved := strings.ReplaceAll(must.Get(must.Get(htmlindex.Get(charset)).NewEncoder().String(text)), "\n", "\xae")
+		texts := map[string]string{"DAT": saved, "JSON Lines": strings.ReplaceAll(text, "\n", `\r\n`)}
+		for first, second := range map[string]string{"DAT": "JSON Lines", "JSON Lines": "DAT"} {
+			firm := cluster.another(charset + first)
+			firm.submit(savedAs(t, loadFileOf(first, 20, func(int) string { return texts[first] })), "--cap", "100%")
+			later := savedAs(t, loadFileOf(second, 50, func(int) string { return texts[second] }))
+			if sent := firm.submit(later, "--cap", "100%", "--only-new").Documents; sent != 30 {
+				t.Errorf("in %s, %s after %s sent %d texts, of which 30 were new", charset, second, first, sent)
+			}
+		}
+	}
+}
+
+func TestSoundTextsThatDifferInADoubtfulLetterAreNew(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
-	firm.submit(savedAs(t, loadFileOf("JSON Lines", 20, func(int) string { return `Договор\nпоставки` })), "--cap", "100%")
-	inCP866 := savedAs(t, loadFileOf("DAT", 50, func(int) string { return "\x84\xae\xa3\xae\xa2\xae\xe0\xae\xaf\xae\xe1\xe2\xa0\xa2\xaa\xa8" }))
-	sent := firm.submit(inCP866, "--cap", "100%", "--only-new").Documents
-	knownbugs.Expect(t, "dat-whose-line-break-is-a-letter", sent > 30, fmt.Sprint(sent, " texts were sent, of which 30 were new"))
+	for _, text := range []string{"он", "но"} {
+		if sent := firm.submit(savedAs(t, loadFileOf("JSON Lines", 20, func(int) string { return text })), "--cap", "100%"); sent.Documents != 20 || sent.Existing {
+			t.Errorf("%q gave %+v", text, sent)
+		}
+	}
 }

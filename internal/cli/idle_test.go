@@ -301,6 +301,9 @@ func TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem(t *testing.T) {
 	if code != exitOK || !strings.Contains(said.String(), "would fail if their families were sent") {
 		t.Fatalf("try exits with %d, and says: %s", code, said.String())
 	}
+	if report := firm.run(exitOK, "try", input, "--function", module, "--large-families", "local", "--summary", "--json"); !strings.Contains(report, `"only_if_kept":`) {
+		t.Errorf("with --json it says %.300s", report)
+	}
 	// The same rows stand for a submit under a cap that lets the family be sent.
 	t.Run("sent", func(t *testing.T) {
 		knownbugs.Expect(t, "try-local-labels-what-a-sent-family-fails", !strings.Contains(rows.String(), "too large"), "try labels documents that volunteers would fail")

@@ -42,6 +42,8 @@ type Report struct {
 	Problems int `json:"problems"`
 	// Truncated counts the rows whose field "truncated" is true, as a model's is if it read only the document's beginning.
 	Truncated int `json:"truncated,omitempty"`
+	// OnlyIfKept counts the labels of a try that volunteers would not give, since no result has room for them.
+	OnlyIfKept int `json:"only_if_kept,omitempty"`
 	// Guarded counts the cells that got an apostrophe, so that no spreadsheet runs them.
 	Guarded int `json:"guarded_cells,omitempty"`
 	// Failed names each document that the function failed on.
