@@ -57,6 +57,11 @@ Customers are shown no volunteer's name, since names may be mail addresses. They
 
 The manifest has numbers, since placers read it and the audit needs them. A plan must count only those who may read, so two plans still tell whether a known owner has a tag.
 
+## Data
+
+An excluded owner's machine downloaded the job's model, 91 MB for DistilBERT, and was dealt nothing. A shard now tells the placers whom all jobs with that data exclude, and they leave it off those machines' lists.
+Owners who lack a tag still fetch it: placers know no tags, and a list of those who have one could be as long as the fleet, in every round. So do enrollments that are merged with an excluded one, since the policy cannot list an owner's.
+
 ## What went wrong
 
 - A tag's holders were a map. Counting 500,000 for a plan took 372 ms under the directory's lock, in random order. A bit set, with a note of the last set of tags that passed, takes 10 ms, and 0.13 ms for a tag with 5,000 holders. Plans share the count until the fleet changes.

@@ -107,6 +107,24 @@ func TestDataReachesWorkersBeforeAnyGroupAndStaysWithinTheirDisks(t *testing.T) 
 	}
 }
 
+func TestAnExcludedOwnerFetchesDataOnlyOnceAnotherJobAdmitsIt(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t)
+	workers := p.addWorkers("owner", 4)
+	module := fileOf(t, "reader.wasm", string(functiontest.Reactor(t, functiontest.Reader)))
+	data, _ := weightsFile(t, 3, 100_000)
+	submit := func(from int, flags ...string) {
+		p.ok(append([]string{"submit", folderOf(t, numbered(from, 10)), "--function", module, "--data", data, "--cap", "100%", "--no-combine"}, flags...)...)
+	}
+	submit(0, "--exclude", "owner0", "--exclude", "owner1", "--wait")
+	for i, w := range workers {
+		if files, _ := w.dataFiles(); len(files) != i/2 {
+			t.Errorf("owner%d has %q", i, files)
+		}
+	}
+	submit(100, "--exclude", "owner3", "--wait")
+}
+
 func TestDamagedDataStopsAJobByNameUntilItIsMended(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)

@@ -73,15 +73,15 @@ func (b *switchboard) spreadNeeds(now bids.Moment) {
 	b.needs.told, b.needs.toldAt = all, now
 	for s := range b.sessions {
 		if s.proven.Load() {
-			b.tell(s, all)
+			b.tell(s, all.For(s.hello.Enrollment))
 		}
 	}
 }
 
 // greetWithNeeds follows the proof of a session. A machine takes a new connection to have none until it is told.
 func (b *switchboard) greetWithNeeds(s *session, now bids.Moment) {
-	if len(b.needs.told) > 0 {
-		b.tellSoon(s, b.needs.told, now)
+	if needs := b.needs.told.For(s.hello.Enrollment); len(needs) > 0 {
+		b.tellSoon(s, needs, now)
 	}
 }
 

@@ -112,7 +112,7 @@ func (p *Policy) needs() (needs wire.Needs) {
 				turns = map[uint32]int{}
 			}
 			need, listed := wire.Need{Job: r.order.ID, Data: r.terms.Function.Data, MemoryMiB: uint32(r.memoryMiB), Rank: rank}, len(needs)
-			need.Turn = uint8(min(turns[r.order.Customer], math.MaxUint8))
+			need.Turn, need.Excluded = uint8(min(turns[r.order.Customer], math.MaxUint8)), r.terms.Readers.Exclude
 			if r.isDataOptional() {
 				need.Optional, need.Minutes = true, r.dataWait.minutes
 			}

@@ -161,6 +161,11 @@ func (s Enrollments) List() []ident.Enrollment {
 	return list
 }
 
+// Common is the intersection of two sets.
+func (s Enrollments) Common(other Enrollments) Enrollments {
+	return EnrollmentsOf(slices.DeleteFunc(s.List(), func(e ident.Enrollment) bool { return !other.Has(e) })...)
+}
+
 // MarshalJSON writes a list.
 func (s Enrollments) MarshalJSON() ([]byte, error) { return json.Marshal(s.List()) }
 

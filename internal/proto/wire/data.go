@@ -8,6 +8,7 @@ import (
 	"capline/internal/base/codec"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
 
@@ -26,6 +27,8 @@ type Need struct {
 	// Rank and Turn go only as far as the placers. Turn counts the needs of the same customer that come before it at its shard.
 	Rank Rank
 	Turn uint8
+	// Excluded may read none of the jobs, so the placers do not tell their machines.
+	Excluded job.Enrollments
 }
 
 // A Rank is a need's claim on volunteers' disks, the strongest first.
@@ -53,7 +56,17 @@ func (n Needs) With(need Need) Needs {
 	}
 	n[at].MemoryMiB, n[at].Rank, n[at].Turn = min(n[at].MemoryMiB, need.MemoryMiB), min(n[at].Rank, need.Rank), min(n[at].Turn, need.Turn)
 	n[at].Optional, n[at].Minutes = n[at].Optional && need.Optional, max(n[at].Minutes, need.Minutes)
+	n[at].Excluded = n[at].Excluded.Common(need.Excluded)
 	return n
+}
+
+// For returns those that an enrollment's machines are told of.
+func (n Needs) For(e ident.Enrollment) Needs {
+	excludes := func(need Need) bool { return need.Excluded.Has(e) }
+	if !slices.ContainsFunc(n, excludes) {
+		return n
+	}
+	return slices.DeleteFunc(slices.Clone(n), excludes)
 }
 
 // Ranked keeps as many needs as a machine is told of, with customers taking turns, and puts them in order.
@@ -97,10 +110,14 @@ func (n Needs) append(dst []byte) []byte {
 	return dst
 }
 
-// appendRanks and readRanks are for the end of a Bulletin.
+// appendRanks and readRanks are for the end of a Bulletin. That goes out in each round, so it names only as many excluded
+// enrollments as one job may have. Any others fetch the data in vain.
 func (n Needs) appendRanks(dst []byte) []byte {
+	room := job.MaxExcluded
 	for _, need := range n[:min(len(n), exchange.MaxData)] {
 		dst = codec.AppendUint(codec.AppendUint(dst, need.Rank), need.Turn)
+		excluded := need.Excluded.List()[:min(room, need.Excluded.Len())]
+		dst, room = codec.AppendList(dst, excluded), room-len(excluded)
 	}
 	return dst
 }
@@ -108,6 +125,7 @@ func (n Needs) appendRanks(dst []byte) []byte {
 func (n Needs) readRanks(r *codec.Reader) {
 	for i := range n {
 		n[i].Rank, n[i].Turn = codec.Uint[Rank](r), codec.Uint[uint8](r)
+		n[i].Excluded = job.EnrollmentsOf(codec.List[ident.Enrollment](r, nil, job.MaxExcluded)...)
 	}
 }
 
