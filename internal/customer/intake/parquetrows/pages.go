@@ -33,7 +33,7 @@ func (p *storedPage) weight() int {
 
 func (p *storedPage) usesDictionary() bool {
 	encoding := cmp.Or(p.header.DataPageHeader.V.Encoding, p.header.DataPageHeaderV2.V.Encoding)
-	return encoding == format.PlainDictionary || encoding == format.RLEDictionary
+	return encoding == format.PlainDictionary || encoding == format.RLEDictionary //nolint:staticcheck // Files still have the older one.
 }
 
 // A chunk is one column of one row group.
