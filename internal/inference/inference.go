@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"hash/adler32"
 	"io"
+	"unicode/utf8"
+	"unsafe"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -150,7 +152,7 @@ func (m *Model) Run(w io.Writer, document []byte) error {
 	if err != nil {
 		return err
 	}
-	a := m.task.run(string(text))
+	a := m.task.run(unsafe.String(unsafe.SliceData(text), len(text))) // Nothing keeps it past this call.
 	a.truncated = a.truncated || len(document) > MostBytes
 	if !allFinite(a.scores) || !allFinite(a.embedding) {
 		return errOverflow
@@ -172,6 +174,9 @@ func (m *Model) Warm() {
 
 // decodeText reads UTF-8, or UTF-16 after a byte order mark. What is invalid becomes U+FFFD.
 func decodeText(raw []byte) ([]byte, error) {
+	if utf8.Valid(raw) { // No mark of UTF-16 is.
+		return bytes.TrimPrefix(raw, []byte("\uFEFF")), nil
+	}
 	text, _, err := transform.Bytes(transform.Chain(unicode.BOMOverride(transform.Nop), unicode.UTF8.NewDecoder()), raw)
 	return text, err
 }
