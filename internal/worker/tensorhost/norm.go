@@ -37,32 +37,38 @@ func (h *Host) Normalize(to, state, change tensor.Rows, n tensor.Norm) {
 	h.run(&h.norm, count(state.Count, normRows), int64(state.Count)*int64(state.Width)*normWork)
 }
 
+// do takes all its rows through each step before the next, so that the processor need not wait for a row's sums.
 func (n *norm) do(_ *core, piece int) {
-	for i := piece * normRows; i < min((piece+1)*normRows, n.state.Count); i++ {
+	var means, factors [normRows]float32
+	first := piece * normRows
+	rows, cut, rest := min(normRows, n.state.Count-first), whole(n.gains), vector.Portable
+	for i := range rows {
+		x := n.state.Row(first + i)
 		if n.change.Count != 0 {
-			add(n.set, n.state.Row(i), n.change.Row(i))
+			add(n.set, x, n.change.Row(first+i))
 		}
-		n.row(n.to.Row(i), n.state.Row(i))
+		if n.Centred {
+			if means[i] = n.set.Sum(x[:cut]); cut < len(x) {
+				means[i] += rest.Sum(x[cut:])
+			}
+			means[i] /= float32(len(x))
+		}
 	}
-}
-
-func (n *norm) row(to, x []float32) {
-	cut, width, rest := whole(x), float32(len(x)), vector.Portable
-	var mean float32
-	if n.Centred {
-		mean = n.set.Sum(x[:cut])
+	for i := range rows {
+		x := n.state.Row(first + i)
+		squares := n.set.Squares(x[:cut], means[i])
 		if cut < len(x) {
-			mean += rest.Sum(x[cut:])
+			squares += rest.Squares(x[cut:], means[i])
 		}
-		mean /= width
+		factors[i] = 1 / root(squares/float32(len(x))+n.Epsilon)
 	}
-	squares := n.set.Squares(x[:cut], mean)
-	if cut < len(x) {
-		squares += rest.Squares(x[cut:], mean)
+	for i := range rows {
+		to, x := n.to.Row(first+i), n.state.Row(first+i)
+		n.set.Normalize(to[:cut], x, n.gains, n.biases, means[i], factors[i])
+		if cut < len(x) {
+			rest.Normalize(to[cut:], x[cut:], n.gains[cut:], n.biases[cut:], means[i], factors[i])
+		}
 	}
-	factor := 1 / root(squares/width+n.Epsilon)
-	n.set.Normalize(to[:cut], x, n.gains, n.biases, mean, factor)
-	rest.Normalize(to[cut:], x[cut:], n.gains[cut:], n.biases[cut:], mean, factor)
 }
 
 // root is rounded correctly, and so is the same on every processor.
