@@ -26,6 +26,7 @@ func (r *replay) merge(event transcript.Event) error {
 	r.listed.Refill(r.listed.Tickets())
 	r.step.merged, r.step.owner, r.merges = true, owner, append(r.merges, event.List)
 	r.expectOverrun(owner)
+	r.owners.list[owner].lacksTag = false // The record says that anew, even if nobody was joined.
 	r.step.forbidden = !r.admits(owner) && len(r.givenInThisRun(owner)) > 0
 	return nil
 }

@@ -50,3 +50,19 @@ func TestAKeyToAnOwnerWhoMayNotReadIsCaught(t *testing.T) {
 	c.Merge(reader, excluded)
 	wantWords(t, verify(t, c.bundle(run), audit.Known{}), audit.Qualified, "AN OWNER WHO MAY NOT READ THE JOB")
 }
+
+// An ended job's record says nothing of a tag that is given back.
+func TestAMergeThatJoinsNobodyAlsoSaysAnewWhetherATagIsLacking(t *testing.T) {
+	c, terms := &cluster{Rig: hostile.New(3)}, hostile.Terms(40, 20)
+	c.UseTags()
+	terms.Readers = job.Readers{Require: hostile.Tag}
+	run := c.Open(terms)
+	c.Finish(run)
+	all := eventsOf(c.bundle(run))
+	reader := all[nth(all, transcript.Draw, 0)].Enrollment
+	all = slices.Insert(all, nth(all, transcript.Finish, 0), transcript.Event{Kind: transcript.Tagged, Enrollment: reader})
+	all = append(all, transcript.Event{Kind: transcript.Merge, List: []uint32{uint32(reader), uint32(reader)}})
+	if report := verify(t, forge(run, all), audit.Known{}); report.Verdict == audit.Failed {
+		t.Error(report.Violation)
+	}
+}
