@@ -41,3 +41,14 @@ It now keeps the delay to the end, with the same limit, for 12 seeds. Half of it
 The test of stallers and their accomplices was run with an election every 45 s, for four or seven minutes. The bound of 1% held: a quick accomplice got 0.71% of the copies.
 One that only boasts got 0.55%, and 0.36% before this change, where with no election it gets next to none. A new leader has timed nobody, and honest machines have no pace yet.
 Those jobs now end three to five minutes after the elections do. Before, five of six ended within five minutes of their start. Why was not traced. If elections never stop, such a job stands still.
+
+## A boaster that is never timed
+It needs no election. A machine that takes only lots is never timed, so its claim of twice the usual speed stands. An even share of the copies is 0.066%, and the bound 1%.
+
+| who is ranked among the quickest | the boaster's share | with five elections | `fast-and-slow` in the model, four seeds | small jobs in a quarter of `real-work`: median, slowest |
+|---|---|---|---|---|
+| **any machine that claims a pace** | 0.47% | 0.60% | 1.41 to 1.45 floors | 35 s, 78 s |
+| only those that the leader has timed | none | 0.14% | 1.61 to 2.07 floors | 42 s, 100 s |
+
+The first stays, since the bound holds. The second looked nearly free on one shard: 1.162 floors against 1.155, over 12 seeds of `BenchmarkRealFleet`.
+But machines keep to one shard, so a small job's has timed almost nobody. A pace that another shard has timed and signed should close it, and was not built.

@@ -1,10 +1,12 @@
 package policy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
 )
@@ -37,12 +39,12 @@ func TestAMachineThatAlwaysSaysItIsNearlyDoneHoldsNoJobUp(t *testing.T) {
 }
 
 // Stallers say that their tasks will take an hour, which has each copied. Their accomplices are the quickest machines there are, or only claim to be.
-// They draw a few cards to be timed, keep the rest of their room, and stand idle.
+// They draw a few cards to be timed, or none so as not to be, keep the rest of their room, and stand idle.
 func TestAStallersAccompliceGetsItsCopyNoMoreOftenThanItCouldDrawAChosenGroup(t *testing.T) {
 	t.Parallel()
 	const honest, stallers, spies, groups, limit = 1500, 400, 20, 10_000, 50
 	chances := map[string]float64{}
-	for name, speed := range map[string]float64{"quick": 50, "boasting": 1, "modest": 1} {
+	for name, speed := range map[string]float64{"quick": 50, "boasting": 1, "untimed": 1, "modest": 1} {
 		var copies, theirs float64
 		for seed := range uint64(2) {
 			f := newFleet(t, seed)
@@ -55,7 +57,7 @@ func TestAStallersAccompliceGetsItsCopyNoMoreOftenThanItCouldDrawAChosenGroup(t 
 			f.vary(them, [2]int{8, 8}, [2]float64{speed, speed})
 			f.eachStep = func() {
 				for _, m := range them {
-					if m.onlyLots = m.dealt >= 8; name != "modest" {
+					if m.onlyLots = m.dealt >= 8 || name == "untimed"; name != "modest" {
 						m.pace = exchange.Pace{Time: 1, Tasks: 64}
 					}
 				}
@@ -79,6 +81,9 @@ func TestAStallersAccompliceGetsItsCopyNoMoreOftenThanItCouldDrawAChosenGroup(t 
 	if chances["boasting"] > 2*chances["modest"] || chances["quick"] < chances["modest"] {
 		t.Errorf("their chances were %v", chances)
 	}
+	t.Run("untimed", func(t *testing.T) {
+		knownbugs.Expect(t, "k20-owners-in-league", chances["untimed"] > 2.0/(honest+spies), fmt.Sprint("their chances were ", chances))
+	})
 }
 
 func TestASleepersLongTaskIsNotDealtAgainWhileTheJobHasOtherWork(t *testing.T) {
