@@ -79,6 +79,10 @@ func (x avx) step(s step, resultOffset int) {
 		}
 	case "load":
 		x.emit("VMOVUPS %d(%s), %s", 4*s.lane, avxAddresses[s.parameter.index], d)
+	case "fetch":
+		if s.lane%16 == 0 {
+			x.emit("PREFETCHT0 %d(%s)", 4096+4*s.lane, avxAddresses[s.parameter.index])
+		}
 	case "store":
 		x.store(a, fmt.Sprintf("%d(%s)", s.parameter.size*s.lane, avxAddresses[s.parameter.index]), s.parameter.size)
 	case "return":

@@ -102,6 +102,12 @@ func (l *loop) load(p *parameter, part int) value {
 	return l.add(l.current, step{op: "load", parameter: p, lane: part * l.width})
 }
 
+// stream is load for rows that are seldom in the cache. It hints at what lies a page further on, which the processor would not fetch by itself.
+func (l *loop) stream(p *parameter, part int) value {
+	*l.current = append(*l.current, step{op: "fetch", parameter: p, lane: part * l.width})
+	return l.load(p, part)
+}
+
 // store converts x, if the slice is of integers.
 func (l *loop) store(p *parameter, part int, x value) {
 	*l.current = append(*l.current, step{op: "store", a: x, parameter: p, lane: part * l.width})

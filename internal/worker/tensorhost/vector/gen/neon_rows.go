@@ -76,6 +76,7 @@ func (x neon) step(s step, resultOffset int) {
 		x.emit("FMOVQ %d(R9), F%d", x.constant(s.bits...), d)
 	case "load":
 		x.emit("FMOVQ %d(R%d), F%d", 4*s.lane, s.parameter.index, d)
+	case "fetch": // Its worth has not been measured here.
 	case "store":
 		x.store(a, s.lane, s.parameter)
 	case "return":

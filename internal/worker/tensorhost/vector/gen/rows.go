@@ -63,7 +63,7 @@ func spread(l *loop) {
 	}
 	l.repeat(func() {
 		line := l.parts(func(i int) value {
-			v := l.do("mul", l.load(from, i), l.load(gains, i))
+			v := l.do("mul", l.stream(from, i), l.load(gains, i))
 			for half := 1; half < l.width; half *= 2 {
 				v = l.fma(v, signs[half], l.swap(v, half))
 			}
@@ -174,7 +174,7 @@ func scale(reciprocal bool) func(*loop) {
 
 func add(l *loop) {
 	to, from := l.floats("to"), l.floats("from")
-	l.each(func(i int) { l.store(to, i, l.clean(l.do("add", l.load(to, i), l.load(from, i)))) })
+	l.each(func(i int) { l.store(to, i, l.clean(l.do("add", l.stream(to, i), l.stream(from, i)))) })
 }
 
 func normalize(l *loop) {
