@@ -18,14 +18,33 @@ const silentAfter = 2 * time.Second
 // in common, and leaves all the dealing to their leaders.
 const roomyFill = 0.25
 
-// NotePoll records that a shard has a leader, which reaches the directory.
-func (r *Room) NotePoll(shard ident.Shard, now time.Time) { r.polled.Store(shard, now) }
+// Each job costs its shard's one writer some time, however small it is. So a shard is thronged with leastThrong jobs, if that is twice the mean.
+const leastThrong = 64
+
+type poll struct {
+	leader layout.NodeID
+	at     time.Time
+	heard  bool
+}
+
+// NotePoll records that a shard has a leader, which reaches the directory. Zero stands for one that does not give its number.
+func (r *Room) NotePoll(shard ident.Shard, leader layout.NodeID, now time.Time) {
+	r.polled.Store(shard, poll{leader, now, true})
+}
+
+// lastPoll names the member who should lead only if no leader has spoken. One that is lost would seem to have time for every new job.
+func (r *Room) lastPoll(l layout.Layout, shard ident.Shard) poll {
+	heard, _ := r.polled.Load(shard)
+	last, _ := heard.(poll)
+	last.leader = cmp.Or(last.leader, l.Groups[shard].Members[0])
+	return last
+}
 
 // A seat is how well a shard would suit a job.
 type seat struct {
 	shard ident.Shard
 	// full tells that one of its ledgers lacks the memory, and brimming that the shard cannot number more groups.
-	full, brimming, silent bool
+	full, brimming, silent, thronged bool
 	// taken and limit are of the ledger that the job would fill furthest, and smallest is the least limit of any.
 	taken           load
 	limit, smallest int64
@@ -37,7 +56,7 @@ type seat struct {
 // compare puts the better seat first.
 func (s seat) compare(other seat) int {
 	return cmp.Or(
-		falseFirst(s.full, other.full), falseFirst(s.brimming, other.brimming), falseFirst(s.silent, other.silent),
+		falseFirst(s.full, other.full), falseFirst(s.brimming, other.brimming), falseFirst(s.silent, other.silent), falseFirst(s.thronged, other.thronged),
 		cmp.Compare(max(s.fill, roomyFill), max(other.fill, roomyFill)), cmp.Compare(s.led, other.led), cmp.Compare(s.groups, other.groups),
 	)
 }
@@ -56,20 +75,26 @@ func falseFirst(a, b bool) int {
 func (r *Room) seats(state *directory.State, order *job.Order, now time.Time) (seats []seat) {
 	l, needed := state.Layout(), order.Reservation()
 	promised, coming, led := r.promised(state, l), map[ident.Shard]uint64{}, map[layout.NodeID]uint64{}
+	jobs, allJobs := map[ident.Shard]int{}, len(r.bound)
+	for j := range state.LiveJobs() {
+		jobs[j.Shard], allJobs = jobs[j.Shard]+1, allJobs+1
+	}
+	throng := max(leastThrong, 2*allJobs/max(1, len(l.ReadyShards())))
 	for other, shard := range r.bound {
+		jobs[shard]++
 		coming[shard] += uint64(other.Terms.Groups)
 		for _, node := range r.holders(l, shard) {
 			promised[node] = promised[node].plusJob(other.Reservation())
 		}
 	}
-	led[l.Groups[layout.Directory].Members[0]] = layout.DirectoryLoad(len(state.Machines()))
+	led[r.Node] = layout.DirectoryLoad(len(state.Machines()))
 	for _, shard := range l.ReadyShards() {
-		led[l.Groups[shard].Members[0]] += state.ShardLoad(shard) + coming[shard]
+		led[r.lastPoll(l, shard).leader] += state.ShardLoad(shard) + coming[shard]
 	}
 	for _, shard := range l.ReadyShards() {
-		s := seat{shard: shard, smallest: math.MaxInt64, led: led[l.Groups[shard].Members[0]], groups: state.ShardLoad(shard) + coming[shard]}
-		polled, heard := r.polled.Load(shard)
-		s.silent, s.brimming = !heard || now.Sub(polled.(time.Time)) > silentAfter, s.groups+uint64(order.Terms.Groups) > directory.MaxShardGroups
+		last := r.lastPoll(l, shard)
+		s := seat{shard: shard, smallest: math.MaxInt64, thronged: jobs[shard] >= throng, led: led[last.leader], groups: state.ShardLoad(shard) + coming[shard]}
+		s.silent, s.brimming = !last.heard || now.Sub(last.at) > silentAfter, s.groups+uint64(order.Terms.Groups) > directory.MaxShardGroups
 		for _, node := range r.holders(l, shard) {
 			limit := r.limitOf(node)
 			if fill := float64(promised[node].plusJob(needed).peak()) / float64(limit); fill > s.fill {

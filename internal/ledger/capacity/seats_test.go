@@ -27,8 +27,8 @@ func TestEachThreeLedgersAdmitAsMuchAsTheFirstThree(t *testing.T) {
 
 func TestAJobGoesToNoShardThatIsSilentWhileAnotherAnswers(t *testing.T) {
 	m := roomForTwo(t, 9)
-	m.NotePoll(1, m.now.Add(-2*silentAfter))
-	m.NotePoll(4, m.now)
+	m.NotePoll(1, 0, m.now.Add(-2*silentAfter))
+	m.NotePoll(4, 0, m.now)
 	m.expect(1, 2, 600_000, 2, "")
 	if load := m.state.ShardLoad(4); load != 1_200_000 {
 		t.Errorf("the shard that answers has %d groups", load)
@@ -70,6 +70,37 @@ func TestWhileMemoryIsPlentifulEveryLedgerLeadsItsShareOfTheJobs(t *testing.T) {
 	for _, node := range l.Nodes {
 		if led[node.ID] != each {
 			t.Fatalf("the ledgers lead %v jobs", led)
+		}
+	}
+}
+
+func TestTheShardsOfALostLedgerWeighOnTheOneThatLeadsThemNow(t *testing.T) {
+	m := newMarket(t, 3, usableOf(32))
+	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Memory: new(int64(1 << 40))}})
+	l, led := m.state.Layout(), map[layout.NodeID]uint64{}
+	leader := func(shard ident.Shard) layout.NodeID { return max(2, l.Groups[shard].Members[0]) }
+	for _, shard := range l.ReadyShards() {
+		m.NotePoll(shard, leader(shard), m.now)
+	}
+	m.expect(1, 12, 100_000, 12, "")
+	for _, shard := range l.ReadyShards() {
+		led[leader(shard)] += m.state.ShardLoad(shard)
+	}
+	if led[2] != led[3] {
+		t.Errorf("the two that are left lead %v groups", led)
+	}
+}
+
+func TestABurstOfSmallJobsDoesNotAllGoToTheLedgerThatLeadsTheFewestGroups(t *testing.T) {
+	const ledgers, small = 12, 750
+	m := newMarket(t, ledgers, usableOf(32))
+	m.do(directory.Command{Quota: &directory.SetQuota{By: 1, Memory: new(int64(1 << 40))}})
+	m.expect(1, ledgers-1, 1_000_000, ledgers-1, "")
+	m.expect(1, small, 1000, small, "")
+	jobs := map[ident.Shard]int{}
+	for j := range m.state.LiveJobs() {
+		if jobs[j.Shard]++; jobs[j.Shard] > 64 {
+			t.Fatalf("the shards have at least %v jobs", jobs)
 		}
 	}
 }

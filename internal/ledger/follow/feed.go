@@ -34,6 +34,8 @@ const (
 // A poll says what a shard has applied, and asks for what came after.
 type poll struct {
 	directory.Progress
+	// Leader is the node that asks. An earlier release does not say.
+	Leader layout.NodeID `json:",omitempty"`
 	// Whole asks for every enrollment's presence, which a shard keeps outside its log.
 	Whole bool
 	// RolledBack is the kernel's verdict.
@@ -60,7 +62,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			return update, err
 		}
 	}
-	f.Room.NotePoll(poll.Shard, time.Now())
+	f.Room.NotePoll(poll.Shard, poll.Leader, time.Now())
 	f.backlogs.post(poll.Shard, poll.Backlog, time.Now())
 	progress := directory.Command{Progress: &poll.Progress}
 	if v := d.View(); !v.Followers.Has(poll.Shard, min(poll.Version, v.Pressing)) {
@@ -101,7 +103,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 // follow keeps a shard that this node leads up to date with the directory, and signals when it holds an ended job,
 // or a rerun that waits for its charges.
 func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- struct{}) {
-	progress := poll{Progress: directory.Progress{Shard: sh.ID()}}
+	progress := poll{Progress: directory.Progress{Shard: sh.ID()}, Leader: f.Node}
 	last := followed{at: time.Now()}
 	f.followed.Store(sh.ID(), last)
 	defer f.followed.Delete(sh.ID())

@@ -15,10 +15,12 @@ import (
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/presence"
+	"capline/internal/proto/layout"
 )
 
 // Config is what a Feed needs from its ledger.
 type Config struct {
+	Node      layout.NodeID
 	Blobs     blob.Store
 	Mesh      *mesh.Mesh
 	Logger    *slog.Logger
