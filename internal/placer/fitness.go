@@ -69,20 +69,6 @@ func (f *fitness) crowded(now bids.Moment) bool {
 	return int64(now) < f.crowdedUntil.Load() || f.behind(now)
 }
 
-// A worstDelay is about the longest of those noted lately.
-type worstDelay struct{ nanos atomic.Int64 }
-
-func (w *worstDelay) note(delay time.Duration) {
-	if int64(delay) > w.nanos.Load() {
-		w.nanos.Store(int64(delay))
-	}
-}
-
-// fade is given a tick's length as it should be, so a placer that is behind forgets more slowly.
-func (w *worstDelay) fade(tick time.Duration) { w.nanos.Add(-w.nanos.Load() / int64(fadesIn/tick)) }
-
-const fadesIn = 2 * time.Second
-
 // A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.
 type watchedSupply struct {
 	*supply.Supply

@@ -228,7 +228,7 @@ func (ls *linkSet) run(l *link, conn *tls.Conn, opened func()) (linked bool, err
 // watch pings a link until it ends or falls silent. It counts ticks and not time,
 // so that a placer that was itself paused does not blame the ledger.
 func (ls *linkSet) watch(l *link) {
-	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.ping(l.pulse.Load())); silence += wire.PulseEvery {
+	for last, silence := int64(0), time.Duration(0); silence < deadAfter && l.sender.Send(ls.placer.ping(l)); silence += wire.PulseEvery {
 		if !sleep.For(l.ctx, sleep.ToBeat(wire.PulseEvery)) {
 			return
 		}

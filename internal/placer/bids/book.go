@@ -112,9 +112,9 @@ type Offer struct {
 	at     *table
 	serial uint32
 	// tasks is what it counts for against the credit, and cards against the shard's cards.
-	tasks, cards int
-	since        Moment
-	epoch        uint64
+	tasks, cards     int
+	since, settledAt Moment
+	epoch            uint64
 }
 
 // Made reports whether there is an offer, since the zero Offer stands for none.
@@ -355,7 +355,7 @@ func (k *Book) Settle(b *Bidder, id ident.Shard, o *Offer, verdict *wire.Verdict
 		if b.out == o.at {
 			b.out = nil
 		}
-		o.at.asked, o.cards = o.at.asked-o.cards, 0
+		o.at.asked, o.cards, o.settledAt = o.at.asked-o.cards, 0, now
 		b.settle(o, verdict)
 		o.at.learn(b, o, verdict, k.bidders, now)
 	}
@@ -390,6 +390,9 @@ func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 	k.Release(o)
 	return took
 }
+
+// WaitedHere is the part of a settled offer's time that its shard did not cause: the waits to be read, and for its input.
+func (k *Book) WaitedHere(o *Offer, now Moment) time.Duration { return now - o.settledAt + k.backlog }
 
 // Release gives back the credit of an offer that was dealt nothing, or whose machine has gone.
 func (k *Book) Release(o *Offer) {
