@@ -97,7 +97,10 @@ func (c *copies) coversTheWorst(kind evidence) bool {
 }
 
 // few is how many groups count as a job's last. The whole job waits for each of those, and all their copies cost little.
-func (c *copies) few() int { return min(int(c.job.terms.Groups)/8, int(c.budget.readers)/8, 128) }
+func (c *copies) few() int {
+	groups := int(c.job.terms.Groups)
+	return min(groups/8, int(c.budget.readers)/8, max(128, groups/32))
+}
 
 // isLast counts combines by their reads.
 func (c *copies) isLast(id ident.Task) bool {

@@ -138,7 +138,11 @@ func (p *pacing) isOftenLeft() bool { return p.departures > firstHold+p.results.
 // isWorthHaste reports whether the job's end depends on how quick a machine gets a further card of a task.
 // The many retries of a job whose machines often leave would only queue on the quickest.
 func (p *pacing) isWorthHaste(id ident.Task) bool {
-	return p.ending() && (!id.IsCombine() && !p.isOftenLeft() || p.freshFor == 0) && p.meanSize(id) > beat && p.meanSize(id) > p.size()/farOff
+	early := !p.isOftenLeft()
+	if id.IsCombine() { // Haste uses up the quickest owners' room, which only a large fleet can afford.
+		early = p.awaited > smallJob
+	}
+	return p.ending() && (early || p.freshFor == 0) && p.meanSize(id) > beat && p.meanSize(id) > p.size()/farOff
 }
 
 func (p *pacing) meanTask() time.Duration { return seconds(p.groupTime.Value) }
