@@ -27,7 +27,7 @@ Three faults are in both versions:
 **Rows become JSON Lines in the scratch file that compressed inputs already use.** Groups are read in a secret shuffle, so reading Parquet in place would decode a page of about 1 MB for each document.
 And every rule about columns, families and nested attachments now holds for both formats, with no second copy.
 
-It costs room in `TMPDIR`, and one pass on one core. `plan` on 200,000 documents (201 MB as JSON Lines) takes 2.2 s of processor time, and 3.2 to 3.4 s from Polars' Parquet.
+It costs room in `TMPDIR`, and [one more pass](reading-on-all-cores.md). At first `plan` on 200,000 documents (201 MB as JSON Lines) took 2.2 s of processor time, and 3.2 to 3.4 s from Polars' Parquet.
 Lists of floats and bytes that are not text are written as a mere `true`, so that embeddings and images take no room.
 
 - A partitioned table has some columns only in its folders' names. Those are added, or partitioning by family would have split every family in silence.

@@ -38,7 +38,7 @@ it took 1 s a pass, so that is shared out too.
 ## Parquet
 
 Decompression is half of the conversion. Row groups could be decoded side by side, but a file may have only one, and a page may be of any size.
-So one core decodes, and others spell and write the lines. That alone took the long input from 12.6 to 8.1 s, and in a quieter minute from 6.1 to 4.1 s.
+So at first one core decoded, and others spelt and wrote the lines. That alone took the long input from 12.6 to 8.1 s, and in a quieter minute from 6.1 to 4.1 s.
 
 ## `plan`
 
@@ -71,9 +71,33 @@ On 1,000 documents each takes under half a second. On the short input, with scou
 A quarter of `submit` went on the hints of short texts, which hashed 24 bytes and searched a sorted list at each place. A rolling hash and a map give the same hints
 in 12 processor seconds for 45, and `submit` takes 49 s (160). The profile of `try` is flat, but for parsing the input a second time.
 
+## Pages side by side, and less work for a short row
+
+Each gain is from the profiles of `go test ./internal/cli -run '^$' -bench 'Plan$' -benchtime 1x -input FILE -cpuprofile p`, one before all four changes and one after.
+
+| change | processor seconds before | after |
+|---|---|---|
+| Each column is cut into runs of pages by their headers, and any core decodes a run | 3.3 on the converting core, for the long input | 0.6 there, and 3.0 on others |
+| Three letters rule out most cells as an ID's heading, where each short text met two regular expressions | 17, for short CSV | 2.1 |
+| With no family column no families are sought, and copies are found once for all groupings | 10 in sorts, for short CSV | 3.3 |
+| Records go by pointer, and the fingerprint takes 8 KiB at a time | 2.5 to 3.4 on the scanner's core | 1.7 to 2.1 |
+
+Runs cross no row group, but a column's stream does, so one large group and many small ones are shared out alike. Pages that are decoded ahead take 12 MiB, and a larger one, as DuckDB writes, is decoded alone.
+
+New inputs of the same sizes, at a load of 70 to 150. Seconds are the least, the median and the most of three, and processor seconds the median:
+
+| | before | after | Polars |
+|---|---|---|---|
+| long, Parquet | 5.4, 11, 13 (15) | 2.8, 4.3, 8.6 (14) | 1.2, 1.3, 2.5 (3.8) |
+| short, Parquet | 19, 22, 23 (55) | 14, 14, 17 (46) | 3.6, 4.4, 5.3 (7.1) |
+| short, CSV | 13, 14, 14 (59) | 8.4, 8.9, 9.9 (32) | 4.4, 4.7, 5.1 (7.4) |
+| short, JSON Lines | 14, 15, 25 (39) | 9.0, 17, 23 (32) | 5.2, 5.6, 7.2 (10) |
+
+Short CSV's peak memory rose from 850 to 960 MiB, which is what the other short inputs take.
+
 ## Left
 
-- Short rows take twice Polars' time, and Parquet three to four times.
+- Short rows take two to three times Polars' time, and Parquet three. Parquet's rows are still spelt as JSON, written to a file and parsed again, and the scan starts only once all are written.
 - Documents in files of their own are still read on one core. A line of a text may read as a row, so no scout opens what a row names.
 - Unpacking a compressed file, and converting an encoding, take one core.
 - `submit` parses its input three times, and sorts its sketches on one core.
