@@ -162,7 +162,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [speed.md](speed.md) | Where the bottleneck was, and what moved it. |
 | [cost-of-the-rules.md](cost-of-the-rules.md) | The fixes after `73d01d6` make `capacity` 30% slower, nearly all through the lists of documents. |
 | [small-jobs.md](small-jobs.md) | Small jobs waited in queues of eight, and for keys destroyed one at a time. A burst may use the room that others leave. |
-| [cost-of-a-small-job.md](cost-of-a-small-job.md) | A small job samples the fleet, keeps its counts of entrants, and has larger combines and slower rounds. Serving jobs in batches gained nothing. |
+| [cost-of-a-small-job.md](cost-of-a-small-job.md) | A small job samples the fleet, keeps its counts of entrants, and has slower rounds. The kernel reads its lots ahead. Serving jobs in batches gained little. |
 | [small-jobs-after-a-zone.md](small-jobs-after-a-zone.md) | Calls and uploads step a third of the list of placers, and a delay that has passed excuses nothing. |
 | [history.md](history.md) | The directory remembers which rows changed, and sketches each archive's readers, so that history and merges cost little. |
 | [cost-of-waking.md](cost-of-waking.md) | With long tasks a grant cost ten times as much, mostly in waking threads and in requests of one result. Fourteen changes took two fifths off. |

@@ -142,12 +142,66 @@ In the second, system calls take 32 ms, of which creating temporary files has 11
 | 27 to 43 | the jobs' ends, at 150,000 and falling |
 | 43 to 45 | archives. Jobs share the fleet, so nine in ten end in the last 7 s, and at most 263 a second were archived, 16 at a time for each of six shards |
 
-None of these was built, and each gain is an estimate:
+## The kernel's misses, the buffers and the slots
+These are one run each of `two-thousand-jobs`, profiled from the clock's start to its stop, at a load of 70 to 160. The policy's rules for these jobs were left alone, so its row is the yardstick.
+The drill itself counted 233 and 189 ms. Its times, 118 and 109 s, are the host's.
 
-| idea | it could save |
+| ms a job | `76e3bc56` | `66fa2692` | the least, by a rough count with every table in the cache |
+|---|---|---|---|
+| the policy | 59 | 59 | 5, at 2 µs a grant |
+| the kernel, on three replicas | 53 | 34 | 6, at 0.8 µs a grant and replica |
+| marking, sweeping and giving back memory | 22 | 17 | 2, if only the job's own tables were allocated |
+| opening requests and sealing replies | 14 | 12 | 5 |
+| serving calls and copies | 14 | 12 | 6, in agreements and synced files |
+| archives | 10 | 8 | 3 |
+| the rest: HTTP, Raft, syncs and Go's scheduler | 45 | 34 | 15 |
+| allocated, MB | 20 | 14 | |
+
+So the aim of 60 is above the bound of about 42, but only if next to nothing misses the cache, where a ledger's 2,000 jobs take hundreds of MB. **It is still missed threefold.**
+In `among-many-owners` a job went from 187 ms to 162, at a load of about 120, so **its 90 is missed too.** X25519 has 20 of those, for about two agreements a machine.
+
+### The kernel
+[One ledger's entries](../experiments/kernel-replay/replay.patch) from the whole drill were applied again by each build, side by side. All gave the same snapshots. Like runs differ by up to 13%.
+The second log is from an overloaded run, with more lists.
+
+| change, each on top of the last | s for 5.2 million grants | the second log |
+|---|---|---|
+| none | 25.4 | 26.5, 25.6 |
+| digests, named owners and sparse accounts are in one array each (`sparse.Map`). That lets a read be started and not waited for | 25.0 | 26.0 |
+| a job is found by its number in such a map, and not by a search through the jobs themselves | 23.8 | 25.6 |
+| a won card's task, lot and first group are read ahead | 22.1 | 21.7 |
+| a lot takes each step for all the tickets that it lacks | 19.7 | 21.4, 20.6 |
+| lists are allocated at their size, which spares 6% and 21% of the bytes | 20.0 | 20.0 |
+| up to 16 lots in a row are read ahead together | 16.7 | 18.0, 16.8, 19.0 |
+| **not kept:** a small deck's next card is read ahead | 19.7 | 18.9, 17.7, 18.3 |
+
+Large jobs did not lose: `BenchmarkAttempts` took 2,181, 2,976 and 2,781 ns before, and 1,820, 2,210 and 2,774 beside those.
+Huge pages for the replay's heap gained nothing, at 20.9 s against 20.6.
+
+### Buffers
+| change | MB a job before | after |
+|---|---|---|
+| A stream that fits one segment has the same bytes whatever the segment's size, so a short one gets a cipher of its own size. The guess above, that the format forbade this, was wrong | 3.9 | 0.5 |
+| An archive is loaded through 32 KiB, and not 256 | 0.45 | 0.06, by the sizes |
+| Uploads of up to 64 KiB are signed whole, as marks are. It matters only without TLS | about 0.7 | not measured |
+| Replies are cut from arrays that outlast their entry; copies share buffers; a headroom has no sum for owners who have read nothing | about 1 | not measured |
+
+### Slots
+A light manifest takes a sixteenth of a slot, and a small job's archive a quarter. In dumps of the goroutines, up to 1,067 submits had waited for a manifest's slot, and that queue is now not among the six longest.
+**Neither was timed on a quiet host.** At a load of 48 every job was submitted by 8.8 s, and ready by 49.3.
+The longest queue is now for `capacity.Room`, which passes over the live jobs for each submit. That is 1 s in all, under the directory's lock.
+
+### What did not pay
+The policy's rows are from the drill's model with 1,000 jobs, side by side, one run each. It ends after 16.1 to 16.6 s when no rule is changed.
+
+| idea | what came of it |
 |---|---|
-| slots for archives that are weighed by size, so that more small ones go at once | up to 2.5 s |
-| the same for manifests | part of the 7 s that the fleet loses at the start |
-| keep a lot's ranking. In a hurry it weighs its owners again at each pass, about nine calls for its two cards by the bytes allocated | up to 5 ms |
-| read ahead for lots and their cards in the kernel, as for fresh cards | part of 17 ms |
-| buffers of an archive's own size, where its cipher takes 1 MiB three times | up to a fifth of the 16 MB that a job allocates |
+| `isReady` and `isStuck` stop before they look at the held tasks' jobs | 37.0 s of the policy, and then 35.9 |
+| the policy reads tasks ahead for reviews and calls, and then named owners' machines too | 35.6 and 35.4 |
+| a job keeps its place in the market for 500 s of core time | 35.1 and then 34.2, with the kernel's 7.8 and 7.1, but the jobs end after 17.3 s. With 2,000 jobs it saved a tenth of both, and cost no time. So the earlier test of locality had the wrong yardstick, since the kernel gains too |
+| a lot waits 3 s to call the next owner, while half of all owners have calls | 33.2, and 17.2 s. With the row above 30.5, and 17.7 s |
+| the same while those whom it has called are answering | 36.2, and 17.2 s |
+| [32 new jobs get their tickets at a time](../experiments/paced-starts/paced-starts.patch), so that a burst's first open early | With 2,000 tiny jobs at a load of 140 to 190, the hundredth was submitted after 4.6 and 4.4 s, against 5.8 and 6.9. But the last came after 15.3 and 13.8 s, against 14.0 and 9.9. It needs a quiet host to judge |
+
+For each lot of two cards, the policy goes through its names 6.5 times, tests 11 owners and places 3.6 calls. The spare calls are what the two slower variants took away.
+A large gain there needs one lot for many combines, which changes the bound on placement and the audit.
