@@ -1,6 +1,7 @@
 # A million machines, through a power cut and a lost zone
 
 A quarter of the load nearly met its aim. [The whole](#the-whole) did not recover from the power cut. [A second run](#the-whole-again) did, and then choked its store.
+[A third](#the-whole-a-third-time) finished with every promise held, in 2.2 times its floor, where the aim is 1.5.
 
 ## The quarter
 
@@ -42,7 +43,7 @@ The quarter left the question open, and added two. Does one shard keep up with a
 It ran once, at `dd562316`, on 190 hosts with 816 cores, the fewest that the quarter's samples allowed: 974,837 machines of 500,150 owners, 3,050 jobs and 24 shards.
 The fleet enrolled and connected in about 140 s. Every server lost power from 103 to 119 s, and one zone was cut off at 163 s.
 
-**It failed. It had to end by about 430 s, and was stopped at 279 s with 25% seen accepted.** Its promises were not checked. Only 31 small jobs had been archived, the first at 194 s.
+**It failed. It had to end by 374 s, and was stopped at 279 s with 25% seen accepted.** Its promises were not checked. Only 31 small jobs had been archived, the first at 194 s.
 So the answer is that this commit did not carry the load, and that the ledgers were the limit. The two narrower questions stay open, since other limits came first.
 
 | role | hosts and cores | cores that it used, and hosts busy, 50 to 100 s | 150 to 160 s | 200 to 260 s, with a zone gone | most memory |
@@ -76,7 +77,7 @@ The ledgers' counts are low, since the directory's leader answered few scrapes w
 Two guesses were wrong. Bids that were handed back stayed under 40,000 a second after the power cut, beside millions of repeats. And the quarter's 80,000 requests turned back a second had looked like a symptom, and no more.
 
 ### What was changed
-None of this has run on many hosts. The ledgers' own costs [were cut too](ledger-cold-start.md).
+The ledgers' own costs [were cut too](ledger-cold-start.md).
 
 **A placer sends a leader requests only as fast as it answers.** All placers together leave 65,536 unanswered, which is half of its queue and about a second of its work. The rest wait in line at the placer.
 A longer gap between repeats was the other option. For 18 million letters it would have to be a minute, and then an idle ledger would wait as long.
@@ -111,7 +112,7 @@ A quarter on ledgers of two cores would load each core alike. But it would not t
 
 It ran once, at `c0d6a753`. Every server lost power at 97 s, and a zone was cut off at 157 s.
 
-**It failed too, and this time the store was the limit.** Dealing had nearly stopped by 280 s, with 39 million keys of about 108, and 35% seen accepted. The check of its promises did not finish.
+**It failed too, and this time the store was the limit.** Dealing had nearly stopped by 280 s, with 39 million keys of about 91, and 35% seen accepted. The check of its promises did not finish.
 The earlier causes were gone. Dealing began by 20 s, and kept the fleet full at 290,000 to 320,000 keys a second until the cut. The muster ended by 133 s.
 Open requests then fell from 18 million to under 2 million by 160 s, with under 14,000 turned back a second.
 
@@ -155,7 +156,7 @@ It is two, since with one a store that is 0.2 s away would take all of a deletio
 
 ### Placers added to it
 Commits took 0.4 s as soon as dealing resumed. Three kinds of reads grow with the number of placers. Their shares were not measured, and by the last row above reads slow marks but do not stop them.
-These changes hold from eight placers on a remote store. They have run only in tests.
+These changes hold from eight placers on a remote store.
 
 | reads | change |
 |---|---|
@@ -166,13 +167,7 @@ These changes hold from eight placers on a remote store. They have run only in t
 ### Leads
 In the first whole run the layout changed every 12 s, while leads followed late or not at all. The rule went by who led, so a handover that had yet to happen had it order another. That an heir's probation delayed them is inferred.
 Now a handover counts from when it is ordered. A shard of a twentieth of its leader's load may move, where it took a fifth, so that the largest job's ledger can be relieved of the rest.
-The directory counts as a group for each machine: heartbeats took 0.6 of a core, and a million groups roughly one. None of this has run on many hosts.
-
-### What is still open
-- **The target.** About 79 million keys were left at 133 s, so it takes 265,000 a second from then on, with a zone gone.
-- **The directory's leader lists all keys every 5 s,** and a slow listing is repeated as soon as a slow read would be.
-- **The muster still calls every machine.** Calling a sample would judge fewer stamps before the first key. In the logs that were saved, each shard heard enough within 0.3 s, and all then waited 5 s or more for one that began late.
-- **Small jobs were slow even before the cut:** 1,169 jobs were open at 92 s. Why was not looked into.
+The directory counts as a group for each machine: heartbeats took 0.6 of a core, and a million groups roughly one.
 
 ## The whole, a third time
 With the store spared, does the cluster deal 265,000 keys a second with a zone gone, and so end within 1.5 times its online floor? And does every promise hold for a million machines, which no run has yet checked?
@@ -187,3 +182,60 @@ Three more things were changed for it, from reading the code. Their gains were n
 | A listing was sent again after 0.1 s, and up to six times. One of all keys reads a folder for each job, and each submit lists its customer's jobs | It is sent again after 1 s, 5 s and 21 s |
 | The keys were swept every 5 s | A sweep rests nine times as long as it took, between 5 and 20 s |
 | The drill checked four jobs at a time on eight cores | It checks 16 small ones beside those |
+
+It ran once, at `7468b5df`. Every server lost power from 92 to 107 s, and a zone was cut off at 152 s.
+
+**Every promise held, over 90 million grants. It took 552 s, which is 2.21 times its online floor of 249 s.** No job passed its limit on reads. But 2,964 of the 3,000 small jobs passed their 90 s, and their median was 230 s.
+We had taken the quarter's floor for this one, and so 430 s for the aim. It is 374 s.
+The fleet enrolled in 221 s, sealing took 414 s, and the check 158 s. The store kept up: about 300,000 keys a second were dealt with a zone gone, and 82 million by 312 s. The other 9 million took 240 s.
+
+| role | cores that it used, and hosts busy, 0 to 60 s | 180 to 240 s | 240 to 300 s | 420 to 480 s | GiB at 240 to 300 s |
+|---|---|---|---|---|---|
+| the 8 ledgers that were not cut off | 16, 55% | 24, 54% | 23, 49% | 9, 24% | 52 |
+| the 48 such placers | 17, 38% | 27, 51% | 23, 47% | 9, 25% | 31 |
+| slices | 126, 52% | 171, 67% | 167, 64% | 33, 20% | 282 |
+| the store's filer | 3.3, 51% | 3.4, 48% | 2.7, 42% | 2.1, 36% | 1 |
+| its volumes | 6.1, 44% | 3.1, 20% | 2.5, 15% | 1.8, 12% | 2 |
+| the customers | 3.0, 65% | 1.2, 33% | 0.8, 24% | 0.5, 18% | 6 |
+| thousands of keys a second | 179 | 286 | 315 | 5 | |
+| ranged reads a second | 170 | 530 | 500 | 380 | |
+
+From 180 s on, commits took 0.03 to 0.2 s. The directory's leader answered no scrape from 150 to 510 s, so its counters are missing, and the logs of seven ledgers were saved only thinned.
+
+### Two shards were slow, and so all jobs were
+**The largest job's shard was full** from 150 to 320 s, at 55,000 to 66,000 requests a second. Planning, applying and observing took all of its one writer's time, as the quarter had suggested.
+From 180 to 320 s the placers held 1.1 to 1.6 million open requests, which is 20 to 25 s of that shard's work. That they were its own is inferred. Its fresh cards lasted until about 395 s, and the others' until 310.
+
+**One shard got hundreds of small jobs, and nearly stopped.** A job's seat went by each shard's first member, so a ledger of the lost zone seemed to have little to do.
+The directory's leader had taken over such a shard. It archived 7 jobs between 296 and 471 s, and the last 750 jobs ended at a median of over 500 s. That most of them were on that shard is inferred.
+Its profiles show a whole core in the policy's tick: 45% of that in tending lots, mostly to draw them again, and 37% in watching attempts. A survey that outlasts its 0.1 s is due again in the next entry, which answers at most 4,096 requests.
+
+**Each placer told every shard of its worst delay at any.** So all took the cluster for overloaded, and [copied hardly any late attempt](../docs/scheduling.md#the-end-of-a-job). The 49 large jobs ended a median of 175 s after their fresh cards.
+The model shows it, with servers that cost nothing and only that word added. This is 3% of the load, and each row is one run.
+
+| the delay that shards are told of | from the last fresh card to the end | small jobs' median | their longest | time over the floor |
+|---|---|---|---|---|
+| none | 64 s | 28 s | 46 s | 1.25 |
+| 4.5 s | 55 s | 59 s | 112 s | 1.20 |
+| 25 s | 214 s | 139 s | 242 s | 1.64 |
+
+That is probably also why small jobs were slow before any fault, in this run and the last. Only 16 had ended by 92 s, though the first 375 opened within 12 s, and 560,000 requests were open at the time.
+The drill's count of open jobs lags too, by up to 25 ms for each job. And a customer's jobs share its part equally, so they end together.
+
+### What was changed after it
+None of this has run on many hosts.
+
+| change | what is known of it |
+|---|---|
+| A ledger is told of its own shards' delays. Those of others count only for as long as an answer may linger, at most 4.5 s, unless the placer itself is behind | The table's second row, in place of its third. `overload-steady` and `overload-recovery` kept their times within 1%, and their reads within 0.001, in one run each |
+| A seat goes by who leads now. A shard with 64 jobs, and twice the mean, comes last | In a test, no shard gets over 64 of 750 small jobs, where two got them all |
+| While requests wait, surveys take a third of the time at most, or come every 3 s | YIELD |
+
+Telling each shard of its own delay alone would also spare its ledger's other shards. That takes a change of the protocol, and leads already move away from a busy ledger.
+
+### What is still open
+- **The target.** The largest job's shard alone rules it out. A machine writes to each shard whose task it holds about every 9 s, and each such letter is a turn in the log.
+  With that job's tasks on most of 730,000 machines, this is up to 80,000 a second. Either such letters must be answered outside the log, or a shard's tasks be kept on fewer machines.
+- **Small jobs' 90 s.** One slow shard still makes every placer crowded, and by the table that doubles their time.
+- **A shard can call 4,096 owners at once, but each of its jobs may draw that many lots.** Those beyond would go unanswered and be drawn again, which may be what kept that shard busy. It was not tried.
+- **The muster still calls every machine.** Calling a sample would judge fewer stamps before the first key. It ended about 21 s after the servers' start.
