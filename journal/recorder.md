@@ -79,6 +79,7 @@ The last was found by reading, in search of the cause of a pack that an earlier 
 ## Large results in bulk
 
 `-bulk S` adds a share of the drill `large-results`: its groups and bytes, in two jobs. Ordinary faults follow each other until both are done, and every third is a loss of the store's last writes.
+Its groups have three longer records in place of five, and its machines neither wait nor have slow links. Each ledger must stay within the drill's 2,048 MiB.
 
 | share | keys | losses | flagged |
 |---|---|---|---|
@@ -88,7 +89,7 @@ The last was found by reading, in search of the cause of a pack that an earlier 
 | after the fixes, a twentieth, then a replacement and a salvage | 112,641 | 11 | none |
 | after the fixes, a quarter | | | Stopped unjudged, at 125 groups a second |
 
-**The whole load has not been through the recorder.** No run here had a moved ledger's old host return.
+No run here had a moved ledger's old host return.
 Ten ordinary runs at `1ee4476b` flagged the spare twice, a segment and an annex.
 
 | in the product | cause | fix |
@@ -107,6 +108,37 @@ Ten ordinary runs at `1ee4476b` flagged the spare twice, a segment and an annex.
 
 The last two rules were tried on a run whose store dropped twelve blobs for good, after which every ledger restarted.
 It flagged the five segments that held results, and an annex with an account that no piece had. It excused five segments with no result, and an annex of a saved account.
+
+### The whole load
+
+These runs of seed 1 had 600,000 and 4,000 groups, and then that seed's usual faults. The host had 32 cores, and a load of 80 to 170.
+
+| owners, cap | other jobs | keys | losses, and those before the last result | a ledger's peak | flagged |
+|---|---|---|---|---|---|
+| 200, 10% | 189 | 1,541,285 | 11, not counted | 653 MiB | a spare manifest, wrongly |
+| 4,000, 0.5% | 42 | 1,404,458 | 4, 1 | 805 MiB | none |
+| 200, 10% | 476 | 1,993,246 | 9, 6 | 724 MiB | none |
+
+In the first, three jobs in turn lost their key or input with the store's writes, and a fourth took the remaining 508,362 groups. Losses now begin after the uploads, and both jobs must finish.
+It flagged a blob that a ledger wrote again 0.6 s after the recorder had stopped waiting. That wait did not know that a tenant's job had opened. It does now, and the check is the same.
+
+Each loss waits until the one before is mended, so a large one leaves time for few others. The second run's first took 2,894 blobs, and the ledgers needed about 110 s to write them again.
+The third waited twelve minutes for the note of an upload in parts, which nothing needs once the blob is whole. It no longer would, and such a note no longer excuses a lost archive.
+
+## Who may read
+
+Three in ten jobs and reruns exclude owners or require a tag, while the operator gives and takes tags and merges owners. A change whose call failed, or that a rewind took, counts as possible from then until the next.
+Only the first owners are excluded, since a rewind may give a later one's number to another.
+
+Eight checks cover keys, terms, reruns, lasting tags, and forbidden readers in statuses and audits. Each has a plant that it catches.
+They found nothing in seeds 11 and 12, where seven in ten jobs had terms, nor in 21 to 30 at `567a040`. Dry runs' forbidden readers, and those of deleted reruns, are not checked.
+
+## Ten runs
+
+| seeds 1 to 10 at | flagged | cause and fix |
+|---|---|---|
+| `901ab3f` | 7 | A rerun had lost its key with the store's writes. No machine is told of such a job's data, yet for 200 s its status said that they were fetching it. It now names the key. |
+| `7468b5d` | none | |
 
 ## What is left
 

@@ -99,14 +99,16 @@ func (l loss) untouched(keys []string) []string {
 
 // superseded reports whether the store has a newer archive of the same job, newer charges of the same upload, or a newer whole register.
 func (l loss) superseded(lost string) bool {
-	if under(lost, "archives/owners/") {
+	if blob, _, isNote := strings.Cut(lost, "~uploading"); isNote && store.touched(blob, l.at) {
+		return true // The note of an upload in parts is not needed once that is whole.
+	} else if under(lost, "archives/owners/") {
 		return slices.Contains(l.annexes.covered(), lost)
 	}
 	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
 		if under(key, "register/") {
 			return key[:len(key)-20] >= lost[:len(lost)-20] && strings.HasSuffix(key, "-"+strings.Repeat("0", 20))
 		}
-		isArchive := path.Dir(path.Dir(key)) == "p/archives" && !under(key, "archives/ended/")
+		isArchive := path.Dir(path.Dir(key)) == "p/archives" && !under(key, "archives/ended/") && !strings.Contains(key, "~uploading")
 		return (isArchive || under(key, "archives/charges/")) && store.touched(key, l.at) && !slices.Contains(l.lost, key)
 	})
 }

@@ -45,7 +45,7 @@ def superseded(h: History, key: str, stored: list[str]) -> bool:
     if folder.startswith("p/archives/charges/"):
         return any(h.jobs[other[:10]]["t"] > h.jobs[name[:10]]["t"] for other in others)
     if folder.removeprefix("p/archives/")[:10] in h.jobs:  # A ledger that died before it recorded an archive writes another.
-        return any(other != name for other in others)
+        return any(other != name and "~uploading" not in other for other in others)
     return folder.startswith("p/register/") and any(other.endswith("-" + 20 * "0") and other[:-20] >= name[:-20] for other in others)
 
 
