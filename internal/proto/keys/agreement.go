@@ -2,12 +2,15 @@ package keys
 
 import (
 	"crypto/cipher"
-	"crypto/ecdh"
 	"crypto/hkdf"
+	crand "crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/cloudflare/circl/dh/x25519" //nolint:staticcheck // It deprecates X25519 itself, which the machines' protocol fixes.
 
 	"capline/internal/base/fleeting"
 	"capline/internal/base/must"
@@ -23,18 +26,27 @@ const (
 type publicKey [32]byte
 
 // A keyPair is for X25519. It belongs to one process, and is never written anywhere.
+// Each machine agrees with each ledger, so this uses CIRCL's code, which is quicker than Go's: see journal/cost-of-a-contact.md.
 type keyPair struct {
-	private *ecdh.PrivateKey
+	private x25519.Key
 	public  publicKey
 }
 
+var errLowOrder = errors.New("the public key has a low order")
+
 func newKeyPair() *keyPair {
-	private := must.Get(ecdh.X25519().GenerateKey(nil))
-	return &keyPair{private, publicKey(private.PublicKey().Bytes())}
+	k := new(keyPair)
+	crand.Read(k.private[:])
+	x25519.KeyGen((*x25519.Key)(&k.public), &k.private)
+	return k
 }
 
 func (k *keyPair) agree(other publicKey) ([]byte, error) {
-	return k.private.ECDH(must.Get(ecdh.X25519().NewPublicKey(other[:])))
+	var shared x25519.Key
+	if !x25519.Shared(&shared, &k.private, (*x25519.Key)(&other)) {
+		return nil, errLowOrder
+	}
+	return shared[:], nil
 }
 
 var (

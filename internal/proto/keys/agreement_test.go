@@ -2,6 +2,8 @@ package keys
 
 import (
 	"bytes"
+	"crypto/ecdh"
+	"math/rand/v2"
 	"testing"
 
 	"capline/internal/base/must"
@@ -70,6 +72,46 @@ func BenchmarkReply(b *testing.B) {
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
 			plain = must.Get(channel.OpenReply(plain[:0], request, sealed))
+		}
+	})
+}
+
+// Workers of earlier releases use Go's own X25519.
+func TestAgreementsAreThoseOfTheStandardLibrary(t *testing.T) {
+	own, dice := newKeyPair(), rand.NewChaCha8([32]byte{})
+	standard := must.Get(ecdh.X25519().NewPrivateKey(own.private[:]))
+	if publicKey(standard.PublicKey().Bytes()) != own.public {
+		t.Fatal("the public keys differ")
+	}
+	// These have the points of order 2 and 4, also unreduced.
+	others := []publicKey{{}, {1}, {31: 0x80}}
+	for low := 0xec; low <= 0xff; low++ {
+		others = append(others, publicKey(append([]byte{byte(low)}, bytes.Repeat([]byte{0xff}, 31)...)))
+	}
+	for range 100 {
+		var other publicKey
+		must.Get(dice.Read(other[:]))
+		others = append(others, other)
+	}
+	for _, other := range others {
+		want, wantErr := standard.ECDH(must.Get(ecdh.X25519().NewPublicKey(other[:])))
+		if got, err := own.agree(other); !bytes.Equal(got, want) || (err == nil) != (wantErr == nil) {
+			t.Errorf("with %x: %x and %v, want %x and %v", other, got, err, want, wantErr)
+		}
+	}
+}
+
+func BenchmarkX25519(b *testing.B) {
+	own, other := newKeyPair(), newKeyPair().public
+	b.Run("ours", func(b *testing.B) {
+		for b.Loop() {
+			must.Get(own.agree(other))
+		}
+	})
+	b.Run("standard", func(b *testing.B) {
+		private, public := must.Get(ecdh.X25519().NewPrivateKey(own.private[:])), must.Get(ecdh.X25519().NewPublicKey(other[:]))
+		for b.Loop() {
+			must.Get(private.ECDH(public))
 		}
 	})
 }
