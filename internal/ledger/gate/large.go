@@ -40,8 +40,10 @@ func (s *Shard) detain(out *wire.Sender, staged *turn) bool {
 		return false
 	}
 	b := &batch{out: out, turns: []turn{*staged}}
-	*staged = turn{} // Its lists are the copy's now.
 	t := &b.turns[0]
+	t.Request.Reports = slices.Clone(staged.Request.Reports)
+	clear(staged.Request.Reports)
+	*staged = turn{} // Its other lists are the copy's now.
 	for i := range t.Request.Reports {
 		report := &t.Request.Reports[i]
 		b.plaintext = append(b.plaintext, report.Sealed...)
