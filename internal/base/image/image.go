@@ -154,10 +154,19 @@ func Int[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](im *Image, v *T
 	if !im.Loading() {
 		im.buf = binary.AppendUvarint(im.buf, uint64(*v))
 	} else if im.err == nil {
-		var stored uint64
-		stored, im.err = binary.ReadUvarint(im.in)
-		*v = T(stored)
+		*v = T(im.readInt())
 	}
+}
+
+func (im *Image) readInt() (stored uint64) {
+	buffered, _ := im.in.Peek(im.in.Buffered()) // Neither this nor Discard reads, so they cannot fail.
+	stored, n := binary.Uvarint(buffered)
+	if n > 0 {
+		_, _ = im.in.Discard(n)
+	} else {
+		stored, im.err = binary.ReadUvarint(im.in)
+	}
+	return stored
 }
 
 // Ints visits integers of one type.
