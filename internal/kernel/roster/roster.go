@@ -91,6 +91,9 @@ func (r *Roster) Merges() []Merge { return slices.Clip(r.merges) }
 // Grow extends a table with zero values until it has the given index.
 func Grow[T any, I ~uint32](table []T, index I) []T {
 	if missing := int(index) + 1 - len(table); missing > 0 {
+		if int(index) >= cap(table) {
+			table = slices.Grow(table, len(table)+missing) // Left to append, a large table would be copied five times over.
+		}
 		return append(table, make([]T, missing)...)
 	}
 	return table
