@@ -70,7 +70,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [leaving-ledgers.md](leaving-ledgers.md) | A ledger opens every replica that its group still counts on, whatever the layout says. |
 | [log-readers.md](log-readers.md) | Logs go through a bounded queue, so their reader can cost only lines. |
 | [half-a-million-owners.md](half-a-million-owners.md) | What passed over all owners, how enrollments share commits, and what the drill needs at full size. |
-| [million-on-many-hosts.md](million-on-many-hosts.md) | A quarter of the target on 67 hosts, and the whole on 190, which collapsed after a power cut. Placers now pace each leader, and jobs and lists are spread. A second run choked the store with listings of versions. |
+| [million-on-many-hosts.md](million-on-many-hosts.md) | A quarter of the target on 67 hosts, and the whole on 190, which collapsed after a power cut. Placers now pace each leader, and jobs and lists are spread. A second run choked the store with listings of versions. A third held every promise, but two slow shards held up the end of every job. |
 | [ledger-cold-start.md](ledger-cold-start.md) | Why a million machines swamped the ledgers: a cache of half that size, requests opened only to be turned back, and a timer for each. |
 | [zones.md](zones.md) | No zone holds a majority, and a dead ledger's number moves without a quorum. |
 | [slow-store.md](slow-store.md) | Only requests that are harmless if late are repeated, and a leader resigns only to a better peer. |

@@ -229,7 +229,7 @@ None of this has run on many hosts.
 |---|---|
 | A ledger is told of its own shards' delays. Those of others count only for as long as an answer may linger, at most 4.5 s, unless the placer itself is behind | The table's second row, in place of its third. `overload-steady` and `overload-recovery` kept their times within 1%, and their reads within 0.001, in one run each |
 | A seat goes by who leads now. A shard with 64 jobs, and twice the mean, comes last | In a test, no shard gets over 64 of 750 small jobs, where two got them all |
-| While requests wait, surveys take a third of the time at most, or come every 3 s | YIELD |
+| While requests wait, surveys take a third of the time at most, or come every 3 s | Only that the rule holds, in simulated time. A drill of 3,000 jobs on one busy host opened them too slowly to show the stall |
 
 Telling each shard of its own delay alone would also spare its ledger's other shards. That takes a change of the protocol, and leads already move away from a busy ledger.
 
