@@ -8,6 +8,9 @@
 - **Mended, where the placer or its link is the queue:** Each ping echoes the number of the ledger's last pulse, so the ledger counts the delay itself. A link's lag goes into its asks, and the mean of all links' to the policy. The small job then had too many copies in none of 94 runs, where it had in 7 of 20.
 - **Open:** A sudden delay of the store or the keepers alone shows in no echo, and the second way stands. The seed still fails about once in 12 to 20 runs, when its job of 900 cards is dealt 950 to 955 where 947 are allowed.
 - **Seed 7166** fails in 4 of 48 runs, with 66 or 67 groups where 60 would do. By its history the copies were asked for about 4 s into the overload, which fits that cause.
-- **A third way, also open:** In 30 runs of seed 112, 1,484 of 1,633 copies were of attempts that seemed slow. In the worst, sound machines held up to 25 tasks each after the overload, which waited for up to 12 s. Some copies joined such queues, and were copied again. Seed 9140 is alike, with 212 of 215. Why hands grow so large was not found.
+- **A third way, now mended:** In 30 runs of seed 112, 1,484 of 1,633 copies were of attempts that seemed slow. In the worst, sound machines held up to 25 tasks each after the overload, which waited for up to 12 s. Some copies joined such queues, and were copied again. Seed 9140 is alike, with 212 of 215. The overload had no part in it. In a fleet of 24 each group has a combine, which goes first on its machine, so a slow machine's groups starved.
+  A machine that has just reported now has no more time for its overdue tasks before it counts as stuck, and a copy that gets no haste is expected to queue as other lots' cards do.
+  With the first change alone the job was dealt 912 to 937 groups, with the second 902 to 961, and with both 900 to 929, in 50 runs that all passed. `TestQueuesOfCombinesMakeFewCopies` has 10.5 copies a job, and 17.5 without them.
+  Among a third of hoarders, a tight job was then held for owners in 3 of 100 seeds, where it was in 1.
 - **In CI:** Seeds 1 to 32 have no overload. Seeds 51 and 76 do, and passed 223 and 203 runs, with at most 7 copies of groups where 32 are allowed.
 - **Test:** `TestKnownASuddenOverloadIsTakenForAbandonment`, which is expected to fail.

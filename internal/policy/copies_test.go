@@ -78,7 +78,7 @@ func TestLotsAreAmongThoseWhoHaveAJobsDataWhileTheySuffice(t *testing.T) {
 // Machines differ 80-fold and leave every 12 minutes, and retries alone take most of the spare reads.
 func TestCopiesOfSlowAttemptsLeaveATightJobTheReadsForItsLosses(t *testing.T) {
 	t.Parallel()
-	const jobs = 12
+	const jobs = 96 // The mean of twelve moves by 0.07 with any change in the order of draws.
 	var reads float64
 	for seed := range uint64(jobs) {
 		f := newFleet(t, seed)
@@ -97,7 +97,7 @@ func TestCopiesOfSlowAttemptsLeaveATightJobTheReadsForItsLosses(t *testing.T) {
 		f.ends(j, 3*time.Hour)
 		reads += f.readsPerGroup(j) / jobs
 	}
-	if t.Logf("they took %.2f reads a group", reads); reads > 4.85 {
+	if t.Logf("they took %.2f reads a group", reads); reads > 4.8 {
 		t.Fail()
 	}
 }

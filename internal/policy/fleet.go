@@ -141,10 +141,10 @@ func (f *fleet) isReady(m *machine, j *liveJob) bool {
 }
 
 // isStuck reports whether a further task might wait long on a machine, because each of its cores has one that it should have reported on.
-// A report is due when the machine runs out of work, or a result has waited its longest.
+// A report is due when the machine runs out of work, or a result has waited its longest. None waits beyond the machine's next report.
 func (f *fleet) isStuck(m *machine) bool {
 	tasks, work := m.load()
-	gathering := min(m.waitForCore(m.cores-tasks, work), exchange.ResultsWait)
+	gathering := min(m.waitForCore(m.cores-tasks, work), exchange.ResultsWait, f.now-m.reportedAt)
 	return m.cores <= m.count(func(h *holding) bool {
 		due := h.startedAt() + h.inputDelay + h.queuedFor + h.job.longTask(m.pace) + gathering
 		return h.stage != writtenOff && !h.neglected && h.job.timed() && f.now > due+beat

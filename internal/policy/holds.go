@@ -58,7 +58,8 @@ func (r *run) wantedHold() job.Hold {
 		if r.awaited == 0 {
 			return job.HoldParked
 		}
-	case r.stall.stands && r.awaited <= r.late:
+	// Attempts that have only just become late may be in a queue, and leave nothing but parked tasks.
+	case r.stall.stands && (r.awaited == 0 || r.awaited <= r.late && r.stall.idleFor >= missedAfter):
 		return job.HoldOwners
 	}
 	return ""

@@ -132,7 +132,7 @@ func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
 		}
 		r.tasks.keepVote(closed.Task, v)
 	default:
-		r.stall.idleFor = 0
+		r.stall.idleFor, r.stall.stands = 0, false
 		if r.tasks.judgeVotes(&p.fleet, closed.Task, v); !closed.Task.IsCombine() {
 			r.combiner.collect(closed.Task.Index())
 			r.retries.noteAccepted(closed.Task)
@@ -181,6 +181,9 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		work = max(work, r.workInHand(m, idle))
 		h.inputDelay, h.firstRelayAt = min(a.InputDelay, LostAfter), firstRelayAt
 		h.queuedFor = scale(m.waitForCore(idle, work), min(1, farOff*p.fleet.stranger.pace/m.pace)) // its pace is only a claim
+		if grants[i].From() == kernel.Won {
+			r.lotWait += (h.queuedFor - r.lotWait) / enoughTasks
+		}
 		if idle, work = idle-1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)
 		}

@@ -30,6 +30,8 @@ type pacing struct {
 	// turnaround is how long the latest tasks were out, from the deal to the report. All that a machine holds ahead,
 	// its link and any overload add to that.
 	turnaround time.Duration
+	// lotWait is how long the latest cards of lots were to wait for a core.
+	lotWait time.Duration
 
 	// awaited counts the attempts that are waited for, and late those of them that are overdue.
 	awaited, late int

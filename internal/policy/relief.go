@@ -71,6 +71,9 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 // isWorthCopy reports whether an attempt would end well after its copy, and after all else that the job has to do.
 func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e estimate) bool {
 	f, takes := w.fleet, scale(e.size, r.quickPace)
+	if !h.task.IsCombine() && !r.isWorthHaste(h.task) { // its copy would queue as other lots' cards do
+		takes += r.lotWait
+	}
 	long, timed := r.knownLongTask()
 	inputWait := min(h.inputDelay, max(f.said, f.saidBefore))
 	switch {

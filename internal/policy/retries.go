@@ -112,6 +112,7 @@ func (r *retries) endNeedlessRecalls(id ident.Task) {
 func (r *retries) review(id ident.Task) {
 	j, s, state := r.job, r.job.Standing(id), r.tasks.state(id)
 	j.spill()
+	r.reviewBar(id)
 	r.lots.follow(id, s.Extra)
 	r.keepRecalls(id)
 	r.noteWanted(id, 0)
@@ -119,7 +120,6 @@ func (r *retries) review(id ident.Task) {
 		r.settle(id, s.Verdict)
 		return
 	}
-	r.reviewBar(id)
 	cards := max(0, r.unmanned(id, &s))
 	if cards > 0 {
 		cards -= r.recallNeeded(id, &s, cards)
