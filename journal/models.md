@@ -65,12 +65,32 @@ The two kernels of products take 10.4 ms of about 15, where the core's limit is 
 
 With its start, MiniLM ran at 1.45 and 1.38 times ONNX Runtime's speed on 1,600 mails, beside a third round in which other work doubled the peer's time.
 On 1,000 mails and a core that was better shielded it gave 1.41, 1.24 and 1.30. SmolLM2 gave 1.96 and 1.82 on 60, with a third round spoiled likewise.
-**So MiniLM still misses the further aim of 1.5.** By count of instructions, attention in 16 bits would gain about 5%, and needs a new set of operations.
+By count of instructions, attention in 16 bits was put at a gain of about 5%, which was half the truth.
 
-**On a quieter host it misses 1.25 too.** Five rounds of 1,600 mails at `bdb23ea9` gave 1.15, 1.16, 1.20, 1.18 and 1.25. Capline's times were about as before, and the peer's shorter, so the busy host seems to have flattered us.
+**On a quieter host it missed 1.25.** Five rounds of 1,600 mails at `bdb23ea9` gave 1.15, 1.16, 1.20, 1.18 and 1.25. Capline's times were about as before, and the peer's shorter, so the busy host seems to have flattered us.
 The two kernels were 62% of the samples, the system and rounding 6% each, and the module 4.5%.
 Builds that share one core at the same time meet the same noise, and their processor times then compare within 1%. By that, tall tiles gain 1.4 to 2.2% of the whole command, and a rotation whose parts take their steps in turn gains nothing.
-Neither was taken, since the median lacks 6%.
+
+## From 1.18 toward 1.5
+The products of bytes were near the core's limit, and so were attention's products of floats, at 19% of the time. Only narrower numbers could shorten those:
+[attention in integers](tensor-operations.md#attention-in-integers).
+
+| change, by itself | of the command's processor time | how measured |
+|---|---|---|
+| attention in 16 bits | 10% less | builds that share one core at the same time, 400 mails |
+| tall tiles | 3% less, where it was 2% before | the same |
+| a document that is valid UTF-8 is not decoded | 1.2% less | the same |
+| a norm's rows take each step together | 0.3% less, and nothing by the first method | `perf`'s samples, over those of the products of bytes |
+| rows are fetched a page ahead as they are rotated or added | 0.5 to 1.1% less | the same |
+| six rows are rotated before any is rounded; all after attention in blocks of 132 or 66 rows | no gain | both |
+| a timer slack of 2 ms | no gain. Go's monitor thread had 2.4% of the samples only because the busy host stretched the run, and otherwise takes 0.4% | the first |
+| **all that was taken** | **15% less** | the first, 1,600 mails |
+
+By arithmetic the quiet host's 1.18 would become 1.39. Five rounds on a host with a load of 70 to 150, before the fetching ahead, gave 1.39, 1.16, 1.49, 1.48 and 0.48.
+With AVX-VNNI the gain was 12%, and with AVX2 4.5%, on 150 mails.
+
+**1.5 is still missed.** Products are now 57% of the time. Attention's softmax, rounding and transposing take 8%, rounding for the matrices 7%, the module 4%, norms 3%, Go around the tiles 3%, GELU 2.4%,
+undoing a call 2.3%, and the start 2% of 1,600 mails.
 
 ## Equal bytes
 CI runs the module on three tiny models, with every set of instructions and in the interpreter, against one digest. For arm64 under QEMU that takes 30 s, in the test's own process, since the emulator starts no other.

@@ -36,7 +36,7 @@ ONNX Runtime was not run on AVX2. Against [its fastest export](models.md#a-fair-
 | an encoder's feed-forward part takes 64 to 128 rows at a time, to stay in the second cache: a wrong guess | 18.0 to 17.9 | |
 
 Before the second of those, MiniLM's time was 40% products of bytes, 18% attention's products, 10% the kernel, 6% the module, 5% rounding, and 3% each for powers,
-GELU and transposing. Attention in 16 bits could halve its 18%, but by count of instructions rounding the keys and queries takes most of that back at these lengths. It was not built.
+GELU and transposing.
 A product of one row reads weights at 15 to 20 GB/s, where a plain loop read 26.
 
 **Several cores** split the outputs, and never a sum. They sleep between operations, since a time limit counts every thread. On the busy host they gained little:
@@ -46,6 +46,27 @@ ran about 1.7 times as fast on two, and 2.3 to 3.3 on four. The narrowest gave 1
 So a document borrows only idle cores, only near its job's end, and only for 512 MiB of data.
 
 **Compiled modules** are kept in the user's cache folder, by module and by build of the program. `plan --model` went from 4.1 s to 0.7, up to its call to the cluster.
+
+## Attention in integers
+It was first thought that rounding keys and queries would take back most of what 16-bit products gain. That assumed a scale for each row.
+With about 13 bits, one scale serves all the rows of 64 columns, so rounding is one pass for the peak and one to write, and costs under 2% of a document.
+Attention's products then take half the time, and MiniLM 10% less. On AVX2 attention is no faster, since a product of words is two instructions there.
+
+| choice | why | what lost |
+|---|---|---|
+| queries and keys within ±5,792, values within ±2,730, weights up to 8,192 | no sum over a head of 64 or a chunk of 96 passes 2³¹ | 8 bits would by arithmetic gain 5% more, but drop every weight under 1/510 of the highest. Not built |
+| a key of a chunk's first half is paired with one of its second | weights are packed where their scores lay, and values need no transposing | neighbours, which would need another buffer |
+| another import, `attend_rounded`, added before the set's first release | the others' results stay as they were | changing `attend`: a shared scale makes a row depend on its neighbours, which a decoder's cached keys cannot allow |
+| only for an encoder whose matrices have 8 bits | a model that fails the converter's comparison gets 16, and with them floats | |
+
+The mean cosine with PyTorch, with attention in floats and in integers:
+
+| model | mails | floats | integers |
+|---|---|---|---|
+| all-MiniLM-L6-v2 | 6,046 | 0.9996 | 0.9996 |
+| paraphrase-multilingual-MiniLM-L12-v2 | 41 | 0.99982 | 0.99982 |
+| e5-small-v2 | 41 | 0.99985 | 0.99985 |
+| BERT, RoBERTa and XLM-RoBERTa at their base size, pooled by the mean | 41 | 0.99985, 0.99981, 0.99999 | 0.99986, 0.99981, 0.99999 |
 
 ## Trust
 The sandbox checks that each argument lies in the memory, `tensorhost` checks shapes and overlaps before it writes, and `vector` checks again, so that no argument takes
