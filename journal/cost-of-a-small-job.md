@@ -143,7 +143,7 @@ In the second, system calls take 32 ms, of which creating temporary files has 11
 | 43 to 45 | archives. Jobs share the fleet, so nine in ten end in the last 7 s, and at most 263 a second were archived, 16 at a time for each of six shards |
 
 ## The kernel's misses, the buffers and the slots
-These are one run each of `two-thousand-jobs`, profiled from the clock's start to its stop, at a load of 70 to 160. The policy's rules for these jobs were left alone, so its row is the yardstick.
+These are one run each of `two-thousand-jobs`, profiled from the clock's start to its stop, at a load of 70 to 160. The policy's lots and market were left alone, so its row is the yardstick.
 The drill itself counted 233 and 189 ms. Its times, 118 and 109 s, are the host's.
 
 | ms a job | `76e3bc56` | `66fa2692` | the least, by a rough count with every table in the cache |
@@ -158,7 +158,10 @@ The drill itself counted 233 and 189 ms. Its times, 118 and 109 s, are the host'
 | allocated, MB | 20 | 14 | |
 
 So the aim of 60 is above the bound of about 42, but only if next to nothing misses the cache, where a ledger's 2,000 jobs take hundreds of MB. **It is still missed threefold.**
-In `among-many-owners` a job went from 187 ms to 162, at a load of about 120, so **its 90 is missed too.** X25519 has 20 of those, for about two agreements a machine.
+
+On a quiet host, three runs of `efd5b7d8` were ready after **38.0, 39.0 and 39.0 s, which meets the aim of 40,** for 174, 183 and 177 ms a job.
+`among-many-owners` cost 178, 164 and 182 ms at `154c8ec2`, with some waits for a processor, so **its 90 is missed, and no gain is shown** over the 162 above. One run before and one after, at a load of about 120, gave 187 and 162.
+X25519 has 20 of those, for about two agreements a machine. Both commits lack the last row under Buffers.
 
 ### The kernel
 [One ledger's entries](../experiments/kernel-replay/replay.patch) from the whole drill were applied again by each build, side by side. All gave the same snapshots. Like runs differ by up to 13%.
@@ -188,7 +191,7 @@ Huge pages for the replay's heap gained nothing, at 20.9 s against 20.6.
 
 ### Slots
 A light manifest takes a sixteenth of a slot, and a small job's archive a quarter. In dumps of the goroutines, up to 1,067 submits had waited for a manifest's slot, and that queue is now not among the six longest.
-**Neither was timed on a quiet host.** At a load of 48 every job was submitted by 8.8 s, and ready by 49.3.
+**Neither was timed by itself.** At a load of 48 every job was submitted by 8.8 s, and ready by 49.3.
 The longest queue is now for `capacity.Room`, which passes over the live jobs for each submit. That is 1 s in all, under the directory's lock.
 
 ### What did not pay
