@@ -209,3 +209,19 @@ func TestKnownAKeyThatIsLongMissingSpendsSpareReads(t *testing.T) {
 	f.ends(j, 10*time.Minute)
 	knownbugs.Expect(t, "long-missing-key-spends-spare-reads", j.Counts().Reads > 44, fmt.Sprint(j.Counts().Reads, " reads, where 40 would do"))
 }
+
+func TestKnownOnePlacersLastingDelayKeepsAJobWaitingForOwnersWhoNeverBid(t *testing.T) {
+	t.Parallel()
+	ends := func(delay time.Duration) bool {
+		f := newFleet(t, 1)
+		f.step = time.Second
+		late := f.enroll(16, 1)[0]
+		late.insistent, late.inputDelay = true, delay
+		cutOff(f.enroll(14, 1))
+		return f.runUntil(3*time.Hour, f.submit(terms(400, 200)).Ended)
+	}
+	if !ends(0) {
+		t.Fatal("it stands with no delay too")
+	}
+	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !ends(3*time.Second), "it has not ended after three hours")
+}
