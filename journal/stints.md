@@ -204,3 +204,31 @@ The longer pause cut the first refusals by a third or more, but the host's share
 
 **A slow or hung store** broke nothing. With every request 2 s late for 15 s, and then hung for 20 s, a job took 4.015 reads a group and no owner passed half the cap.
 Keys stopped within 3 s of the hang, since they wait for the marks.
+
+## The third attempt
+
+**It changed no rule of the line, and the aim is still missed.** All runs were on a host at a load of 50 to 490, after [the cheaper contacts](cost-of-a-contact.md).
+The whole drill, side by side, got 6,923, 11,579 and 5,761 groups a second at loads 2, 4 and 8, so load 8 kept 50%. Two more runs of load 8 alone, under a profiler, got 8,265 and 8,464.
+
+| where load 8's capacity goes | evidence |
+|---|---|
+| Single placers stall | In the worst run one lost its ledgers for 30 s, and two were shunned as keepers. In the next, reading the servers' counters took 13 s. The third had no warning. **The cause was not found.** |
+| Collecting | With 10,000 connections a collection takes about 75 ms of processor time, which is 3 to 8 s at a starved placer. One comes every 15 to 35 s, and they took 4 to 10% |
+| Heartbeats | 11 to 15% of the requests, at two placers |
+| Too many are let in at once | A placer let in 700 to 2,500 machines in 4 s, and then none for 10 to 25 s, while requests waited 2 to 4 s to be read |
+| The start | Groups are accepted about 25 s after they are dealt, so the figure also counts the upload. By 15 s load 8 had been dealt 92,000 tasks, and load 4 148,000 |
+
+These are groups a second at load 8, scaled to one placer, with jobs twice as large. Load 4 got 988 to 1,534. Like runs differ by as much as the rules do, so none was kept.
+
+| rule | |
+|---|---|
+| as it is | 1,710, 1,371 |
+| up to 32 records of a job are borrowed with no goroutine, in place of 8 | 1,341, 1,757, 1,184 |
+| that, and cores count as soon as credit holds up the line, before any lateness | 1,041 |
+| that first change, and no shorter stints while requests wait under 5 s | 1,068 |
+| all three | 1,198, 1,244, 1,344 |
+
+Counting cores sooner was expected to fill requests. But half of that fleet is at work in any case, so its machines had 6.0 cores on average in place of 5.5.
+
+**The drill is now too short for its best load.** Load 4 has dealt nearly all of its cards by 80 s, so further gains would raise load 8's share with no better rule.
+Drills that run side by side need cores of their own, since each starves its servers on the last core that it may use.
