@@ -28,6 +28,14 @@ The simulator's seed 1034 had another cause. With nobody who could help, all of 
 | `fast-and-slow` | 1.53 with seven rows, and 1.40 with all, at 4.18 reads | With two elections that the host caused, 1.83. With a stall of 79 s, 2.07 |
 | `real-fleet` | 1.22, at 65 µs a grant | Before the last change, so over its limit on reads. Most jobs ended by 1.17 |
 
+At `144fa03c` these ran side by side, at a load of 50 to 140 that rose to 490 as the last `fast-and-slow` ended. Every promise held.
+
+| drill | floors | aim | |
+|---|---|---|---|
+| `short-sessions` | 1.47, 1.42, 1.40 | 1.6 | at most 4.43 reads |
+| `fast-and-slow` | **1.59**, 1.39, 1.42 | 1.5 | In the first the large job ended at 1.39. A small one, which had read 4.92 times a group, then waited 32 s and made no copy. Why was not found |
+| `real-work` | 1.21 | 1.3 | at most 4.21 reads in a large job, and 73 s for a small one |
+
 In the model, `short-sessions` takes 1.51, `fast-and-slow` 1.43 and `real-fleet` 1.17. Other fleets of the first two kinds took 1.39 and 1.45.
 Without `each` and `combine_ms`, `short-sessions` takes 3.04 at 6.3 reads. A quarter of `real-work` then takes 1.59 in place of 1.28, and its small jobs 86 s at the median in place of 32.
 
@@ -36,8 +44,23 @@ Taken out of the model's four fleets, alone or a few at a time, these cost nothi
 a combine's shorter queue, half as long again for an unsized task, holding a copy as a doubt, and holding little ahead as a refusal.
 These stay: calling owners for their pace (`fast-and-slow` 2.02 without), the limit on running copies (1.48), copying only what the share covers (1.48, and 1.88 without the price), and waiting for a better machine of the winner (a short `real-fleet`, 1.54 against 1.47).
 
+A second round took out twelve more, in three seeds each. None went, since those that cost nothing here come to about 50 lines, and most guard against what these fleets lack.
+
+| without | `fast-and-slow` | `short-sessions` | a quarter of `real-work` |
+|---|---|---|---|
+| (all the rules) | 1.44 | 1.51 | 1.30 |
+| counting the copies that run on quick machines | **1.57** | 1.52 | 1.28 |
+| an attempt to spare where machines leave | 1.45 | **1.59** | 1.28 |
+| retries among all where machines leave | 1.44 | 1.55 | 1.28 |
+| lots that leave out owners who need their room | 1.46 | 1.53 | 1.31 |
+| no copy of what ends before the job could | 1.45 | 1.47 | 1.31 |
+| a second ranking, for tasks in pieces | 1.44 | 1.52 | 1.32 |
+| judging an owner by its quickest machine | 1.44 | 1.52 | 1.29 |
+| grace for a result that waits for others | 1.45 | 1.53 | 1.29 |
+| four small ones: a new job's hands, needless recalls, what waits behind an abandoned task, and more time after each copy | 1.44 | 1.56 | 1.30 |
+
 ## What it costs
-- **The aim of 4,289 lines is missed by about 1,100.** The rules that went were short. What is left of the older ones decides when an attempt is lost, or bounds a liar, which no fleet of the model tests.
+- **The aim of 4,289 lines is missed by about 1,200.** The rules that went were short. What is left of the older ones decides when an attempt is lost, or bounds a liar, which no fleet of the model tests.
 - Small jobs read 4.3 to 4.8 times a group, about 0.2 more. In a quarter of `real-work` where they are an eighth of the work, the model's last large job ends at 1.36 floors, where it ended at 1.29 to 1.32. Four large jobs alone end after 110 s in place of 124.
 
 ## What failed
@@ -57,4 +80,18 @@ A small job of `real-work` read 5.06 times a group. That is about its whole shar
 
 One run of `real-fleet` on a busy host, with [the mended times](false-times.md), took 231 s or 1.225 floors, and no job read over 4.010 times a group. The aim of 1.15 is 217 s, which 29 of its 50 jobs met.
 The last jobs dealt their last cards at 191 s with 8,000 groups unfinished, and had spent the share for guesses by 197 s. They then made next to no copy until their last 128 groups, at 212 s.
-So half of the reads that the drill allows go unused in those 15 s. Spending them there has not been tried.
+So half of the reads that the drill allows go unused in those 15 s.
+
+A trace of the model showed three things in that tail. Combines that were dealt just before the cards ended had no haste, and took up to 27 s. The last owners whom a lot names could answer with any machine, however slow.
+And groups that were dealt in the last 7 s waited up to 14 s for a core. The table has the model's floors for each seed, and the mean end of its last six jobs. Two runs of one seed differed by 0.04 floors.
+
+| | floors | last six, s | |
+|---|---|---|---|
+| before | 1.198, 1.186, 1.184, 1.175 | 221 | |
+| haste for those combines | 1.176, 1.176, 1.161, 1.174 | 220 | Kept, but only while over 4,000 attempts are out. With the next change it had a small, tight job among hoarders held in 6 seeds of 100, in place of 1 |
+| and the last names wait for their quickest machines, and a 32nd of the groups count as last | 1.168, 1.187, 1.164, 1.172; as kept, 1.161, 1.155, 1.154, 1.160 | 219, 218 | Kept. At most 4.014 reads, and as many requests a grant as before |
+| and a third of the time left is held ahead | 1.168, 1.155, 1.157, 1.187 | 219 | The end had 2.9 times the steady rate of requests, in place of 2.0 |
+| or slow machines are let in later | 1.182, 1.157, 1.167, 1.161 | 218 | a tenth more unfilled bids |
+
+Judging an attempt by the other reader's time alone, where its machine goes by bytes, gained nothing. **The aim of 1.15 is still missed in the model.** A long group on a usual machine and then a long combine on a quick one take 25 s after the last card.
+What was kept has a cost: under a lasting delay of 40 s that began at a job's end, 8 of 16 cases ended 9 to 34 s later.
