@@ -25,6 +25,8 @@ def explains_refusal(h: History, e: Event) -> bool:
         return lost_input(h, e["j"], e["t"]) or any(h.jobs[e["j"]]["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
     if "the job has no list of its documents: the cluster has lost it" in e["err"]:  # Ledgers keep copies, so only a rewind takes one.
         return any(e["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
+    if "results are missing or cut short" in e["err"]:  # The read had its list from before a rewind that took this very segment.
+        return any(key.removeprefix("p/") in e["err"].split() for r in h.of["rewound"] if e["t0"] < r["t"] < e["t"] for key in r["taken"])
     if "the blob store has lost that index" in e["err"]:
         causes = h.of["rewound"] + [loss for loss in h.of["loss"] if any("/data-indexes/" in key for key in loss["lost"])]
         return any(e["t0"] < cause["t"] < e["t"] for cause in causes)

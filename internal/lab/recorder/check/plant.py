@@ -258,6 +258,13 @@ def silent_standstill(h: History) -> list[Event]:
     return [just_after(loss["t"], {"k": "still", "j": j, "for": 200, "s": {"state": "running"}})]
 
 
+@breaks("no hard error")
+def older_segment_is_missing(h: History) -> list[Event]:
+    """A rewind excuses a read only a segment that it took."""
+    t, err = h.of["rewound"][0]["t"], "results are missing or cut short: put archives/results/planted back"
+    return [{"k": "error", "j": h.keys[0]["j"], "t0": t - 1, "t": t + 1, "via": "labels", "code": "damaged", "err": err}]
+
+
 @breaks("machines prove a rollback")
 def no_verdict(h: History) -> None:
     h.of["verdict"][0]["proved"] = False
