@@ -99,8 +99,8 @@ func (l loss) untouched(keys []string) []string {
 
 // superseded reports whether the store has a newer archive of the same job, newer charges of the same upload, or a newer whole register.
 func (l loss) superseded(lost string) bool {
-	if blob, _, isNote := strings.Cut(lost, "~uploading"); isNote && store.touched(blob, l.at) {
-		return true // The note of an upload in parts is not needed once that is whole.
+	if strings.Contains(lost, "~uploading") {
+		return true // The note of an upload in parts is no blob, and has no copy.
 	} else if under(lost, "archives/owners/") {
 		return slices.Contains(l.annexes.covered(), lost)
 	}

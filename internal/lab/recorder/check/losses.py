@@ -42,6 +42,8 @@ def undone(h: History, key: str, by: float) -> bool:
 
 def superseded(h: History, key: str, stored: list[str]) -> bool:
     """A later run's charges include an earlier one's. A piece of the register is named TO-FROM, and one from zero includes those before it."""
+    if "~uploading" in key:  # The note of an upload in parts is no blob, and has no copy. Its blob is checked by itself.
+        return True
     folder, _, name = key.rpartition("/")
     others = [other.rpartition("/")[2] for other in stored if other.rpartition("/")[0] == folder]
     if folder.startswith("p/archives/charges/"):
