@@ -139,6 +139,9 @@ They found nothing in seeds 11 and 12, where seven in ten jobs had terms, nor in
 |---|---|---|
 | `901ab3f` | 7 | A rerun had lost its key with the store's writes. No machine is told of such a job's data, yet for 200 s its status said that they were fetching it. It now names the key. |
 | `7468b5d` | none | |
+| `523031d`, at a load of 450 | 3 | The store lost an open job's manifest before its packs came. The status advised the same submit again, which placers refuse. It now names the store. Sending the manifest again would be better, but placers take none for an open job. |
+| | 7 | A read across a rewind was rightly told that a segment is missing. The checker now allows that only for a blob that this rewind took. That record did not list those, but all remaining results were read after the restore. |
+| `ed47ec6` | 1 | The checker wanted back the note of an upload in parts, whose blob had been written again. It no longer does. |
 
 ## What is left
 

@@ -313,3 +313,20 @@ func TestARerunOpensThoughItsManifestIsLostWhileAnEarlierCallHasItAdmitted(t *te
 		w.demand(err, "running again")
 	})
 }
+
+func TestAnUploadWhoseManifestTheStoreLosesNamesTheStore(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(2)
+		w.bucket.approached = func(_ *host, a access) {
+			if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
+				w.changeStore(func(blobs map[string][]byte) { delete(blobs, "jobs/"+strings.Replace(name, "/", "/manifests/", 1)) })
+			}
+		}
+		j, err := w.submit(w.ctx, w.customer)
+		time.Sleep(time.Minute)
+		if status := must.Get(w.customer.Status(w.ctx, j.ID())); !strings.Contains(status.Reason, "the blob store has lost the job's manifest") {
+			w.failf("the submit gives %v, and the job is %s: %s", err, status.State, status.Reason)
+		}
+	})
+}

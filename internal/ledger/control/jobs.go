@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/escrow"
@@ -17,6 +20,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 // fanOut is how many jobs one call reads at once.
@@ -38,6 +42,18 @@ func (c *caller) statusAfter(ctx context.Context, id ident.Job, steps []byte) (a
 	return c.statusOf(ctx, id, query{Steps: steps})
 }
 
+// nameLostManifest spares a customer the advice to carry on an upload that placers can take no more of.
+func (c *caller) nameLostManifest(ctx context.Context, status *api.JobStatus) {
+	if !status.Stalled || status.Rerun != nil || status.Stored == status.Terms.Groups {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if _, err := c.Blobs.Stat(ctx, pack.Manifests.Key(status.ID, status.Manifest)); errors.Is(err, blob.ErrNotFound) {
+		status.Reason = "the blob store has lost the job's manifest, so its upload cannot go on: have the operator put that back, or cancel the job"
+	}
+}
+
 func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobStatus, error) {
 	bound, found, err := c.ask(ctx, id, q)
 	if bound.Customer == 0 {
@@ -54,6 +70,7 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		var all count
 		all, err = c.countAllRuns(ctx, &bound, query{}, found)
 		all.show(&status)
+		c.nameLostManifest(ctx, &status)
 	}
 	var named []ident.Enrollment
 	if c.role == directory.Operator { // A customer can exclude any numbers, and would so learn every volunteer's name.
