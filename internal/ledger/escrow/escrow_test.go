@@ -96,6 +96,9 @@ func newSite(t testing.TB, ledgers int) *site {
 		l.start()
 		t.Cleanup(func() { l.stop() })
 	}
+	if _, isTest := t.(*testing.T); isTest {
+		synctest.Wait() // A ledger compares copies as it starts, and would pass on one whose partner is still being written.
+	}
 	return s
 }
 
