@@ -34,6 +34,8 @@ def check_bars(h: History) -> None:
     lost = {e["o"] for e in h.of["invited"] if e.get("lost")}
     for e in h.of["stopped"]:
         revoked = any(b["to"] == "revoked" and b["o"] in h.maybe(e["o"], e["t"]) for b in h.of["standing?"])
+        # A machine is revoked by its number, which a restore may have taken from one that had stopped.
+        revoked |= any(b["to"] == "revoked" and b.get("m") == e["m"] and b["t0"] < e["t"] and not h.restored(b["t0"], e["t"]) for b in h.of["standing?"])
         h.check("only a revoked machine stops", revoked or e["o"] in lost, e, e["o"], e["err"])
 
 
