@@ -142,6 +142,8 @@ They found nothing in seeds 11 and 12, where seven in ten jobs had terms, nor in
 | `523031d`, at a load of 450 | 3 | The store lost an open job's manifest before its packs came. The status advised the same submit again, which placers refuse. It now names the store. Sending the manifest again would be better, but placers take none for an open job. |
 | | 7 | A read across a rewind was rightly told that a segment is missing. The checker now allows that only for a blob that this rewind took. That record did not list those, but all remaining results were read after the restore. |
 | `ed47ec6` | 1 | The checker wanted back the note of an upload in parts, whose blob had been written again. It no longer does. |
+| `5b644e6` | 5 | The recorder revoked a stopped machine by a number that a restore had given to another, which rightly stopped. The checker now goes by the number too. |
+| | 9 | A rerun that a restore had lost had no status, and was not listed. That takes another missing run, and a merge that leaves an owner outside the readers. The look for forbidden readers asked the lost run for exposures. It now asks the first. |
 
 ## What is left
 

@@ -48,7 +48,10 @@ func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job,
 func (c *caller) forbiddenByCharges(ctx context.Context, bound *directory.Job, runs []directory.Job, firstMissing *directory.Job) (found []job.Overrun, _ error) {
 	var shutOut map[ident.Enrollment]bool
 	c.directory.Inspect(func(state *directory.State) { shutOut = state.ShutOutSince(firstMissing, runs[0].Order.Terms.Readers) })
-	if len(shutOut) == 0 {
+	if bound.Place == directory.Lost { // It has only a status, and any run gives the exposures of all.
+		bound = &runs[0]
+	}
+	if len(shutOut) == 0 || bound.Place == directory.Lost {
 		return nil, nil
 	}
 	_, exposures, err := c.exposuresOf(ctx, bound.Order.ID)
