@@ -35,7 +35,8 @@ def check_bars(h: History) -> None:
     for e in h.of["stopped"]:
         revoked = any(b["to"] == "revoked" and b["o"] in h.maybe(e["o"], e["t"]) for b in h.of["standing?"])
         # A machine is revoked by its number, which a restore may have taken from one that had stopped.
-        revoked |= any(b["to"] == "revoked" and b.get("m") == e["m"] and b["t0"] < e["t"] and not h.restored(b["t0"], e["t"]) for b in h.of["standing?"])
+        by_number = [b["t0"] for b in h.of["standing?"] if b["to"] == "revoked" and b.get("m") == e["m"]]
+        revoked |= any(t < e["t"] and h.restored(0, t) and not h.restored(t, e["t"]) for t in by_number)
         h.check("only a revoked machine stops", revoked or e["o"] in lost, e, e["o"], e["err"])
 
 
