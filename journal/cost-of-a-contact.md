@@ -34,6 +34,7 @@ Ledgers took two thirds of 31 µs a grant. No function of Capline's had 3% to it
 Change 2 shows nothing here, since a folder's input is always at hand. With a remote store it saves a write whenever a request has letters to two shards, which a fifth have in an overload. That was not timed alone.
 
 With 1, 2, 3 and 7 and some work on the kernel, five runs in turn on an idle host took 133, 129, 118, 121 and 120 s of the servers, against 133, 118, 119, 119 and 119.
+With all seven the median was 3% below the release's. It was cheaper in three pairs of five, one of them disturbed, so that shows the same cost and no gain.
 
 [Two](server-cpu.md) [entries](cost-of-waking.md) had turned change 4 down, as a second implementation for 2%. It was now the largest gain left. A test holds it to Go's answers.
 CIRCL marks the package as deprecated, since it wants X25519 itself replaced. If it goes, Go's can come back with no change of protocol.

@@ -87,6 +87,8 @@ The products of bytes were near the core's limit, and so were attention's produc
 | **all that was taken** | **15% less** | the first, 1,600 mails |
 
 By arithmetic the quiet host's 1.18 would become 1.39. Five rounds on a host with a load of 70 to 150, before the fetching ahead, gave 1.39, 1.16, 1.49, 1.48 and 0.48.
+Beside ten recorders, five more gave 1.63, 1.60, 1.41, 1.57 and 1.39. On an idle host five gave 1.80, 1.66, 1.73, 1.37 and 1.38.
+ONNX Runtime took 20 to 28 ms there, and 18 to 19 on the day of the 1.18, so other tenants probably flatter the larger ratios. We take 1.4 for the figure.
 With AVX-VNNI the gain was 12%, and with AVX2 4.5%, on 150 mails.
 
 **1.5 is still missed.** Products are now 57% of the time. Attention's softmax, rounding and transposing take 8%, rounding for the matrices 7%, the module 4%, norms 3%, Go around the tiles 3%, GELU 2.4%,

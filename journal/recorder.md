@@ -144,9 +144,13 @@ They found nothing in seeds 11 and 12, where seven in ten jobs had terms, nor in
 | `ed47ec6` | 1 | The checker wanted back the note of an upload in parts, whose blob had been written again. It no longer does. |
 | `5b644e6` | 5 | The recorder revoked a stopped machine by a number that a restore had given to another, which rightly stopped. The checker now goes by the number too. |
 | | 9 | A rerun that a restore had lost had no status, and was not listed. That takes another missing run, and a merge that leaves an owner outside the readers. The look for forbidden readers asked the lost run for exposures. It now asks the first. |
+| `f5bfc7e` | none | A seed does not fix the timing, so further runs may find more. |
 
 ## What is left
 
+- A restore gives machines' numbers again, so an operator with an old number can revoke the wrong machine.
+- The status names a lost manifest only once the job is stalled. Until then it advises the same submit.
+- If a restore has lost both a rerun and its first run, that rerun's status lacks a forbidden reader whom only a deleted run's charges show.
 - The checker does not check that an invitation which was answered across a rewind lasts.
 - Saved work, parameters, mirrors and the timing of a job's end are not recorded, nor is the replacement of a whole zone. A lost zone need not be survived by dealing, only by answers.
 - The plant for "doubt is shown" was not caught on seed 43's record, and we have not looked why.
