@@ -92,11 +92,15 @@ func newSite(t testing.TB, ledgers int) *site {
 		s.ledgers = append(s.ledgers, &ledger{site: s, node: nodes[i], dir: t.TempDir()})
 	}
 	s.nodes.Store(&nodes)
+	_, isTest := t.(*testing.T)
+	if isTest {
+		t.Cleanup(synctest.Wait) // An offer that nobody waits for may still be writing into a folder that is about to be removed.
+	}
 	for _, l := range s.ledgers {
 		l.start()
 		t.Cleanup(func() { l.stop() })
 	}
-	if _, isTest := t.(*testing.T); isTest {
+	if isTest {
 		synctest.Wait() // A ledger compares copies as it starts, and would pass on one whose partner is still being written.
 	}
 	return s
