@@ -238,7 +238,7 @@ func (k keepsake) checkOneBudget() {
 	must(t, err)
 	colleague := loggedIn(t, strings.TrimSpace(string(token)))
 	reason := "earlier capline"
-	if k.release == "7781b03.zip" || k.release == "73d01d6.zip" { // their clusters have the lists
+	if k.release == "7781b03.zip" || k.release == "73d01d6.zip" || k.release == "c84e5ac.zip" { // their clusters have the lists
 		reason = "lacks the key"
 	}
 	refusal := colleague.exits(6, reason, "submit", folderOf(t, texts), "--cap", "50%").stderr
@@ -246,10 +246,12 @@ func (k keepsake) checkOneBudget() {
 	colleague.refusesAgain("already has all of these documents", folderOf(t, texts), "--cap", "50%")
 
 	// New texts under the old IDs are all sent, or else refused if the release kept only IDs or exact bytes.
+	// One happens to hold all of the old text of its ID, which only the lists of c84e5ac can tell. It then runs locally.
+	local := map[string]int{"c84e5ac.zip": 1}[k.release]
 	grown := []string{"submit", folderOf(t, numbered(1000, keptGroups+10)), "--cap", "10%", "--docs-per-group", "1", "--only-new"}
-	if k.release != "73d01d6.zip" {
+	if k.release != "73d01d6.zip" && k.release != "c84e5ac.zip" {
 		colleague.exits(6, "60 of these 70 documents have the IDs of earlier ones", grown...)
-	} else if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10 {
+	} else if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10-local || added.Local != local {
 		t.Errorf("new texts under old IDs gave %+v", added)
 	} else {
 		colleague.ok("cancel", added.ID.String())
