@@ -22,8 +22,13 @@ import (
 
 const marksWithin = time.Minute
 
-// tails has, by group, the entries at which its mark may stand if the salvage lacks nothing.
+// tails has, by group, the last entry that its log knows to be committed, and all after it.
 type tails map[ident.Shard][]replica.Point
+
+// reach reports whether a group's log has all that a mark covers. One that is before the tail has gone back with the store's last writes.
+func (t tails) reach(group ident.Shard, mark replica.Point) bool {
+	return len(t[group]) > 0 && mark.Index < t[group][0].Index || slices.Contains(t[group], mark)
+}
 
 func (f folder) tailsFile() sealedFile {
 	return sealedFile{f.vault, filepath.Join(f.dir, "tails.sealed"), fmt.Sprintf("backup %s, tails of %s", f.ID, f.vault.Incarnation())}
@@ -48,14 +53,24 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), marksWithin)
 	defer cancel()
-	marks, err := setup.ReadMarks(ctx, restore.Marks(store, config.Vault()), next)
+	own := restore.Marks(store, config.Vault())
+	marks, err := setup.ReadMarks(ctx, own, next)
 	if errors.Is(err, replica.ErrRetired) {
 		return nil, errors.New("the cluster has been restored since this config was written")
 	} else if err != nil {
 		return nil, fmt.Errorf("the blob store does not show what was confirmed in %w", err)
 	}
+	marked, err := replica.MarkedGroups(ctx, store, own.Name)
+	if err != nil {
+		return nil, fmt.Errorf("the blob store does not show which groups have had a mark: %w", err)
+	}
 	for _, group := range r.folder.Groups {
-		if !slices.Contains(held[group], marks[group]) {
+		if marks[group] == (replica.Point{}) && slices.Contains(marked[own.Name], replica.GroupID(group)) {
+			if _, _, err := store.Load(ctx, own.KeyOf(replica.GroupID(group))); err != nil {
+				return nil, fmt.Errorf("the blob store has lost the mark of %s", layout.GroupName(group))
+			}
+		}
+		if !held.reach(group, marks[group]) {
 			return nil, fmt.Errorf("the salvage lacks what was last confirmed in %s", layout.GroupName(group))
 		}
 	}
@@ -71,7 +86,7 @@ func (r *restorer) prepareToResume(config setup.LedgerConfig, next layout.Layout
 		return nil, err
 	}
 	for _, group := range next.ReadyShards() {
-		shard := emptyShard() // One that the salvage lacks has never had a job.
+		shard := emptyShard() // One that the salvage lacks has a new number.
 		if slices.Contains(r.folder.Groups, group) {
 			if shard, err = r.loadShard(group); err != nil {
 				return nil, err

@@ -36,6 +36,7 @@ type salvage struct {
 // Salvage makes a backup in dir from the disks of stopped ledgers, for a cluster that can no longer form a quorum.
 // It takes each group from the disk that has got furthest. That may lack the last results that were acknowledged.
 // A shard that is ahead of a rolled-back directory on every disk cannot be restored with it, and is left out.
+// If some shards are on none of the disks, it saves the rest, and fails.
 func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	for _, config := range survivors {
 		if config.Incarnation != survivors[0].Incarnation {
@@ -54,6 +55,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		return Label{}, err
 	}
 	var leftOut []ident.Shard
+	var missing error
 	label, err := write(dir, survivors[0].Vault(), found.Layout().ReadyShards(), func(f folder, group ident.Shard) error {
 		if group == layout.Directory {
 			return errors.Join(f.save(group, found.Snapshot()), f.saveCopies(survivors), f.saveTails(disks.tails))
@@ -62,16 +64,16 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 			s.Convert()
 			return !s.aheadOf(found.State)
 		})
-		if err != nil {
-			return err
-		}
-		if state.aheadOf(found.State) {
+		if missing = errors.Join(missing, err); err != nil || state.aheadOf(found.State) {
 			state, leftOut = emptyShard(), append(leftOut, group)
 			delete(disks.tails, group)
 		}
 		return errors.Join(state.doubtEnds(disk, group, found.State), f.save(group, state.Snapshot()))
 	})
 	label.LeftOut, label.Damaged = leftOut, disks.damaged
+	if err == nil && missing != nil {
+		err = fmt.Errorf("%s has a backup of all but shards %v. A restore from it ends every running job, and loses those shards' jobs that are not archived\n%w", dir, leftOut, missing)
+	}
 	return label, err
 }
 

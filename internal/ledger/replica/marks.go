@@ -64,6 +64,9 @@ func (m Marks) cell(group GroupID) *markCell {
 	return &markCell{Marks: m, key: fmt.Sprintf("marks/%s/%d", m.Name, group), receipt: fmt.Sprint(receiptFolder, m.Name, receiptName, group)}
 }
 
+// KeyOf returns where a group's mark is in the store.
+func (m Marks) KeyOf(group GroupID) string { return m.cell(group).key }
+
 type storedMark struct {
 	mark    wire.Mark
 	version blob.Version

@@ -3,9 +3,11 @@ package setup
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
@@ -41,7 +43,10 @@ const RehearsalStoreName = "blobs"
 func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State, states map[ident.Shard][]byte, newStore bool) error {
 	plan.Ledgers, plan.Blobs = state.Layout().Addrs(), cmp.Or(plan.Blobs, filepath.Join(dir, RehearsalStoreName))
 	blobs, err := plan.check()
-	if err = cmp.Or(err, checkApart(config.Blobs, dir, blobs)); err != nil {
+	if err = cmp.Or(err, checkApart(config.Blobs, dir, blobs)); err == nil {
+		err = checkHoldsNothing(blobs)
+	}
+	if err != nil {
 		return api.Errorf(api.Invalid, "%v", err)
 	}
 	config.Server = Server{Blobs: blobs, Rehearsal: &Rehearsal{Of: config.Vault().Root(), Reads: config.Blobs}}
@@ -70,6 +75,25 @@ func checkApart(store string, written ...string) error {
 		} else if overlaps {
 			return fmt.Errorf("a rehearsal must not write to %s, which overlaps the real blob store %s: choose a place outside it", location, store)
 		}
+	}
+	return nil
+}
+
+const emptyWithin = 30 * time.Second
+
+// checkHoldsNothing goes by content, since the real store, or a copy of it, can have any name. A rehearsal would end the cluster in it.
+func checkHoldsNothing(location string) error {
+	store, err := blob.Open(location)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), emptyWithin)
+	defer cancel()
+	for info, err := range store.List(ctx, "") {
+		if err != nil {
+			return fmt.Errorf("cannot see that %s is empty, as a rehearsal's store must be: %w", location, err)
+		}
+		return fmt.Errorf("a rehearsal must not write to %s, which holds %s: give --blobs an empty place. To try a store that has moved, correct \"blobs\" in the config", location, info.Key)
 	}
 	return nil
 }

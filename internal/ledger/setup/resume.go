@@ -37,7 +37,7 @@ var ErrTwin = errors.New("the ledgers of another `capline restore` have run sinc
 // ReadMarks returns where the marks of a layout's groups stand.
 func ReadMarks(ctx context.Context, marks replica.Marks, l layout.Layout) (points map[ident.Shard]replica.Point, err error) {
 	points = map[ident.Shard]replica.Point{}
-	for _, group := range l.Groups {
+	for _, group := range l.Existing() {
 		if points[group.ID], err = marks.Point(ctx, replica.GroupID(group.ID)); err != nil {
 			return nil, fmt.Errorf("%s: %w", layout.GroupName(group.ID), err)
 		}
@@ -104,7 +104,7 @@ func (c LedgerConfig) holdFormerBack(ctx context.Context, claims claims, marks r
 			return err
 		}
 	}
-	for _, group := range c.Layout.Groups {
+	for _, group := range c.Layout.Existing() {
 		if _, err := marks.Unseat(ctx, replica.GroupID(group.ID), 0); err != nil {
 			return err
 		}
