@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,10 +92,18 @@ func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 }
 
 func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
+	ofReruns := map[ident.Job]job.Readers{}
 	for j := range state.JobsBy(customer) {
 		if j.Order.Rerun == nil {
 			l, listed := state.ListOf(j.Order.ID)
-			uploads = append(uploads, api.Upload{Job: j.Order.ID, Listed: listed, Released: l.Released, Gone: j.Place.Gone()})
+			uploads = append(uploads, api.Upload{Job: j.Order.ID, Listed: listed, Released: l.Released, Gone: j.Place.Gone(), KeptNothing: l.KeptNothing, Readers: j.Order.Terms.Readers})
+		} else {
+			ofReruns[j.Order.Rerun.Input] = ofReruns[j.Order.Rerun.Input].And(j.Order.Terms.Readers)
+		}
+	}
+	for i, upload := range uploads {
+		if further, found := ofReruns[upload.Job]; found {
+			uploads[i].Readers = upload.Readers.And(further)
 		}
 	}
 	return uploads
@@ -236,11 +245,11 @@ func (c *caller) checkListed(ctx context.Context, manifest *pack.Manifest) error
 
 // bindUpload binds a job that brings documents, whose list is in the store before any of their keys can leave.
 func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order) (err error) {
-	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Compared: (*directory.Compared)(request.Compared)}
+	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Compared: (*directory.Compared)(request.Compared), KeptNothing: request.KeptNothing}
 	// The directory would say the same, but only after a key for the job had been stored.
 	c.directory.Inspect(func(state *directory.State) {
 		if !state.Knows(order.ID) {
-			err = state.CheckCompared(c.id, bind.Compared)
+			err = cmp.Or(state.CheckCompared(c.id, bind.Compared), checkNoNarrowerRerun(state, c.id, &bind))
 		}
 	})
 	if err != nil {
@@ -249,32 +258,68 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 	return c.admit(ctx, bind, request.Params, keys.JobSecret(request.Secret))
 }
 
+// checkNoNarrowerRerun has an upload compared again if a rerun has since set a condition that it lacks.
+func checkNoNarrowerRerun(state *directory.State, customer uint32, bind *directory.Bind) error {
+	for _, j := range slices.Backward(state.Jobs()) {
+		if bind.Compared == nil || j.Bound <= bind.Compared.Version {
+			break
+		}
+		if j.Customer == customer && j.Order.Rerun != nil && !bind.Order.Terms.Readers.Within(j.Order.Terms.Readers) {
+			return api.Errorf(api.Overtaken, "job %s has opened since these documents were compared with those sent before", j.Order.ID)
+		}
+	}
+	return nil
+}
+
+func (c *caller) noteKeptNothing(ctx context.Context, ref api.JobRef) (api.None, error) {
+	var l directory.List
+	c.directory.Inspect(func(state *directory.State) { l, _ = state.ListOf(ref.Job) })
+	if l.Customer != c.id {
+		return api.None{}, api.Errorf(api.NotFound, "there is no list of job %s", ref.Job)
+	}
+	_, err := c.directory.Commit(ctx, directory.Command{List: &directory.AddList{Job: ref.Job, KeptNothing: true}}, nil)
+	return api.None{}, err
+}
+
 // dropList removes the list of an upload that can never open.
 func (s *Server) dropList(ctx context.Context, d *dirlog.Log, customer uint32, id ident.Job) error {
 	shelf, own := s.shelfOf(d, customer), s.Vault.Incarnation()
 	return errors.Join(s.Blobs.Delete(ctx, shelf.part(own, id, 0)), s.Blobs.DeletePrefix(ctx, shelf.parts(own, id)))
 }
 
-// release takes a run for read unless its own record shows that it has ended without a grant.
-func (c *caller) release(ctx context.Context, ref api.JobRef) (released bool, _ error) {
-	if bound, _, err := c.find(ref.Job); err != nil || bound.Order.Rerun != nil {
-		return false, nil //nolint:nilerr // A job that is not known may have been read.
+// unreadRuns counts an upload's runs, or returns zero unless each one's own record shows that it has ended without a grant.
+func (c *caller) unreadRuns(ctx context.Context, id ident.Job) (count int, released bool, _ error) {
+	if bound, _, err := c.find(id); err != nil || bound.Order.Rerun != nil {
+		return 0, false, nil //nolint:nilerr // A job that is not known may have been read.
 	}
 	var runs []directory.Job
-	c.directory.Inspect(func(state *directory.State) { released, runs = state.Released(ref.Job), state.Runs(ref.Job) })
+	c.directory.Inspect(func(state *directory.State) { released, runs = state.Released(id), state.Runs(id) })
 	if released {
-		return true, nil
+		return len(runs), true, nil
 	}
 	for _, run := range runs {
 		_, found, err := c.ask(ctx, run.Order.ID, query{})
 		if code := api.CodeOf(err); err != nil && code != api.NotFound && code != api.Damaged {
-			return false, err
+			return 0, false, err
 		}
 		if status := &found.Status; !status.State.Ended() || status.Grants > 0 || job.EndedByRestore(status.Reason) {
-			return false, nil
+			return 0, false, nil
 		}
 	}
-	_, err := c.directory.Commit(ctx, directory.Command{Release: &directory.Release{Job: ref.Job, Runs: len(runs)}}, nil)
+	return len(runs), false, nil
+}
+
+func (c *caller) unread(ctx context.Context, ref api.JobRef) (bool, error) {
+	runs, _, err := c.unreadRuns(ctx, ref.Job)
+	return runs > 0, err
+}
+
+func (c *caller) release(ctx context.Context, ref api.JobRef) (bool, error) {
+	runs, released, err := c.unreadRuns(ctx, ref.Job)
+	if runs == 0 || released {
+		return released, err
+	}
+	_, err = c.directory.Commit(ctx, directory.Command{Release: &directory.Release{Job: ref.Job, Runs: runs}}, nil)
 	if errors.Is(err, directory.ErrConflict) {
 		return false, nil
 	}

@@ -82,6 +82,8 @@ func routes() map[string]handler {
 	handle(h, api.PutList, slow, (*caller).putList)
 	handle(h, api.GetList, slowPaged, (*caller).getList)
 	handle(h, api.Release, quick, (*caller).release)
+	handle(h, api.Unread, quick, (*caller).unread)
+	handle(h, api.NoteKeptNothing, quick, (*caller).noteKeptNothing)
 
 	handle(h, api.Invite, quick, (*caller).invite)
 	handle(h, api.Accounts, paged, (*caller).accounts)

@@ -102,6 +102,8 @@ type Bind struct {
 	// Listed tells that the blob store has the list of the job's documents. Compared is nil if they may have been sent before.
 	Listed   bool      `json:"listed,omitempty"`
 	Compared *Compared `json:"compared,omitempty"`
+	// KeptNothing is as in a List.
+	KeptNothing bool `json:"kept_nothing,omitempty"`
 }
 
 // Reusable reports why a customer who shows this job's secret may not carry on with it.
@@ -165,7 +167,7 @@ func (s *State) bind(c *Bind) Outcome {
 	j := Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard}
 	s.countJob(&j)
 	if c.Listed {
-		s.ensureList(c.Customer, c.Order.ID)
+		s.noteKept(s.ensureList(c.Customer, c.Order.ID), c.KeptNothing)
 	}
 	if !c.Registered {
 		s.open(j)

@@ -19,14 +19,17 @@ type List struct {
 	Released bool `json:"released,omitempty"`
 	// Runs is how many the upload had when it was released. Earlier releases' records lack it.
 	Runs int `json:"runs,omitempty"`
+	// KeptNothing is the customer's word that the job kept no document from volunteers. A record that loses it errs on the safe side.
+	KeptNothing bool `json:"kept_nothing,omitempty"`
 }
 
 // A ListFact is a List as it stood.
 type ListFact struct {
-	Customer ident.Hash `json:"customer"`
-	Job      ident.Job  `json:"job"`
-	Released bool       `json:"released,omitempty"`
-	Runs     int        `json:"runs,omitempty"`
+	Customer    ident.Hash `json:"customer"`
+	Job         ident.Job  `json:"job"`
+	Released    bool       `json:"released,omitempty"`
+	Runs        int        `json:"runs,omitempty"`
+	KeptNothing bool       `json:"kept_nothing,omitempty"`
 }
 
 // Compared says which of a customer's lists a new upload was found to share no document with:
@@ -115,9 +118,10 @@ func (s *State) setListKey(c *SetListKey) Outcome {
 // ListKey is zero unless SetListKey has chosen one. A restore may have lost that, so the blob store's copy comes first.
 func (s *State) ListKey(customer uint32) ident.Hash { return s.ListKeys[customer] }
 
-// AddList records the list of an upload that opened before there were lists.
+// AddList records the list of an upload that opened before there were lists, or what its record lacks.
 type AddList struct {
-	Job ident.Job `json:"job"`
+	Job         ident.Job `json:"job"`
+	KeptNothing bool      `json:"kept_nothing,omitempty"`
 }
 
 func (s *State) addList(c *AddList) Outcome {
@@ -125,7 +129,17 @@ func (s *State) addList(c *AddList) Outcome {
 	if j == nil {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
 	}
-	return Outcome{Version: s.ensureList(j.Customer, c.Job).Noted}
+	l := s.ensureList(j.Customer, c.Job)
+	s.noteKept(l, c.KeptNothing)
+	return Outcome{Version: l.Noted}
+}
+
+func (s *State) noteKept(l *List, keptNothing bool) {
+	if keptNothing && !l.KeptNothing {
+		s.Noting = s.nextVersion()
+		l.KeptNothing, l.Noted = true, s.Noting
+		s.touch(&s.recent.lists, s.byList[l.Job])
+	}
 }
 
 // Release lets an upload's documents be sent again, and bars any further run of it.
@@ -181,7 +195,7 @@ func (s *State) Released(job ident.Job) bool {
 func (s *State) listFacts(since uint64) (facts []Fact) {
 	for i := range s.recent.lists.after(since, len(s.Lists)) {
 		if l := &s.Lists[i]; l.Noted > since {
-			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released, l.Runs}})
+			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released, l.Runs, l.KeptNothing}})
 		}
 	}
 	return facts
@@ -192,7 +206,8 @@ func (s *State) inheritList(fact *ListFact) {
 	if customer.role != Customer || customer.id == 0 {
 		return // as in enrollmentOf
 	}
-	if l := s.ensureList(customer.id, fact.Job); fact.Released {
+	l := s.ensureList(customer.id, fact.Job)
+	if s.noteKept(l, fact.KeptNothing); fact.Released {
 		s.markReleased(l, fact.Runs)
 	}
 }

@@ -94,8 +94,10 @@ type SubmitRequest struct {
 	Input Secret `json:"input,omitzero"`
 	// Name is an optional label, which the operator can see.
 	Name string `json:"name,omitempty"`
-	// Compared is nil for a rerun, and for an upload that takes a fresh budget.
+	// Compared is nil for a rerun.
 	Compared *Compared `json:"compared,omitempty"`
+	// KeptNothing is as in an Upload.
+	KeptNothing bool `json:"kept_nothing,omitempty"`
 	// Params are the function's parameters, which the manifest's terms pin.
 	Params []byte `json:"params,omitempty"`
 }

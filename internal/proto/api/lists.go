@@ -1,6 +1,9 @@
 package api
 
-import "capline/internal/proto/ident"
+import (
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
 
 // Calls about the lists of the documents that a customer has sent. The cluster keeps each list sealed
 // to the customer's key, of which it has only the public half.
@@ -14,6 +17,10 @@ var (
 	// Release reports whether an upload's documents may be sent again: all its runs have ended without a grant.
 	// If so, it can never be run again.
 	Release = Method[JobRef, bool]{Name: "release", Roles: customers}
+	// Unread reports what Release would, and changes nothing.
+	Unread = Method[JobRef, bool]{Name: "unread", Roles: customers}
+	// NoteKeptNothing sets an Upload's KeptNothing, which earlier releases did not record.
+	NoteKeptNothing = Method[JobRef, None]{Name: "note-kept-nothing", Roles: customers}
 )
 
 // Limits on a list.
@@ -51,6 +58,10 @@ type Upload struct {
 	Released bool       `json:"released,omitempty"`
 	// Gone tells that the job was deleted, or that a restore has forgotten it.
 	Gone bool `json:"gone,omitempty"`
+	// KeptNothing tells a login that cannot read the list that the job kept no document from volunteers. Without it, the job may have.
+	KeptNothing bool `json:"kept_nothing,omitempty"`
+	// Readers has the conditions of all the upload's runs.
+	Readers job.Readers `json:"readers,omitzero"`
 }
 
 // A ListPart names a part of a list. It has Sealed when it is put, and StoredBy when it is asked for.
@@ -63,7 +74,7 @@ type ListPart struct {
 
 func (p *ListPart) bulk() *[]byte { return &p.Sealed }
 
-// Compared says which lists a new upload shares no document with: those of the ListIndex with Version, and those of Besides.
+// Compared says which lists a new upload was compared with: those of the ListIndex with Version, and those of Besides.
 type Compared struct {
 	Version uint64      `json:"version"`
 	Besides []ident.Job `json:"besides,omitempty"`
