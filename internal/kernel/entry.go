@@ -114,7 +114,7 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 			for _, j := range k.jobs {
 				j.cancel(reason)
 			}
-			k.rolledBack, k.tags = false, nil
+			k.rolledBack, k.tags, k.epoch = false, nil, 0
 		case opConfront:
 			lost := k.Lacks(codec.Uint[ident.Machine](&r), codec.Uint[ident.Enrollment](&r), codec.Uint[uint64](&r))
 			k.rolledBack = k.rolledBack || lost

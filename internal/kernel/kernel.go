@@ -55,9 +55,9 @@ import (
 
 // A Kernel is one shard. The zero value has no jobs. It must not be copied once it has any.
 type Kernel struct {
-	// version is how far the shard has followed the directory.
-	version uint64
-	roster  roster.Roster
+	// version is how far the shard has followed the directory, and epoch in which of its histories.
+	version, epoch uint64
+	roster         roster.Roster
 	// barred and tags are indexed by enrollment, and machines by machine.
 	barred   []bool
 	tags     []job.Tags
@@ -101,7 +101,7 @@ func (k *Kernel) follow(update *feed.Update) {
 	if update.To == k.version {
 		return
 	}
-	k.version = update.To
+	k.version, k.epoch = update.To, update.Epoch
 	for i, merge := range update.Merges {
 		if update.FirstMerge+i == len(k.roster.Merges()) {
 			k.roster.Merge(merge)
@@ -162,6 +162,9 @@ func (k *Kernel) numbered(number uint32) *Job { return k.byNumber.Get(number) }
 
 // Version is the version of the directory that the shard has applied.
 func (k *Kernel) Version() uint64 { return k.version }
+
+// Epoch is the one that made that version, or zero if it is not known.
+func (k *Kernel) Epoch() uint64 { return k.epoch }
 
 // MergeCount is how many of the directory's merges the shard has applied.
 func (k *Kernel) MergeCount() int { return len(k.roster.Merges()) }

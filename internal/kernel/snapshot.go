@@ -15,9 +15,9 @@ const (
 	ArchiveHeader  = "capline job "
 )
 
-// snapshotVersion ends the SnapshotHeader. Version 2 lacks the verdict on a rollback, and the tags.
+// snapshotVersion ends the SnapshotHeader. Version 3 lacks the epoch, and version 2 also the verdict on a rollback, and the tags.
 // It has a job's accounts as an array, and so has version 3 of an archive.
-const snapshotVersion, archiveVersion uint8 = 3, 4
+const snapshotVersion, archiveVersion uint8 = 4, 4
 
 // Snapshot captures the shard, and returns the function that writes it while later entries apply.
 func (k *Kernel) Snapshot() func(io.Writer) error { return image.Capture(SnapshotHeader, k.visit) }
@@ -62,7 +62,9 @@ func (k *Kernel) visit(im *image.Image) {
 		image.Bools(im, &k.rolledBack)
 		image.Table(im, &k.tags, visitTags)
 	}
-	image.Int(im, &k.version)
+	if image.Int(im, &k.version); format >= 4 {
+		image.Int(im, &k.epoch)
+	}
 	image.Int(im, &k.opened)
 	k.roster.Visit(im)
 	image.Table(im, &k.barred, func(im *image.Image, barred *bool) { image.Bools(im, barred) })

@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/replica"
 	"capline/internal/migrate"
@@ -62,7 +63,8 @@ func (d *hostedDirectory) do(ctx context.Context, read func(*directory.State), c
 	if len(commands) == 0 {
 		d.group.Read(finish)
 	} else {
-		d.group.Propose(directory.Encode(commands...), func(_ replica.Applied[[]directory.Outcome], err error) { finish(err) })
+		entry := directory.Encode(slices.Insert(slices.Clip(commands), 0, directory.Command{Epoch: dirlog.NewEpoch()})...)
+		d.group.Propose(entry, func(_ replica.Applied[[]directory.Outcome], err error) { finish(err) })
 	}
 	select {
 	case err := <-done:

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
@@ -92,7 +93,8 @@ func (r *restorer) prepareToResume(config setup.LedgerConfig, next layout.Layout
 				return nil, err
 			}
 		}
-		if shard.kernel.RolledBack() {
+		at := directory.Progress{Shard: group, Version: shard.kernel.Version(), Epoch: shard.kernel.Epoch()}
+		if shard.kernel.RolledBack() || r.directory.Lacks(at) || r.directory.Following().Has(group, at.Version+1) {
 			return nil, errStopped
 		}
 		if err := r.keep(group, shard.kernel.Snapshot()); err != nil {

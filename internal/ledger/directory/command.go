@@ -30,6 +30,8 @@ type Command struct {
 	Adopt    *AdoptPlacers  `json:"adopt,omitempty"`
 	Rebuff   *struct{}      `json:"rebuff,omitempty"`
 	Rollback *struct{}      `json:"rollback,omitempty"`
+	Epoch    uint64         `json:"epoch,omitempty"`
+	Confront *Progress      `json:"confront,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
 	Quota    *SetQuota      `json:"quota,omitempty"`
@@ -132,6 +134,10 @@ func (s *State) Do(c Command) Outcome {
 		return Outcome{}
 	case c.Rollback != nil:
 		return s.noteRollback()
+	case c.Epoch != 0:
+		return s.enterEpoch(c.Epoch)
+	case c.Confront != nil:
+		return s.confront(*c.Confront)
 	case c.Inherit != nil:
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:
@@ -155,7 +161,7 @@ func (s *State) Do(c Command) Outcome {
 }
 
 // newestVersion is the version of the log entries and snapshots that this program writes.
-const newestVersion = 6
+const newestVersion = 7
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {

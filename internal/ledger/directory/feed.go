@@ -126,6 +126,8 @@ func (s *State) Acknowledged(version uint64) bool { return version <= s.Follower
 type Progress struct {
 	Shard   ident.Shard `json:"shard"`
 	Version uint64      `json:"version"`
+	// Epoch made that version.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 func (s *State) progress(c *Progress) Outcome {

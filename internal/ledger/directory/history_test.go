@@ -69,7 +69,7 @@ func TestShardsThatFollowAtAnyPaceHoldWhatIsAcknowledged(t *testing.T) {
 		// Updates and reports of progress arrive late, twice and out of order.
 		var inFlight []func()
 		send := func(id ident.Shard) {
-			update, progress := s.Update(id, shards[id].Version()), Progress{id, shards[id].Version()}
+			update, progress := s.Update(id, shards[id].Version()), Progress{Shard: id, Version: shards[id].Version()}
 			inFlight = append(inFlight, func() { do(t, s, Command{Progress: &progress}) }, func() {
 				shards[id].Apply(kernel.NewEntry(nil).Follow(&update), false)
 			})

@@ -9,7 +9,7 @@ import (
 
 // A Copy is what a backup has of one shard.
 type Copy struct {
-	Version uint64
+	Version, Epoch uint64
 	// Jobs has the Work of each job.
 	Jobs map[ident.Job]uint64
 }
@@ -26,12 +26,13 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []id
 		s.Bindings[i].Provenance, s.Bindings[i].Unheard = s.provenance(&s.Bindings[i]), true
 	}
 	s.Followers.Applied = make([]uint64, len(l.Groups))
-	for shard := range s.Followers.Applied {
-		s.Followers.Applied[shard] = copies[ident.Shard(shard)].Version
+	strayed := false
+	for shard, copied := range copies {
+		s.Followers.Applied[shard], strayed = copied.Version, strayed || s.Lacks(Progress{shard, copied.Version, copied.Epoch})
 	}
-	if ahead := slices.Max(s.Followers.Applied); ahead > s.Latest {
-		s.Latest = ahead
-		// The next update must overwrite what that shard heard from a later directory than this one.
+	if s.Epochs = nil; strayed {
+		s.Latest = max(s.Latest, slices.Max(s.Followers.Applied))
+		// The next update must overwrite what a shard heard from another directory than this one.
 		s.Restated = s.nextPressingVersion()
 		s.Barring = s.Restated
 	}
@@ -41,6 +42,9 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []id
 	s.Unsaved = nil
 	for i := range s.Bindings {
 		j := &s.Bindings[i]
+		if j.Shard != 0 && len(l.Members(j.Shard)) == 0 { // A restore by release c84e5ac0 could drop a shard.
+			s.rehome(j)
+		}
 		if j.Order.WrappedSecret = nil; j.Place != Live {
 			continue
 		}
@@ -51,6 +55,14 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []id
 	}
 	s.nextPressingVersion()
 	return lost
+}
+
+// rehome has another shard read the archive of a job whose own is gone.
+func (s *State) rehome(j *Job) {
+	if j.Place == Live {
+		s.move(j, Lost, nil)
+	}
+	j.Shard = s.readerOf(j.Order.ID)
 }
 
 // DoubtEnd notes that a job has ended only in entries that a later leader may have replaced.

@@ -1,6 +1,6 @@
 package directory
 
-// IsRolledBack reports whether a machine has proved that the cluster lost what it had confirmed. Only a restore ends that.
+// IsRolledBack reports whether a machine or a shard has proved that the cluster lost what it had confirmed. Only a restore ends that.
 func (s *State) IsRolledBack() bool { return s.RolledBack > 0 }
 
 // noteRollback stops the cluster. Any job may have been read, or run again, in the history that was lost, whatever its record says.

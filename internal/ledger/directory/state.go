@@ -58,6 +58,8 @@ type header struct {
 	LastWaived uint64 `json:"last_waived,omitempty"`
 	// RolledBack is the version at which the cluster stopped for a rollback, until it is restored.
 	RolledBack uint64 `json:"rolled_back,omitempty"`
+	// Epochs are never changed in place: see history.go.
+	Epochs []epoch `json:"epochs,omitempty"`
 	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
 	Life  uint32 `json:"life,omitempty"`
 	Begun bool   `json:"begun,omitempty"`

@@ -30,6 +30,8 @@ const (
 type Log struct {
 	group *replica.Group[[]directory.Outcome]
 	state *directory.State
+	// epoch begins each of this node's entries.
+	epoch uint64
 	// urgent has what the shards' feed and the register wait for, which goes before any caller's command.
 	urgent, waiting chan *proposal
 	latest          atomic.Pointer[View]
@@ -59,7 +61,7 @@ type proposal struct {
 }
 
 func New(group *replica.Group[[]directory.Outcome], state *directory.State) *Log {
-	d := &Log{group: group, state: state, urgent: make(chan *proposal, maxWaiting), waiting: make(chan *proposal, maxWaiting)}
+	d := &Log{group: group, state: state, epoch: NewEpoch(), urgent: make(chan *proposal, maxWaiting), waiting: make(chan *proposal, maxWaiting)}
 	d.latest.Store(&View{stale: make(chan struct{})})
 	return d
 }
@@ -144,7 +146,7 @@ func (d *Log) Await(ctx context.Context, reached func(*View) bool) error {
 
 // gather waits for a command, and returns the next entry's. It returns none once ctx ends.
 func (d *Log) gather(ctx context.Context) (batch []*proposal, entry []byte) {
-	entry = directory.Encode()
+	entry = directory.Encode(directory.Command{Epoch: d.epoch})
 	add := func(p *proposal) {
 		if batch = append(batch, p); p.entry != nil {
 			entry = directory.Join(entry, p.entry)
@@ -195,7 +197,7 @@ func (d *Log) settle(batch []*proposal, outcomes []directory.Outcome, err error)
 	}
 	for _, p := range batch {
 		if p.err = err; err == nil && p.entry != nil {
-			p.outcome, outcomes = outcomes[0], outcomes[1:]
+			p.outcome, outcomes = outcomes[1], outcomes[1:] // The first is the epoch's.
 			p.err = p.outcome.Err
 		}
 		p.mu.Lock()

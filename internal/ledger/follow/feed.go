@@ -57,10 +57,13 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 	if err != nil {
 		return update, err
 	}
-	if poll.RolledBack {
-		if err := f.takeVerdict(ctx, d); err != nil {
-			return update, err
+	if strayed, err := f.judge(ctx, d, poll); err != nil {
+		return update, err
+	} else if strayed {
+		if poll.RolledBack {
+			sleep.For(ctx, pollWait)
 		}
+		return feed.Update{From: poll.Version, To: poll.Version, RolledBack: true}, nil
 	}
 	f.Room.NotePoll(poll.Shard, poll.Leader, time.Now())
 	f.backlogs.post(poll.Shard, poll.Backlog, time.Now())
@@ -86,6 +89,9 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			update.Revoked, update.Suspended = state.JobsOf(directory.Revoked, poll.Shard), state.JobsOf(directory.Suspended, poll.Shard)
 		}
 		state.Portion(&update, portionBytes)
+		if update.Epoch = state.EpochOf(update.To); state.Followers.Has(poll.Shard, poll.Version+1) {
+			update.Confirmed = poll.Version + 1
+		}
 		update.Ending, update.RolledBack = state.LastEnding(), state.IsRolledBack()
 	}
 	if d.View().Followers.Has(poll.Shard, poll.Version) {
@@ -109,7 +115,7 @@ func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- 
 	defer f.followed.Delete(sh.ID())
 	read := func(state *kernel.Kernel, p *policy.Policy) {
 		progress.Version, progress.Whole, progress.Backlog = state.Version(), !p.Informed(), p.Backlog()
-		progress.Overgrown, progress.RolledBack = capacity.OvergrownOf(state, p), state.RolledBack()
+		progress.Overgrown, progress.RolledBack, progress.Epoch = capacity.OvergrownOf(state, p), state.RolledBack(), state.Epoch()
 		signalIf(slices.ContainsFunc(state.Jobs(), (*kernel.Job).Ended), ended)
 		signalIf(slices.ContainsFunc(state.Jobs(), awaitsCharges), waiting)
 	}

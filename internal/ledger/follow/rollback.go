@@ -16,12 +16,22 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// takeVerdict puts a shard's verdict in the directory's log, from which the feed takes it to the other shards.
-func (f *Feed) takeVerdict(ctx context.Context, d *dirlog.Log) (err error) {
-	if !d.RolledBack() {
-		_, err = d.Commit(ctx, directory.Command{Rollback: new(struct{})}, nil)
+// judge puts in the directory's log a shard's verdict, or a version that the shard has and the directory seems to lack.
+// The feed takes a verdict to the other shards. It reports whether the shard has followed another history.
+func (f *Feed) judge(ctx context.Context, d *dirlog.Log, poll poll) (strayed bool, err error) {
+	var stopped bool
+	look := func(state *directory.State) { strayed, stopped = state.Lacks(poll.Progress), state.IsRolledBack() }
+	if d.Inspect(look); stopped || !strayed && !poll.RolledBack {
+		return strayed, nil
 	}
-	return err
+	command := directory.Command{Confront: &poll.Progress}
+	if poll.RolledBack {
+		command = directory.Command{Rollback: new(struct{})}
+	}
+	if _, err = d.Commit(ctx, command, func(state *directory.State, _ directory.Outcome) { look(state) }); err == nil && strayed {
+		f.Logger.Error("the cluster has stopped, since a shard has applied what the directory has lost: see `capline cluster status`", "shard", poll.Shard, "version", poll.Version)
+	}
+	return strayed, err
 }
 
 // askAgainAfter spares a cluster that has stopped, whose shards refuse at once.

@@ -17,7 +17,7 @@ import (
 // to show that it is there, or one byte to confirm a snapshot.
 const (
 	protocolMagic   = "CAPLRAFT"
-	protocolVersion = 5
+	protocolVersion = 6
 	greetingSize    = len(protocolMagic) + 2 + 2*4
 	maxMessageSize  = 2 * MaxCommand
 

@@ -18,8 +18,9 @@ const sealOverhead = 16
 
 // News returns the commands that tell the kernel what concerns it of an update, or nil if nothing does.
 // A revoked customer's job ends in the entry that brings the revocation, or that opens the job, so no key can leave between the two.
+// The kernel must have been proved current since the update was made. It has then lost any version that it confirmed and lacks.
 func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
-	if update.RolledBack && !k.RolledBack() {
+	if (update.RolledBack || update.Confirmed > k.Version()) && !k.RolledBack() {
 		news = news.Stop()
 	}
 	var bars []feed.Enrollment
@@ -34,7 +35,7 @@ func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 	}
 	if update.To > k.Version() || len(bars)+len(update.Tags)+len(update.Machines) > 0 {
 		news = news.Follow(&feed.Update{
-			From: update.From, To: update.To, Enrollments: bars, Machines: machines, Tags: update.Tags,
+			From: update.From, To: update.To, Epoch: update.Epoch, Enrollments: bars, Machines: machines, Tags: update.Tags,
 			FirstMerge: update.FirstMerge, Merges: update.Merges, MergeTags: update.MergeTags, Open: update.Open, Drop: update.Drop,
 		})
 	}

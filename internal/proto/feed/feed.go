@@ -14,6 +14,8 @@ import (
 type Update struct {
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
+	// Epoch made the version To. It tells that from the same number in another history.
+	Epoch uint64 `json:"epoch,omitempty"`
 	// Enrollments and Machines give the present standing of those that changed after From.
 	Enrollments []Enrollment `json:"enrollments,omitempty"`
 	Machines    []Machine    `json:"machines,omitempty"`
@@ -30,6 +32,8 @@ type Update struct {
 	// The rest, and the enrollments' presence, is for the shard's leader and stays out of the log.
 	// RolledBack tells that a machine has proved that the cluster lost what it had confirmed.
 	RolledBack bool `json:"rolled_back,omitempty"`
+	// Confirmed is a version that the shard has said that it applied.
+	Confirmed uint64 `json:"confirmed,omitempty"`
 	// Ending is the last version at which a token may have stopped working.
 	Ending uint64 `json:"ending,omitempty"`
 	// Revoked and Suspended have all of the shard's jobs whose customers are so. They are nil unless they may have changed.

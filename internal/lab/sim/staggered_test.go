@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+)
+
+// putBackSome puts the store back, with some of the ledgers. The others restart as they are.
+func (w *world) putBackSome(before image, ledgers ...int) {
+	restart, mixed := killAll(w.ledgers), w.takeImage()
+	restart()
+	for _, i := range ledgers {
+		mixed.disks[i] = before.disks[i]
+	}
+	mixed.blobs = before.blobs
+	w.putBack(mixed)()
+}
+
+// The directory is on the first three ledgers. No machine has a stamp to show.
+func TestALogThatLacksWhatAnotherHasHeardIsAVerdictAndARestoreReconcilesThem(t *testing.T) {
+	for name, older := range map[string][]int{"directory": {0, 1, 2}, "shard": {3, 4, 5}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 6, func(w *world) {
+				w.open()
+				must.Get(w.operator.Invite(w.ctx, client.Owner, "ann", "bob", "cy"))
+				time.Sleep(2 * time.Second)
+				before := w.takeImage()
+				must.Get(w.operator.Merge(w.ctx, "ann", "bob"))
+				time.Sleep(2 * time.Second)
+				w.putBackSome(before, older...)
+				w.awaitVerdict()
+				time.Sleep(10 * time.Second)
+				w.backUp()
+				w.restoreFrom(0)
+				must.Get(w.operator.Merge(w.ctx, "bob", "cy"))
+				w.volunteer(3)
+				w.finish(w.customer)
+				w.expectNoAlarm()
+			})
+		})
+	}
+}
