@@ -123,6 +123,10 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
+	case p.ResultsWait == job.WaitForStore:
+		return "finished results wait to be stored, so no more is dealt: the blob store is slow or refuses them, or the ledgers have no room for their copies. The log of the shard's leader has any error"
+	case p.ResultsWait == job.WaitForDisk:
+		return "the disk of the ledger that leads the job's shard cannot take its large results, so no more is dealt: that ledger's log names the folder"
 	case p.NeedData > 0 && !p.NoInput && !p.NoKey:
 		return fmt.Sprintf("volunteers with room for the function's data are fetching it: %d owners have it, and dealing starts at %d", p.HaveData, p.NeedData)
 	case p.SinceGrant < stillAfter:
@@ -149,6 +153,10 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return fmt.Sprintf("only %d tasks are left, which went wrong and wait for another try: %s", p.Troubled, p.Cause)
 	case p.Awaited+p.Recalled == 0:
 		return "no machine that may take the job's tasks has asked for work"
+	case p.Sending > 0 && 2*(p.Unbegun+p.Sending) > p.Awaited && p.Sending >= p.Unbegun:
+		return fmt.Sprintf("the job waits for %d results that their machines are still sending", p.Sending)
+	case 2*(p.Unbegun+p.Sending) > p.Awaited:
+		return fmt.Sprintf("the job waits for %d tasks that their machines are still downloading, or have queued behind other work", p.Unbegun)
 	case p.Late >= p.Awaited:
 		return fmt.Sprintf("the job waits for %d tasks on machines that are slow or away", p.Late+p.Recalled)
 	}

@@ -51,6 +51,7 @@ type node struct {
 	blobs      *blobProbe
 	writes     writeWatch
 	escrow     *escrow.Store
+	depot      *depot.Depot
 	mesh       *mesh.Mesh
 	host       *replica.Host
 	gate       *gate.Gate
@@ -125,12 +126,12 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 		return nil, err
 	}
 	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: n.escrow, Escrow: n.escrow, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
-	results, err := depot.Open(n.escrow, config.UploadsDir(), log)
+	n.depot, err = depot.Open(n.escrow, config.UploadsDir(), log)
 	if err != nil {
 		return nil, err
 	}
 	n.gate = gate.New(gate.Config{
-		Vault: n.vault, Depot: results, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
+		Vault: n.vault, Depot: n.depot, Heartbeat: n.heartbeat, Logger: log, Metrics: registry,
 		Layout:  func() layout.Layout { return n.mesh.Layout() },
 		BlobsUp: func() bool { return n.blobs.problem() == "" },
 	})

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -52,5 +53,9 @@ func (n *node) troubles() []string {
 	if why := n.yielding.Load(); why != nil {
 		return []string{*why}
 	}
-	return append(n.control.Troubles(), n.escrow.Troubles()...)
+	troubles := append(n.control.Troubles(), n.escrow.Troubles()...)
+	if err := n.depot.DiskFailure(); err != nil {
+		troubles = append(troubles, fmt.Sprintf("ledger %d has a disk that cannot take large results, so their jobs wait: %v", n.config.Node, err))
+	}
+	return troubles
 }

@@ -15,6 +15,8 @@ type Ask struct {
 	Machine    ident.Machine
 	Enrollment ident.Enrollment
 	Request    exchange.Request
+	// Unfinished lists the letter's reports of large results that are not heard yet.
+	Unfinished []exchange.Unfinished
 	// OnlyBid tells that no letter came with the bid, which may have stood for a while.
 	OnlyBid bool
 	// Urgent is the bid's room for what its owner is called for, beyond Request.Want.

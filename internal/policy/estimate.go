@@ -9,6 +9,7 @@ import (
 
 // hear takes a machine's word on its attempt. The soonest time that it has promised stands, so no word puts a copy off twice.
 func (h *holding) hear(p *exchange.Progress, now Moment) {
+	h.noteWait(waitOf(p), now)
 	// One of which it can tell nothing may be waiting for its input, but not for long.
 	h.arrived = p.WorkedMillis|p.LeftMillis > 0 || h.task.IsCombine() || now-h.dealtAt > silentAfter+h.inputDelay
 	h.spent, h.saidDueAt = time.Duration(p.WorkedMillis)*time.Millisecond, 0
@@ -36,7 +37,7 @@ func (f *fleet) estimate(r *run, m *machine, h *holding) estimate {
 	} else {
 		size = max(size, scale(h.spent+max(0, left), 1/m.pace))
 	}
-	dueAt := h.awayFor + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
+	dueAt := h.awayFor + h.seenWait + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
 	late := f.now - dueAt - f.graceFor(m, r.liveJob)
 	if h.saidDueAt > 0 {
 		return estimate{max(left, late/2), size, late > 0}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
@@ -52,7 +53,7 @@ func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
 	if int(e) < len(f.left) {
 		f.left[e] = false
 	}
-	if m.enrollment != e {
+	if m.metAt = f.now; m.enrollment != e {
 		m.enrollment, m.cores, m.pace, m.heardAt = e, 1, f.stranger.pace, f.now
 		f.enrolled = roster.Grow(f.enrolled, e)
 		f.enrolled[e] = append(f.enrolled[e], id)
@@ -82,8 +83,17 @@ func (f *fleet) isKeptAway(owner ident.Enrollment) bool {
 // anyMet reports whether one of an owner's machines that have come to this shard passes a test.
 func (f *fleet) anyMet(owner ident.Enrollment, test func(ident.Machine) bool) bool {
 	return f.anyEnrollment(owner, func(e ident.Enrollment) bool {
-		return int(e) < len(f.enrolled) && slices.ContainsFunc(f.enrolled[e], test)
+		return int(e) < len(f.enrolled) && slices.ContainsFunc(f.enrolled[e], func(id ident.Machine) bool { return !f.isRetired(id) && test(id) })
 	})
+}
+
+// isRetired reports whether a machine no longer counts as its owner's: it is revoked or has left, or has not come for as long as an owner stays known.
+func (f *fleet) isRetired(id ident.Machine) bool {
+	m := &f.machines[id]
+	if _, barred := f.kernel.Seq(id); barred {
+		return !f.unrevoked[id] && !m.isAwaited() && m.count(func(h *holding) bool { return f.now < h.expectedUntil }) == 0
+	}
+	return len(m.held) == 0 && f.now-m.metAt > 24*time.Hour
 }
 
 func (f *fleet) someMachine(e ident.Enrollment) *machine {
@@ -147,7 +157,7 @@ func (f *fleet) isStuck(m *machine) bool {
 	gathering := min(m.waitForCore(m.cores-tasks, work), exchange.ResultsWait, f.now-m.reportedAt)
 	return m.cores <= m.count(func(h *holding) bool {
 		due := h.startedAt() + h.inputDelay + h.queuedFor + h.job.longTask(m.pace) + gathering
-		return h.stage != writtenOff && !h.neglected && h.job.timed() && f.now > due+beat
+		return h.stage != writtenOff && !h.neglected && h.seenWait == 0 && h.job.timed() && f.now > due+beat
 	})
 }
 

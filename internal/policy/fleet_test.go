@@ -94,6 +94,8 @@ type machine struct {
 	hasty  bool
 	// tells gives its word on a task that it holds, with each request.
 	tells func(t task) exchange.Progress
+	// amend changes each of its requests, as a depot does.
+	amend func(*policy.Ask)
 	// insistent machines ask at every step, whatever the placers say.
 	insistent bool
 	// A machine that owesElsewhere has work from another shard.
@@ -478,6 +480,9 @@ func (f *fleet) ask(m *machine) *policy.Ask {
 			progress.Name = exchange.Name{Job: t.job, Task: t.id}
 			a.Request.Progress = append(a.Request.Progress, progress)
 		}
+	}
+	if m.amend != nil {
+		m.amend(a)
 	}
 	if m.restarted || m.relisting {
 		a.Request.Seq, a.Request.Halted = 0, m.halted

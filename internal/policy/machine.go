@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
 
@@ -32,6 +33,8 @@ type machine struct {
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt Moment
 	gone, inFlight      bool
+	// metAt is when anything of its last came.
+	metAt Moment
 	// bidUntil is for how long its last bid shows that it takes work, and idleUntil that it has an idle core.
 	bidUntil, idleUntil Moment
 	held                []holding
@@ -90,6 +93,7 @@ type holding struct {
 	// copied is set if another machine was slow with its task.
 	copied bool
 	stage  stage
+	waits
 }
 
 type stage uint8
@@ -107,8 +111,14 @@ func (h *holding) startedAt() Moment { return max(h.dealtAt, h.takenUpAt) }
 // mayBeForgotten reports whether a bar or a missing key may have had its machine drop it. This leader would not know of an earlier one's bar.
 func (h *holding) mayBeForgotten() bool { return h.interrupted || h.startedAt() == 0 }
 
-// moveTo keeps the job's count of late attempts.
+// moveTo keeps the job's counts of late attempts, and of those that wait.
 func (h *holding) moveTo(to stage) {
+	if h.stage != writtenOff {
+		h.job.waiting[h.waiting]--
+	}
+	if to != writtenOff {
+		h.job.waiting[h.waiting]++
+	}
 	if h.stage == overdue {
 		h.job.late--
 	}
@@ -143,7 +153,7 @@ func (m *machine) paceAt(serial float32) float32 {
 // Tasks differ, so an eighth is taken off.
 func (m *machine) time(h *holding, now Moment) {
 	if j := h.job; h.dealtAt != 0 && !h.task.IsCombine() && j.groupTime.Samples > 0 {
-		took := now - h.startedAt() - h.inputDelay - h.queuedFor - h.awayFor
+		took := now - h.startedAt() - h.inputDelay - h.queuedFor - h.awayFor - h.seenWait
 		m.timings = min(m.timings+1, 2*scoreWindow)
 		m.timedPace += (float32(max(0, took).Seconds()/j.size().Seconds())*7/8 - m.timedPace) / float32(m.timings)
 	}
@@ -225,9 +235,10 @@ func (m *machine) hasDisowned() bool {
 }
 
 // load returns how many tasks a machine holds and has not reported on, and their core time.
+// Results that the ledger keeps waiting do not count, or they would keep the machine from other jobs.
 func (m *machine) load() (n int, work time.Duration) {
 	for i := range m.held {
-		if h := &m.held[i]; !h.reported && !h.job.over {
+		if h := &m.held[i]; !h.reported && !h.job.over && (h.waiting != sending || h.job.resultsWait == job.ResultsMove) {
 			n, work = n+1, work+h.job.usualTask(m.pace)
 		}
 	}

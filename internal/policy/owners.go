@@ -20,6 +20,8 @@ type census struct {
 	tagged map[job.Tags]*pool
 	// suspendedMachines has those that are so on their own account.
 	suspendedMachines map[ident.Machine]bool
+	// unrevoked has those, and the machines that have been let back in, which the kernel hears later.
+	unrevoked map[ident.Machine]bool
 	// merged has the enrollments of each owner that has several.
 	merged map[ident.Enrollment][]ident.Enrollment
 
@@ -69,7 +71,7 @@ func (j *liveJob) unexcluded(owners []ident.Enrollment) int {
 
 func (c *census) hear(update *feed.Update) {
 	c.informed = c.informed || update.Whole
-	if len(update.Enrollments)+len(update.Tags)+len(update.Merges) > 0 {
+	if len(update.Enrollments)+len(update.Machines)+len(update.Tags)+len(update.Merges) > 0 {
 		c.stale, c.newsIn = true, max(c.newsIn, update.To)
 	}
 	for _, e := range update.Enrollments {
@@ -77,13 +79,13 @@ func (c *census) hear(update *feed.Update) {
 		c.standings[e.ID] = e
 	}
 	if c.suspendedMachines == nil {
-		c.suspendedMachines = map[ident.Machine]bool{}
+		c.suspendedMachines, c.unrevoked = map[ident.Machine]bool{}, map[ident.Machine]bool{}
 	}
 	for _, id := range update.SuspendedMachines {
-		c.suspendedMachines[id] = true
+		c.suspendedMachines[id], c.unrevoked[id] = true, true
 	}
 	for _, m := range update.Machines {
-		c.suspendedMachines[m.ID] = m.Suspended
+		c.suspendedMachines[m.ID], c.unrevoked[m.ID] = m.Suspended, m.Suspended || !m.Barred
 	}
 }
 

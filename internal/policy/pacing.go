@@ -30,6 +30,8 @@ type pacing struct {
 	// turnaround is how long the latest tasks were out, from the deal to the report. All that a machine holds ahead,
 	// its link and any overload add to that.
 	turnaround time.Duration
+	// timeOut is the same for all of its tasks, in seconds, less what the ledger kept them waiting.
+	timeOut running.Mean
 	// lotWait is how long the latest cards of lots were to wait for a core.
 	lotWait time.Duration
 

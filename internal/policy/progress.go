@@ -27,6 +27,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 		Note: r.note, Hold: r.holds.logged.Standing(r.Findings()), Parked: len(r.retries.parked), Cause: r.commonestCause(),
 		Mustering: p.mustering, Suspended: suspended, NoMemory: !suspended && slices.Contains(p.crowding, r.order.ID),
 		NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
+		ResultsWait: r.resultsWait, Unbegun: r.waiting[unbegun], Sending: r.waiting[sending],
 		SinceGrant: now - r.grantedAt, Awaited: r.awaited, Late: r.late, Recalled: len(r.retries.recalls),
 		Flow: job.Flow{
 			Timed: r.timed() && now >= r.ratedFrom, GroupRate: r.results.PerSecond, CombineRate: r.combineResults.PerSecond,

@@ -3,6 +3,8 @@ package policy
 import (
 	"math"
 
+	"capline/internal/proto/job"
+
 	"capline/internal/kernel"
 )
 
@@ -30,6 +32,7 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	kind := w.evidence(r, m, h, late, e)
 	switch away = away && kind != delayed; {
 	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
+	case r.resultsWait != job.ResultsMove: // so would a copy's
 	case w.fleet.now < h.relayedUntil:
 	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked) && !r.copies.isLast(h.task): // it holds nothing up yet
 	case away && (w.callBack(r, m, h) || h.calledUntil == 0 && w.relay(r, m, h)):
@@ -87,6 +90,8 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 			wait = min(wait, scale(long, farOff*f.stranger.pace))
 		}
 		return h.neglected || h.awayFor >= wait
+	case h.isInUsualWait(f.now):
+		return false
 	case kind == abandoned:
 		return true
 	case !timed || f.now < h.dealtAt+h.inputDelay || e.left <= r.copies.last.soonest && !e.overdue:

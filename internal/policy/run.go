@@ -2,6 +2,7 @@ package policy
 
 import (
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A run is a job that has not ended, with the state of each rule for it.
@@ -66,7 +67,7 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 
 // isWilling reports whether the job's own state lets it give out tasks.
 func (r *run) isWilling() bool {
-	return r.admitted && !r.withheld && !r.over && r.Dealing() && !r.budget.hopeless && !r.retries.failing()
+	return r.admitted && !r.withheld && !r.over && r.resultsWait == job.ResultsMove && r.Dealing() && !r.budget.hopeless && !r.retries.failing()
 }
 
 // freshOnOffer is none while tasks wait in line to be retried, since the function may be broken.
@@ -145,6 +146,7 @@ func (r *run) scan() {
 func (r *run) writeOff(h *holding) {
 	if h.reported {
 		r.timeTurnaround(r.fleet.now - h.dealtAt)
+		r.timeOut.Add((r.fleet.now - h.dealtAt - h.seenWait).Seconds())
 	}
 	h.moveTo(writtenOff)
 	r.tasks.stopAwaiting(h.task)

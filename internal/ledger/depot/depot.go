@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/proto/ident"
@@ -28,20 +26,19 @@ const segmentMemory = 128 << 20
 
 // A Depot is what one ledger's jobs share.
 type Depot struct {
-	store  blob.Store
-	log    *slog.Logger
-	memory *semaphore.Weighted
-	spool  *spool
+	store blob.Store
+	log   *slog.Logger
+	spool *spool
+	// memory counts the bytes of all jobs' segments.
+	memory      atomic.Int64
+	diskFailure atomic.Pointer[diskFailure]
 	// lingering counts the segments that are taking records.
 	lingering atomic.Int64
 }
 
 // Open returns a Depot that keeps unfinished uploads in dir, which it empties. A blob must be durable once store.Put has returned.
 func Open(store blob.Store, dir string, log *slog.Logger) (*Depot, error) {
-	return &Depot{
-		store: store, log: log, memory: semaphore.NewWeighted(segmentMemory),
-		spool: newSpool(dir),
-	}, os.RemoveAll(dir)
+	return &Depot{store: store, log: log, spool: newSpool(dir)}, os.RemoveAll(dir)
 }
 
 // A Shard is what an Intake needs of its job's.
@@ -64,6 +61,7 @@ type Intake struct {
 	ballots ballots
 	filling *segment
 	uploads map[ident.Machine]*upload
+	backlog
 }
 
 // Intake returns a job's, which works until ctx ends.

@@ -278,7 +278,7 @@ func TestTheSpoolNeverHoldsMoreThanItsBound(t *testing.T) {
 		i := dice.IntN(len(rooms))
 		drop := func() { rooms[i].release(); rooms[i], written[i] = nil, 0 }
 		if rooms[i] == nil {
-			rooms[i] = s.open(ident.Enrollment(i), 1+dice.Int64N(3000), drop)
+			rooms[i] = must.Get(s.open(ident.Enrollment(i), 1+dice.Int64N(3000), drop))
 		}
 		if size := written[i] + dice.Int64N(400); size > rooms[i].length {
 			drop()

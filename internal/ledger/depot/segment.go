@@ -25,7 +25,8 @@ const (
 
 // A segment is a blob on its way to the store. It has many results that came whole, or one upload.
 type segment struct {
-	name job.Segment
+	name   job.Segment
+	opened time.Time
 	// records and size change only while the segment is its intake's filling.
 	records [][]byte
 	size    int
@@ -34,8 +35,10 @@ type segment struct {
 	durable chan struct{}
 }
 
-func newSegment() *segment {
-	s := &segment{durable: make(chan struct{})}
+// newSegment's caller holds the lock.
+func (in *Intake) newSegment() *segment {
+	s := &segment{opened: time.Now(), durable: make(chan struct{})}
+	in.unstored = append(in.unstored, s)
 	rand.Read(s.name[:])
 	return s
 }
@@ -51,12 +54,12 @@ func (s *segment) isDurable() bool {
 
 // storeBytes returns nil if the ledger has no memory for the records now. The caller holds the lock.
 func (in *Intake) storeBytes(records []byte) (_ *segment, offset uint32) {
-	if !in.memory.TryAcquire(int64(len(records))) {
+	if !in.takeMemory(int64(len(records))) {
 		return nil, 0
 	}
 	s := in.filling
 	if s == nil || s.size >= fullSegment {
-		s = newSegment()
+		s = in.newSegment()
 		in.filling = s
 		go in.flush(s)
 	}
@@ -80,12 +83,11 @@ func (in *Intake) flush(s *segment) {
 		return io.NopCloser(io.MultiReader(readers...)), nil
 	})
 	s.records = nil
-	in.memory.Release(int64(s.size))
 }
 
 func (in *Intake) storeUpload(u *upload) *segment {
-	s := newSegment()
-	s.upload, s.size = u, u.length
+	s := in.newSegment()
+	s.upload, s.size, in.inSpool = u, u.length, in.inSpool+int64(u.length)
 	go func() {
 		defer u.discard()
 		in.put(s, func() (io.ReadCloser, error) { return os.Open(u.path) })
@@ -95,6 +97,7 @@ func (in *Intake) storeUpload(u *upload) *segment {
 
 // put tries one key for as long as the intake lasts, so that a store which takes blobs and then fails is not filled with copies.
 func (in *Intake) put(s *segment, open func() (io.ReadCloser, error)) {
+	defer in.forget(s)
 	for tries := 0; in.ctx.Err() == nil; tries++ {
 		err := headway.Await(in.ctx, storePatience, func(ctx context.Context) error {
 			content, err := open()

@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -45,11 +46,11 @@ type room struct {
 	borrowed             int64
 }
 
-// open returns nil if the enrollment's uploads would be too long. It leaves as much of the disk free as uploads may take,
-// since a ledger whose log finds no room stops.
-func (s *spool) open(e ident.Enrollment, length int64, drop func()) *room {
-	if safefile.MkdirAll(s.dir) != nil {
-		return nil
+// open returns nil if the enrollment's uploads would be too long, and an error if the disk could never take this one.
+// It leaves as much of the disk free as uploads may take, since a ledger whose log finds no room stops.
+func (s *spool) open(e ident.Enrollment, length int64, drop func()) (*room, error) {
+	if err := safefile.MkdirAll(s.dir); err != nil {
+		return nil, err
 	}
 	most := s.most
 	if free, err := safefile.FreeBytes(s.dir); err == nil {
@@ -57,11 +58,21 @@ func (s *spool) open(e ident.Enrollment, length int64, drop func()) *room {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.half = most / 2; length > s.half || s.byOwner[e]+length > ownerSpoolBytes {
-		return nil
+	if s.half = most / 2; length > s.half {
+		return nil, fmt.Errorf("a result of %d bytes needs four times that free in %s", length, s.dir)
+	}
+	if s.byOwner[e]+length > ownerSpoolBytes {
+		return nil, nil
 	}
 	s.byOwner[e] += length
-	return &room{spool: s, enrollment: e, length: length, opened: time.Now(), drop: drop}
+	return &room{spool: s, enrollment: e, length: length, opened: time.Now(), drop: drop}, nil
+}
+
+// share is how much one job's uploads may keep while they wait for the store.
+func (s *spool) share() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.half / 4
 }
 
 // grow reports whether the upload may have so many bytes. If not, it has been dropped.

@@ -95,7 +95,7 @@ func (in *Intake) extend(machine ident.Machine, e ident.Enrollment, a *arrival) 
 	}
 	switch written, sum, err := u.append(a.Chunk); {
 	case err != nil:
-		in.log.Warn("cannot keep part of a large result on this ledger's disk, so its machine must send it again", "job", in.job, "error", err)
+		in.noteNoDisk(err)
 		in.drop(machine, u)
 	case written < u.length:
 		a.state, a.offset = unfinished, written
@@ -112,7 +112,7 @@ func (in *Intake) current(machine ident.Machine) *upload {
 	return in.uploads[machine]
 }
 
-// uploadOf returns the machine's upload of a report, which replaces any other of its, or nil if its enrollment has too many.
+// uploadOf returns the machine's upload of a report, which replaces any other of its, or nil if there is no room for it.
 func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival) *upload {
 	u := in.current(machine)
 	if u != nil && u.isOf(a.Report) {
@@ -120,9 +120,16 @@ func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival
 	} else if u != nil {
 		in.drop(machine, u)
 	}
+	if in.hasItsShareOfSpool() {
+		return nil
+	}
 	u = &upload{task: a.Task, stub: bytes.Clone(a.Sealed), length: a.length(), path: filepath.Join(in.spool.dir, rand.Text()), sum: sha256.New()}
 	drop := func() { in.drop(machine, u) }
-	if u.room = in.spool.open(e, int64(u.length), drop); u.room == nil {
+	var err error
+	if u.room, err = in.spool.open(e, int64(u.length), drop); err != nil {
+		in.noteNoDisk(err)
+	}
+	if u.room == nil {
 		return nil
 	}
 	in.mu.Lock()

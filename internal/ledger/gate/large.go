@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/depot"
+	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -52,7 +53,7 @@ func (s *Shard) detain(out *wire.Sender, staged *turn) bool {
 		}
 	}
 	go func() {
-		t.unfinished = depot.Receive(t.Machine, t.Enrollment, &t.Request, s.tenure.intakeOf, func() { s.gate.detained.Release(chunks) })
+		t.Unfinished = depot.Receive(t.Machine, t.Enrollment, &t.Request, s.tenure.intakeOf, func() { s.gate.detained.Release(chunks) })
 		if s.gate.detained.Release(size); !s.enqueue(func() bool { return s.queue.addBatch(b) }) {
 			s.gate.metrics.retries.Inc()
 			out.Send((&wire.Verdict{ID: t.id, Status: wire.Retry}).Append(nil))
@@ -68,6 +69,15 @@ func (t *tenure) intakeOf(id ident.Job) *depot.Intake {
 		return a.intake
 	}
 	return nil
+}
+
+// tellOfResults runs before each entry is planned, under the lock.
+func (t *tenure) tellOfResults(p *policy.Policy) {
+	for id, a := range t.admissions {
+		if a.intake != nil {
+			p.NoteResults(id, a.intake.Wait())
+		}
+	}
 }
 
 // locate is for the scribe, whose caller holds the lock.

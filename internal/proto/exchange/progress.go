@@ -12,7 +12,9 @@ import (
 const (
 	// ProgressAfter spares short tasks' letters any word of progress.
 	ProgressAfter = time.Second
-	// AllDone is the Progress.Done of a task whose documents are all finished.
+	// LeastRate is the bytes a second under which a transfer does not count as moving.
+	LeastRate = 1 << 10
+	// AllDone is the Progress.Done of a task whose documents are all finished, as of one whose result waits for a later letter.
 	AllDone = math.MaxUint16
 
 	// ProgressBytes is fixed, since placers see a request's length. They learn how many tasks are listed, which they dealt themselves.

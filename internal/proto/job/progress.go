@@ -23,6 +23,7 @@ type Progress struct {
 
 	// These each keep it from dealing.
 	NoStore, NoDirectory, NoKey, NoInput, NoMemory bool
+	ResultsWait                                    ResultsWait
 	// Mustering tells that the shard waits for machines' stamps, after a cold start.
 	Mustering bool
 	// Suspended tells that the job's customer is.
@@ -38,9 +39,21 @@ type Progress struct {
 	SinceGrant time.Duration
 	// Awaited counts the attempts that are waited for, and Late those that are overdue. Recalled counts the tasks that wait for one owner.
 	Awaited, Late, Recalled int
+	// Of the awaited, so many wait for their input or their turn, and so many results are on their way, by their machines' word.
+	Unbegun, Sending int
 
 	Flow Flow
 }
+
+// A ResultsWait is what keeps a ledger from taking a job's large results.
+type ResultsWait uint8
+
+// What they wait for.
+const (
+	ResultsMove ResultsWait = iota
+	WaitForStore
+	WaitForDisk
+)
 
 // Flow is how fast a job moves, and what it has left.
 type Flow struct {
