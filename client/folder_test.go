@@ -251,7 +251,7 @@ func TestFinishWithTheJobsOwnFunctionGivesWayToOtherRuns(t *testing.T) {
 	s = submitGroups(t, corpus(4, 60), halfCap)
 	s.completingRerun()
 	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) { s.accept(s.j, GroupTask(uint32(groups-1)), s.right[groups-1]) }}))
-	if behind := must(s.j.folder().LocalResults())[0][0].Behind; len(behind) != 1 {
+	if behind := must(must(s.j.folder().LocalResults())[0][0].Read()).Behind; len(behind) != 1 {
 		t.Errorf("the saved row is behind %v", behind)
 	}
 }

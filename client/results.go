@@ -41,6 +41,9 @@ const (
 	Unchecked = results.Unchecked
 	// Disputed labels were accepted, but after a merge independent owners agreed on others.
 	Disputed = results.Disputed
+	// Apart labels were made without the rest of the document's family, by a function that does not declare "each".
+	// Any group of a program's may be a family, unless its JobOptions say NoFamilies.
+	Apart = results.Apart
 )
 
 // Fields names the values that a job's function gives a document besides its label.
@@ -58,8 +61,8 @@ func (c *Client) Labels(ctx context.Context, j *Job) iter.Seq2[Label, error] {
 const Start = results.Start
 
 // Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did.
-// From [Start] to the end of the job that gives each such row once, after those of the documents that it kept from the cluster.
-// It gives none that Finish or another run made for a document that was sent, and none again whose state a merge has changed.
+// Those of the documents that it kept from the cluster come first, and those that only Finish or an earlier run made come when it has ended.
+// From [Start] to the end of the job each document's row comes once, as Labels gives it then. If any has changed by the end, the News is Stale.
 // After an error, read from the same cursor again.
 func (c *Client) Since(ctx context.Context, j *Job, after Cursor, visit func(Label) error) (News, error) {
 	return c.reader.Since(ctx, j.folder(), after, visit)
@@ -149,5 +152,6 @@ func (c *Client) FetchRecords(ctx context.Context, id JobID, sealed []SealedResu
 // TallyKept counts over the groups that the job kept. It needs no cluster.
 func (j *Job) TallyKept() (Tally, error) { return results.TallyKept(j.folder()) }
 
-// HasOtherRows reports whether any of a job's rows come from this machine or an earlier run, so that its status does not tell how they stand.
+// HasOtherRows reports whether a job's status may not tell how its rows stand: some come from this machine or an earlier run,
+// or a family may have been run apart, which only the sealed results tell.
 func (j *Job) HasOtherRows() (bool, error) { return results.HasOtherRows(j.folder()) }

@@ -50,7 +50,7 @@ func TestEveryCommandTellsOfAKeptDocumentThatFailed(t *testing.T) {
 		"--large-families", "local", "--function", hungryModule(t), "--function-memory", "64", "--wait").stdout)
 	var advice string
 	for _, args := range [][]string{{"status", id, "--follow"}, {"results", id, "--partial"}, {"rerun", id, "--failed"}} {
-		if advice = p.exits(7, "1 in all", args...).stderr; strings.Contains(advice, "capline rerun") {
+		if advice = p.exits(7, "missing or in doubt for 50 documents", args...).stderr; strings.Contains(advice, "capline rerun") {
 			t.Errorf("%s advises a rerun: %s", args[0], advice)
 		}
 	}

@@ -15,7 +15,11 @@ import (
 	"capline/internal/customer/submit"
 )
 
+// sharedFamilies is the only answer to --joined-families that suits groups which were made without asking.
+const sharedFamilies = "shared"
+
 type rerunFlags struct {
+	joinedFamilies             string
 	options                    submit.RerunOptions
 	run                        functionFlags
 	builtIn, noCombine, dryRun bool
@@ -67,6 +71,7 @@ It keeps every --require and --exclude of the runs before it, and takes further 
 	set.StringVar(&o.Name, "name", "", "a name for the rerun, which the operator can see")
 	set.BoolVar(&o.Failed, "failed", false, "run only the groups with a document whose label is missing or in doubt")
 	set.BoolVar(&o.NoFamilies, "no-families", false, "no unread column of the input holds families, so a function that sees a whole group may run on the job's groups")
+	set.StringVar(&flags.joinedFamilies, "joined-families", "", "shared, if a family's name means the same in all files of the input")
 	set.BoolVar(&flags.builtIn, "built-in", false, "run the built-in classifier")
 	set.Var((*positive)(&o.Checks), "checks", "further owners who must agree with each result")
 	set.Var((*positive)(&o.MergeMargin), "merge-margin", "deal an owner at most 1/`k` of the cap, strictly")
@@ -136,6 +141,9 @@ func (a *app) printNothingRun(report submitReport, wait waitFlag) error {
 func (f rerunFlags) optionsFor(job *jobdir.Job) (options submit.RerunOptions, err error) {
 	if options = f.options; f.given("no-combine") {
 		options.NoCombine = &f.noCombine
+	}
+	if options.SharedFamilies = f.joinedFamilies == sharedFamilies; !options.SharedFamilies && f.joinedFamilies != "" {
+		return options, usageErrorf("a rerun has the job's groups, so --joined-families can only be shared: `capline try PATH --joined-families apart` makes others, on this machine")
 	}
 	named, err := f.run.open()
 	if err != nil {

@@ -36,6 +36,10 @@ func (a *app) resultsSince(ctx context.Context, names []string, flags export.Opt
 	if err != nil {
 		return err
 	}
+	if report.Stale && len(status.Overruns) == 0 {
+		return exitErrorf(exitIncomplete, "some rows have changed since earlier reads gave them, as a merge, `capline finish` or a restore can make them: "+
+			"read again with --since start, or without --since")
+	}
 	if report.Cancelled && !partial && len(status.Overruns) == 0 {
 		return exitErrorf(exitIncomplete, "the job was cancelled with %s done, so these are its last rows, and some documents have had none", jobtext.Done(status.Status))
 	}

@@ -85,7 +85,7 @@ func (j *liveJob) bit() uint64 { return 1 << (j.Number() % 64) }
 
 // pieces is how many an average group has, since no ledger knows a group's size.
 func (j *liveJob) pieces() uint64 {
-	if groups := uint64(j.terms.Groups); j.terms.Function.Format == spec.OneByOne {
+	if groups := uint64(j.terms.Groups); j.terms.Function.Format.IsOneByOne() {
 		return max(1, (j.terms.Documents+groups-1)/groups)
 	}
 	return 1

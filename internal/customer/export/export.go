@@ -27,6 +27,8 @@ func problemOf(label results.Label) string {
 		return label.Failure.String()
 	case results.Disputed:
 		return "disputed: independent owners later agreed on a different result"
+	case results.Apart:
+		return "apart: labelled without the rest of its family, which the function could not take whole"
 	case results.Unchecked:
 		return "unchecked: a merge showed its producer and checker to be one owner"
 	}
@@ -42,7 +44,7 @@ type Report struct {
 	Problems int `json:"problems"`
 	// Truncated counts the rows whose field "truncated" is true, as a model's is if it read only the document's beginning.
 	Truncated int `json:"truncated,omitempty"`
-	// OnlyIfKept counts the labels of a try that volunteers would not give, since no result has room for them.
+	// OnlyIfKept counts the documents of a try in groups whose records no volunteer's result has room for.
 	OnlyIfKept int `json:"only_if_kept,omitempty"`
 	// Guarded counts the cells that got an apostrophe, so that no spreadsheet runs them.
 	Guarded int `json:"guarded_cells,omitempty"`

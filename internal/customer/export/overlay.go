@@ -94,7 +94,11 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 	origins, idColumns := make([]jobdir.Origin, len(jobs)), []string{}
 	source.IDType, source.ScratchDir = intake.AnyIntegerIDs, jobs[0].Dir()
 	for i, local := range jobs {
-		source.IDType &= local.IDType()
+		idType, err := local.IDType()
+		if err != nil {
+			return source, err
+		}
+		source.IDType &= idType
 		program, err := local.Program(ctx)
 		if err != nil {
 			return source, err

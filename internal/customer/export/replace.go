@@ -45,16 +45,28 @@ func replaceFile(path string, fill func(io.Writer) error, sum hash.Hash, allow f
 		err = staged.Sync()
 	}
 	if err = errors.Join(err, staged.Close()); err == nil {
-		err = allow()
-	}
-	if err == nil {
-		err = os.Rename(staged.Name(), target)
+		err = publish(staged.Name(), target, allow)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(staged.Name()))
 	}
 	_ = safefile.SyncDir(filepath.Dir(target)) // A user's folder may be one that can only be written, or a share that syncs none.
 	return nil
+}
+
+// publish takes a free name by a hard link, which unlike a rename fails if another file has come since allow looked.
+func publish(staged, target string, allow func() error) error {
+	if _, err := os.Lstat(target); err != nil {
+		if err := allow(); err != nil {
+			return err
+		} else if os.Link(staged, target) == nil {
+			return os.Remove(staged)
+		}
+	}
+	if err := allow(); err != nil {
+		return err
+	}
+	return os.Rename(staged, target)
 }
 
 // syncingMeanwhile keeps the disk at work while a file is filled, so that its last sync is short.

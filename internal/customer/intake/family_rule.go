@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 )
@@ -95,9 +96,7 @@ func (s *scanner) askForFamilies() {
 // settleJoinedFamilies treats the names that occur in several exports. Volumes of one export share their families, and
 // exports that each count from 1 do not, and both are the same bytes.
 func (s *scanner) settleJoinedFamilies(byID []uint32) error {
-	// A folder's shards are nearly always one export, so they are asked about only if a row can depend on the answer.
-	isOneExport := s.in.source.isInParts() || s.in.source.isFolder && s.options.Each
-	if len(s.exports) < 2 || !s.in.HasFamilyColumn || s.options.JoinedFamilies == sharedFamilies || s.options.JoinedFamilies == "" && isOneExport {
+	if len(s.exports) < 2 || !s.in.HasFamilyColumn || s.options.JoinedFamilies == sharedFamilies || s.options.JoinedFamilies == "" && s.in.source.isInParts() {
 		return nil
 	}
 	for family := range runs(s.rowsBy(s.family), s.family) {
@@ -113,7 +112,11 @@ func (s *scanner) settleJoinedFamilies(byID []uint32) error {
 		if _, isID := s.rowOf(byID, s.family(last)); isID && (s.byParent || !isNumber(r.familyName())) {
 			continue
 		}
-		if s.options.JoinedFamilies != apartFamilies {
+		// A folder's shards are nearly always one export, so they are asked about only once a row can depend on the answer.
+		if s.options.JoinedFamilies == "" && s.in.source.isFolder && s.options.Each {
+			s.in.UnaskedJoin = fmt.Sprintf("%.40q", r.familyName())
+			return nil
+		} else if s.options.JoinedFamilies != apartFamilies {
 			s.ask(r.offset, "an earlier export has family %.40q too: pass --joined-families shared if a name means one family throughout, or --joined-families apart if each export has its own", r.familyName())
 			return nil
 		}

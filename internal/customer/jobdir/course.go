@@ -76,6 +76,8 @@ type Course struct {
 	// Kept counts the groups that are never sent, and Rolled tells that the job has a roll. Without those files the folder is not whole.
 	Kept   int  `json:"kept_groups,omitempty"`
 	Rolled bool `json:"rolled,omitempty"`
+	// HasReading tells the same of the note of how its input was read.
+	HasReading bool `json:"has_reading,omitempty"`
 }
 
 // Manifests returns the hash of each manifest that was offered for the job. An honest cluster runs one of them.

@@ -38,7 +38,7 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 	if in.Fingerprint != j.record.Fingerprint {
 		return ErrInputChanged
 	}
-	kept := KeptIDs{Beside: map[int][]int{}}
+	kept, piecesOf := KeptIDs{Beside: map[int][]int{}, Pieces: map[int][]int{}}, PiecesOf(in.Scanned.Kept)
 	for docs, err := range in.Scanned.Kept.All(ctx) {
 		if err != nil {
 			return err
@@ -48,6 +48,9 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 			if ids[i] = docs[i].ID; in.Scanned.Fates[stamp.Row] == sent.Leave {
 				kept.Beside[group] = append(kept.Beside[group], i)
 			}
+		}
+		if pieces := piecesOf(group); pieces != nil {
+			kept.Pieces[group] = pieces
 		}
 		kept.Groups = append(kept.Groups, ids)
 	}
@@ -113,6 +116,9 @@ func (j *Job) CheckFiles(ctx context.Context) error {
 	}
 	if err == nil {
 		_, err = j.Data()
+	}
+	if err == nil {
+		_, err = j.checkedReading()
 	}
 	var sizes Sizes
 	if err == nil {

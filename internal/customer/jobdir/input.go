@@ -70,6 +70,9 @@ type Options struct {
 	Params []byte
 	// Function sets the classifier's cost, or the module's limits and sizes. Its Module, Data and Format are filled in.
 	Function spec.Spec
+	// NoFamilies says that a group's documents only share it. Otherwise, if a module without "each" fails on a group,
+	// the labels that it then makes one by one are in doubt.
+	NoFamilies bool
 	// DiscardIDs keeps no document IDs, for a caller that reads results by group.
 	DiscardIDs bool
 	// FreshBudget sends documents even if they were sent before. Every owner may then read a further share of those.

@@ -78,6 +78,7 @@ type Record struct {
 	FreshBudget  bool        `json:"fresh_budget,omitempty"`
 	SendKept     []ident.Job `json:"send_kept,omitempty"`
 	WiderReaders bool        `json:"wider_readers,omitempty"`
+	NoFamilies   bool        `json:"no_families,omitempty"`
 	// Params are the function's parameters.
 	Params []byte `json:"params,omitempty"`
 	// Listed is unset for a job that an earlier release made.
@@ -115,7 +116,7 @@ func NewJob(root string, in Input, options Options) (*Job, error) {
 		return nil, err
 	}
 	record := Record{Name: options.Name, Terms: terms, Params: options.Params, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, SendKept: options.SendKept, Listed: true}
-	record.WiderReaders = options.WiderReaders
+	record.WiderReaders, record.NoFamilies = options.WiderReaders, options.NoFamilies
 	var course Course
 	if in.Scanned != nil {
 		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true

@@ -7,13 +7,15 @@ import (
 	"capline/internal/proto/api"
 )
 
-// readingFile is in the folder of the job that uploaded the documents. A job that has none suits any function.
+// readingFile is in the folder of the job that uploaded the documents. An earlier release's job that has none suits any function.
 const readingFile = "reading"
 
 // A reading is what later commands must know of how an input was read.
 type reading struct {
 	// Unasked are columns that may hold families, about which the customer was not asked.
 	Unasked []string `json:"unasked,omitempty"`
+	// UnaskedJoin is as in an [intake.Input].
+	UnaskedJoin string `json:"unasked_join,omitempty"`
 	// Natives counts the documents that are not text.
 	Natives int `json:"natives,omitempty"`
 	// NoFamilyColumn tells that the input was read with none.
@@ -24,8 +26,26 @@ type reading struct {
 
 // NoteReading records how a job's input was read, so that a later function is held to it.
 func (j *Job) NoteReading(in *intake.Input) error {
-	return j.SaveValue(reading{in.Unasked, in.Natives, !in.HasFamilyColumn, in.IDType}, readingFile)
+	if err := j.SaveValue(reading{in.Unasked, in.UnaskedJoin, in.Natives, !in.HasFamilyColumn, in.IDType}, readingFile); err != nil {
+		return err
+	}
+	return j.locked(func() error { return j.Update(func(course *Course) { course.HasReading = true }) })
 }
+
+// checkedReading fails for a folder that had the file and lacks it.
+func (j *Job) checkedReading() (reading, error) {
+	var read *reading
+	err := j.Input().LoadValue(&read, readingFile)
+	if read != nil {
+		return *read, err
+	} else if err == nil && j.Input().Course().HasReading {
+		err = j.ErrLacks("the note of how its input was read")
+	}
+	return reading{}, err
+}
+
+// Answers are the customer's to what was not asked when an input was read.
+type Answers struct{ NoFamilies, SharedFamilies bool }
 
 // LacksFamilyColumn reports whether a job's input is known to have been read with none.
 func (j *Job) LacksFamilyColumn() bool {
@@ -33,18 +53,21 @@ func (j *Job) LacksFamilyColumn() bool {
 	return j.Input().LoadValue(&read, readingFile) == nil && read.NoFamilyColumn
 }
 
+// HasNoFamilies reports whether each of a job's documents is known to stand alone.
+func (j *Job) HasNoFamilies() bool { return j.Input().record.NoFamilies || j.LacksFamilyColumn() }
+
 // IDType is text for a job that kept none.
-func (j *Job) IDType() intake.IDType {
-	var read reading
-	_ = j.Input().LoadValue(&read, readingFile) // Text loses nothing of an ID.
-	return read.IDType
+func (j *Job) IDType() (intake.IDType, error) {
+	read, err := j.checkedReading()
+	return read.IDType, err
 }
 
 // CheckReading refuses a function for which the input would not have been taken as it was. What the job's own function
 // shares with it was settled when that first ran.
-func (j *Job) CheckReading(ctx context.Context, r Function, noFamilies bool) error {
-	var read reading
-	if err := j.Input().LoadValue(&read, readingFile); err != nil || len(read.Unasked)+read.Natives == 0 {
+func (j *Job) CheckReading(ctx context.Context, r Function, answers Answers) error {
+	read, err := j.checkedReading()
+	mayBeSplit, mayBeJoined := len(read.Unasked) > 0 && !answers.NoFamilies, read.UnaskedJoin != "" && !answers.SharedFamilies
+	if err != nil || !mayBeSplit && !mayBeJoined && read.Natives == 0 {
 		return err
 	}
 	next, err := r.Load(ctx)
@@ -53,11 +76,15 @@ func (j *Job) CheckReading(ctx context.Context, r Function, noFamilies bool) err
 		return err
 	case read.Natives > 0 && !next.TakesBytes():
 		return api.Errorf(api.Invalid, `%d of the documents of %s are not text, as PDFs and Word files are not, and this function reads text: use a module that declares "bytes"`, read.Natives, j)
-	case len(read.Unasked) == 0, noFamilies, next.Each():
+	case !mayBeSplit && !mayBeJoined, next.Each():
 		return nil
 	}
 	if own, err := j.Program(ctx); err != nil || !own.Each() {
 		return err
+	}
+	if mayBeJoined {
+		return api.Errorf(api.Invalid, "this function sees a group's documents together, and %s was grouped without asking whether family %s means the same in two of its files: "+
+			"pass --joined-families shared if a name means one family throughout. Otherwise `capline try PATH --joined-families apart` runs them apart, on this machine", j, read.UnaskedJoin)
 	}
 	return api.Errorf(api.Invalid, "this function sees a group's documents together, and %s was grouped without asking whether any of the columns %.40q holds families: "+
 		"pass --no-families if none does. Otherwise they are split, and `capline try PATH --family-column NAME` runs them whole, on this machine", j, read.Unasked)

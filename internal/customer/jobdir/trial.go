@@ -82,6 +82,13 @@ func (j *Job) Try(ctx context.Context, program function.Program, atHand function
 	return TryOn(ctx, program, append(sample, atHand...), tried)
 }
 
+// TryRoom is [function.TryRoom] on the sample of an upload.
+func (j *Job) TryRoom(ctx context.Context, program function.Program) (fits, shown bool, _ error) {
+	sample, err := j.sample()
+	fits, shown = function.TryRoom(ctx, program, sample)
+	return fits, shown, errors.Join(err, ctx.Err())
+}
+
 // TryOn refuses a module whose compiled code differs from an interpreter on a sample. tried, if set, is told on how many documents they agreed.
 func TryOn(ctx context.Context, program function.Program, sample function.Sample, tried func(documents int)) (function.Trial, error) {
 	trial, err := function.Try(ctx, program, sample)

@@ -14,7 +14,7 @@ import (
 // A Check fetches a group's documents, and refuses them unless they are as they were submitted. It is safe for concurrent use.
 type Check func(Group) ([]intake.Document, error)
 
-// NewCheck goes by the job's roll, or else by its parts. Neither covers the groups that a program keeps.
+// NewCheck goes by the job's roll, or else by its parts. The groups that a program keeps have digests of their own.
 func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Document, error)) (Check, error) {
 	fetch := func(g Group) ([]intake.Document, error) {
 		given, err := documents(g.Place, g.IDs)
@@ -34,8 +34,14 @@ func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Docu
 		return docs, nil
 	}
 	groups, err := j.Roll()
-	if err != nil || groups == nil {
-		return j.checkByParts(fetch), err
+	if err != nil {
+		return nil, err
+	} else if groups == nil {
+		var kept KeptIDs
+		if j.isListed() { // Until then they may change.
+			err = j.LoadValue(&kept, KeptFile)
+		}
+		return j.checkByParts(fetch, kept.Texts), err
 	}
 	return func(g Group) ([]intake.Document, error) {
 		docs, err := fetch(g)
@@ -58,7 +64,7 @@ func errChanged(id, orOther string) error {
 }
 
 // checkByParts reads all of a pack's groups once, since its part has one digest for them.
-func (j *Job) checkByParts(fetch Check) Check {
+func (j *Job) checkByParts(fetch Check, kept KeptTexts) Check {
 	type pack struct {
 		first  uint32
 		isSame func() (bool, error)
@@ -76,7 +82,11 @@ func (j *Job) checkByParts(fetch Check) Check {
 	})
 	return func(g Group) ([]intake.Document, error) {
 		if g.Kept {
-			return fetch(g)
+			docs, err := fetch(g)
+			if ids, texts := digestsOfKept(docs); err == nil && kept[ids] != "" && kept[ids] != texts {
+				return nil, errChanged(g.IDs[0], ", or another that was kept with it,")
+			}
+			return docs, err
 		}
 		packs, err := all()
 		if err != nil {

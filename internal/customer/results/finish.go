@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -22,6 +23,9 @@ import (
 // saveLocalEvery bounds the work that an interrupted Finish loses.
 const saveLocalEvery = 10 * time.Second
 
+// mostUnsaved bounds the bytes of records that wait for that.
+const mostUnsaved = 32 << 20
+
 // FinishOptions say how to finish a job on this machine. Only Documents is required.
 type FinishOptions struct {
 	// Documents returns the documents of one group, in the order of their IDs. It is called concurrently. It is also asked
@@ -32,8 +36,8 @@ type FinishOptions struct {
 	Module   []byte
 	Data     function.DataFile
 	Params   []byte
-	// NoFamilies is as in RerunOptions.
-	NoFamilies bool
+	// These are as in RerunOptions.
+	NoFamilies, SharedFamilies bool
 	// Progress, if set, is told how many groups have been run. It is never called concurrently.
 	Progress func(groups int)
 }
@@ -58,7 +62,7 @@ func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 // FinishKept is Finish for the groups of [jobdir.Job.Keep] alone. It needs no cluster.
 func (rd *Reader) FinishKept(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
 	return rd.finish(ctx, j, options, standing{
-		each:  func(_ context.Context, visit func(outcome) error) error { return eachKept(j, visit) },
+		each:  func(ctx context.Context, visit func(outcome) error) error { return eachKept(ctx, j, visit) },
 		ahead: func() (map[uint32][]ident.Job, error) { return nil, nil },
 	})
 }
@@ -107,35 +111,43 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 	if err != nil {
 		return 0, err
 	}
-	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
+	if err := j.CheckReading(ctx, revised, jobdir.Answers{NoFamilies: options.NoFamilies, SharedFamilies: options.SharedFamilies}); err != nil {
 		return 0, err
 	}
 	f := &finisher{job: j, options: options, function: revised.Spec, params: jobdir.HashOfParams(revised.Params), rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
+	f.kin, f.seen = kinOf(j), jobdir.KeptTexts{}
 	if f.program, err = j.FittingProgram(ctx, revised); err != nil {
 		return 0, err
 	}
 	if f.check, err = j.Input().NewCheck(options.Documents); err != nil {
 		return 0, err
 	}
-	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
-		f.check = rd.withTrial(ctx, j.Input(), f.program, f.check)
-	}
 	if f.earlierSaves, err = j.EarlierSaves(); err != nil {
 		return 0, err
 	}
+	// Saved rows stay for good, so an input is refused before any is made.
+	if err := rows.eachLacking(ctx, func(_ context.Context, o outcome) error { _, err := f.check(o.Group); return err }); err != nil {
+		return 0, err
+	}
+	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
+		f.check = rd.withTrial(ctx, j.Input(), f.program, f.check)
+	}
+	err = rows.eachLacking(ctx, f.run)
+	return f.ran, errors.Join(err, f.save(ctx))
+}
+
+// eachLacking works side by side on the groups that lack a sound row.
+func (s standing) eachLacking(ctx context.Context, work func(context.Context, outcome) error) error {
 	runs, running := errgroup.WithContext(ctx)
 	runs.SetLimit(localRuns)
-	err = rows.each(ctx, func(o outcome) error {
+	err := s.each(ctx, func(o outcome) error {
 		if o.unlabelled() > 0 {
 			o.IDs = slices.Clone(o.IDs)
-			runs.Go(func() error { return f.run(running, o) })
+			runs.Go(func() error { return work(running, o) })
 		}
 		return running.Err()
 	})
-	if runErr := runs.Wait(); runErr != nil {
-		err = runErr
-	}
-	return f.ran, errors.Join(err, f.save(ctx))
+	return cmp.Or(runs.Wait(), err)
 }
 
 // withTrial gives out no documents until a module has passed its trial. That takes in the first group, since a folder may have no sample.
@@ -164,13 +176,17 @@ type finisher struct {
 	program  function.Program
 	check    jobdir.Check
 	rows     standing
+	kin      kin
 	// earlierSaves is the count at the start.
 	earlierSaves int
 
 	mu      sync.Mutex
 	ran     int
 	unsaved []jobdir.LocalResult
-	saveAt  time.Time
+	// unsavedBytes is their size, and seen has the kept groups that were run since the last save.
+	unsavedBytes int
+	seen         jobdir.KeptTexts
+	saveAt       time.Time
 }
 
 func (f *finisher) isAnotherFunction() bool {
@@ -183,11 +199,11 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result, err := f.compute(ctx, docs)
+	result, err := f.compute(ctx, before.Group, docs)
 	if err != nil {
 		return err
 	}
-	result.Group, result.IDs = before.Place, checksumOfIDs(before.IDs)
+	result.Group, result.IDs, result.Marked = before.Place, checksumOfIDs(before.IDs), true
 	result.Module, result.Data, result.Params = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256), f.params
 	if err := f.job.NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
 		return err
@@ -206,29 +222,27 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if f.ran++; f.options.Progress != nil {
 		f.options.Progress(f.ran)
 	}
+	if before.Kept && !f.job.HasRoll() {
+		f.seen.Add(docs)
+	}
 	if better {
 		f.unsaved = append(f.unsaved, result)
+		for _, record := range result.Records {
+			f.unsavedBytes += sizeOfRecord(record)
+		}
 	}
-	if time.Now().Before(f.saveAt) {
+	if time.Now().Before(f.saveAt) && f.unsavedBytes < mostUnsaved {
 		return nil
 	}
 	return f.save(ctx)
 }
 
-func (f *finisher) compute(ctx context.Context, docs []intake.Document) (result jobdir.LocalResult, err error) {
-	plain, err := f.program.Run(ctx, jobdir.ContentsOf(docs))
-	if failure := function.FailureOf(err); err != nil && failure != exchange.Disowned && !errors.Is(err, function.ErrNoRoom) {
-		return jobdir.LocalResult{Records: slices.Repeat([]function.Record{{Failure: failure}}, len(docs))}, nil
-	} else if err != nil {
-		return result, err
+func (f *finisher) compute(ctx context.Context, g jobdir.Group, docs []intake.Document) (result jobdir.LocalResult, err error) {
+	result.Records, err = runHere(ctx, f.program, f.kin, docs, g.Pieces)
+	if err != nil && function.FailureOf(err) != exchange.Disowned && !errors.Is(err, function.ErrNoRoom) {
+		return jobdir.LocalResult{Records: slices.Repeat([]function.Record{{Failure: function.FailureOf(err)}}, len(docs))}, nil
 	}
-	if result.Records, err = f.program.Records(plain); err != nil {
-		return result, err
-	}
-	return result, function.MakeRoom(result.Records, func(i int) ([]function.Record, error) {
-		alone, err := f.compute(ctx, docs[i:i+1])
-		return alone.Records, err
-	})
+	return result, err
 }
 
 // giveWay leaves standing the rows that came while these were computed, since they may have been shown.
@@ -241,9 +255,8 @@ func (f *finisher) giveWay(ctx context.Context, results []jobdir.LocalResult) er
 	if err != nil {
 		return err
 	}
-	// The job's own function gives the rows that its volunteers do.
-	mayDiffer := f.rows.moves && f.isAnotherFunction()
-	if saves, err := f.job.EarlierSaves(); err != nil || !mayDiffer && saves == f.earlierSaves {
+	// Even the job's own function may give other rows here, where it has more room.
+	if saves, err := f.job.EarlierSaves(); err != nil || !f.rows.moves && saves == f.earlierSaves {
 		return err
 	}
 	return f.rows.each(ctx, func(o outcome) error {
@@ -259,13 +272,16 @@ func (f *finisher) giveWay(ctx context.Context, results []jobdir.LocalResult) er
 }
 
 func (f *finisher) save(ctx context.Context) error {
-	results, began := f.unsaved, time.Now()
+	results, seen, began := f.unsaved, f.seen, time.Now()
 	// Looking at a large job's rows again takes at most a tenth of the time.
 	defer func() { f.saveAt = time.Now().Add(max(saveLocalEvery, 10*time.Since(began))) }()
-	if f.unsaved = nil; len(results) == 0 {
+	if f.unsaved, f.unsavedBytes, f.seen = nil, 0, (jobdir.KeptTexts{}); len(results)+len(seen) == 0 {
 		return nil
 	}
 	return f.job.WhileSaving(ctx, func(ctx context.Context) error {
+		if err := f.job.SaveKeptTexts(seen); err != nil || len(results) == 0 {
+			return err
+		}
 		if err := f.giveWay(ctx, results); err != nil {
 			return err
 		}

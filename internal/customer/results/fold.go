@@ -26,14 +26,16 @@ func foldOfBytes(sum func(context.Context, [][]byte) (function.Summary, error)) 
 }
 
 func foldOfRecords(program function.Program) *fold[function.Record] {
+	return &fold[function.Record]{sum: program.SumUp, size: sizeOfRecord}
+}
+
+func sizeOfRecord(r function.Record) int {
 	const valueBytes = 64
-	return &fold[function.Record]{sum: program.SumUp, size: func(r function.Record) int {
-		size := valueBytes + len(r.Label)
-		for _, field := range r.Fields {
-			size += valueBytes + field.Size()
-		}
-		return size
-	}}
+	size := valueBytes + len(r.Label)
+	for _, field := range r.Fields {
+		size += valueBytes + field.Size()
+	}
+	return size
 }
 
 // foldOfOutcomes sums up groups' own results, and reads none again that it need not.

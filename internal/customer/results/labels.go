@@ -9,6 +9,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -29,6 +30,9 @@ const (
 	Unchecked LabelState = "unchecked"
 	// Disputed labels were accepted, but after a merge independent owners agreed on others.
 	Disputed LabelState = "disputed"
+	// Apart labels were made without the rest of the document's family, by a function that does not declare "each".
+	// Any group of a program's may be a family, unless its job's options say NoFamilies.
+	Apart LabelState = "apart"
 )
 
 // A Label is what the job made of one document.
@@ -90,7 +94,7 @@ func (o outcome) label(document int) Label {
 
 // A Tally counts the documents that lack a sound label.
 type Tally struct {
-	// Missing ones are Pending. Doubted ones are Unchecked or Disputed.
+	// Missing ones are Pending. Doubted ones are Unchecked, Disputed or Apart.
 	Missing, Failed, Doubted int
 	// Kept counts those of them that were never sent, which no rerun can label.
 	Kept int
@@ -126,7 +130,7 @@ func (rd *Reader) Tally(ctx context.Context, j *jobdir.Job) (t Tally, err error)
 
 // TallyKept counts over the groups that the job kept. It needs no cluster.
 func TallyKept(j *jobdir.Job) (t Tally, err error) {
-	err = eachKept(j, func(o outcome) error {
+	err = eachKept(context.Background(), j, func(o outcome) error {
 		for _, r := range o.rows {
 			t.Add(r.state, true)
 		}
@@ -135,8 +139,14 @@ func TallyKept(j *jobdir.Job) (t Tally, err error) {
 	return t, err
 }
 
-// HasOtherRows reports whether any of a job's rows come from this machine or an earlier run, so that its status does not tell how they stand.
+// HasOtherRows reports whether a job's status may not tell how its rows stand: some come from this machine or an earlier run,
+// or a family may have been run apart, which only the sealed results tell.
 func HasOtherRows(j *jobdir.Job) (bool, error) {
+	others, err := hasRowsFromElsewhere(j)
+	return others || j.Terms().Function.Format == spec.Matched && !j.HasNoFamilies(), err
+}
+
+func hasRowsFromElsewhere(j *jobdir.Job) (bool, error) {
 	local, err := j.HasLocalResults()
 	if err != nil || local || j.Completes() != nil {
 		return true, err

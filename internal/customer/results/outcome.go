@@ -24,6 +24,8 @@ type outcome struct {
 	// combined is the job's own sound result, which is what its combines were given, and records are that result's.
 	combined []byte
 	records  []function.Record
+	// settled tells that the job's own run has accepted the group, or given it up.
+	settled bool
 }
 
 // A row is what is known of one document.
@@ -40,6 +42,8 @@ type maker struct {
 	module, data, params ident.Hash
 	// behind has the later runs that had a result for the group before this was made.
 	behind []ident.Job
+	// here tells that this machine made the record.
+	here bool
 }
 
 // elsewhere is the state of a document whose row is in another job.
@@ -51,9 +55,11 @@ func (r row) isSound() bool { return r.state == Accepted || r.state == Local || 
 func (r row) worth() int {
 	switch {
 	case r.isSound():
-		return 4
-	case r.state == Unchecked || r.state == Disputed:
+		return 5
+	case r.Apart:
 		return 3
+	case r.state == Unchecked || r.state == Disputed:
+		return 4
 	case r.by != nil:
 		return 2
 	case r.state == Failed:
@@ -65,6 +71,8 @@ func (r row) worth() int {
 func rowOf(record function.Record, state LabelState, by *maker) row {
 	if record.Failure != exchange.NoFailure {
 		state = Failed
+	} else if record.Apart && (state == Accepted || state == Local) {
+		state = Apart
 	}
 	return row{record, state, by}
 }
@@ -118,28 +126,23 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 	next, stop := iter.Pull2(rd.opened(ctx, j, ident.GroupTask(0), program))
 	defer stop()
 	result, resultErr, more := next() // That fetches them all, which must come before the folder is read.
-	if err := j.AwaitSaving(ctx, began); err != nil {
-		return err
-	}
-	local, err := j.LocalResults()
+	own, err := runAfter(ctx, j, status, began)
 	if err != nil {
 		return err
 	}
-	// These come first, so that a folder that lacks them is refused before any row is shown.
-	kept, err := j.KeptGroups(local)
-	if err != nil {
-		return err
-	}
-	complete, stopCompleting := rd.completing(ctx, j, groups)
-	defer stopCompleting()
-	show := func(o outcome) error {
-		if err := complete(&o); err != nil {
+	nextEarlier, stopEarlier := rd.completed(ctx, j, groups)
+	defer stopEarlier()
+	show := func(g jobdir.Group, result *Result) error {
+		earlier, err := nextEarlier()
+		if err != nil {
 			return err
 		}
-		addLocal(local, &o, j.ID())
+		o, err := own.outcome(ctx, g, result, earlier)
+		if err != nil {
+			return err
+		}
 		return visit(o)
 	}
-	unchecked, own := uncheckedPlaces(j, status.Dependent), makerOf(j)
 	numbers := sync.OnceValue(j.ClusterGroups)
 	for g, err := range groups {
 		if err := cmp.Or(err, resultErr); err != nil {
@@ -149,33 +152,21 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 		if g.Unsealed && (settled || j.Input() != j || numbers()[g.Place] < status.Stored) {
 			return j.ErrUnsealed()
 		}
-		var o outcome
-		if settled {
-			o = judge(g, result, unchecked[g.Place], own)
+		if !settled {
+			err = show(g, nil)
+		} else if err = show(g, &result); err == nil {
 			result, resultErr, more = next()
-		} else {
-			o = without(g, exchange.NoFailure)
 		}
-		if err := show(o); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	for _, g := range kept {
-		if err := show(without(g, exchange.NoFailure)); err != nil {
+	for _, g := range own.kept {
+		if err := show(g, nil); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func uncheckedPlaces(j *jobdir.Job, dependent []ident.Task) map[uint32]bool {
-	unchecked := map[uint32]bool{}
-	for _, task := range dependent {
-		if !task.IsCombine() {
-			unchecked[j.InputGroup(task.Index())] = true
-		}
-	}
-	return unchecked
 }
 
 func makerOf(j *jobdir.Job) *maker {
@@ -183,30 +174,10 @@ func makerOf(j *jobdir.Job) *maker {
 	return &maker{run: j.ID(), module: ident.Hash(own.Module), data: ident.Hash(own.Data.SHA256), params: jobdir.HashOfParams(j.Record().Params)}
 }
 
-func judge(g jobdir.Group, result Result, unchecked bool, by *maker) outcome {
-	if result.Failure != exchange.NoFailure {
-		return without(g, result.Failure)
-	}
-	records, state := result.records, Accepted
-	switch {
-	case len(records) == 0 || g.IDs != nil && len(records) != len(g.IDs):
-		return without(g, exchange.BadOutput)
-	case result.Disputed:
-		state = Disputed
-	case unchecked:
-		state = Unchecked
-	}
-	o := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain, records: records}
-	for i, record := range records {
-		o.rows[i] = rowOf(record, state, by)
-	}
-	return o
-}
-
-// completing returns a function that takes each of a job's outcomes in turn, and joins to it that of the job that it completes.
-func (rd *Reader) completing(ctx context.Context, j *jobdir.Job, groups iter.Seq2[jobdir.Group, error]) (complete func(*outcome) error, stop func()) {
+// completed returns a function that gives in turn each outcome of the job that another completes, or nil if there is none.
+func (rd *Reader) completed(ctx context.Context, j *jobdir.Job, groups iter.Seq2[jobdir.Group, error]) (_ func() (*outcome, error), stop func()) {
 	if j.Completes() == nil {
-		return func(*outcome) error { return nil }, func() {}
+		return func() (*outcome, error) { return nil, nil }, func() {}
 	}
 	var failure error
 	next, stop := iter.Pull(func(yield func(outcome) bool) {
@@ -217,13 +188,12 @@ func (rd *Reader) completing(ctx context.Context, j *jobdir.Job, groups iter.Seq
 			return nil
 		})
 	})
-	return func(own *outcome) error {
+	return func() (*outcome, error) {
 		earlier, more := next()
 		if !more {
-			return cmp.Or(failure, j.ErrUnsealed())
+			return nil, cmp.Or(failure, j.ErrUnsealed())
 		}
-		own.joinEarlier(j.Record(), earlier)
-		return nil
+		return &earlier, nil
 	}, stop
 }
 
@@ -235,21 +205,23 @@ func (o *outcome) joinEarlier(rerun *jobdir.Record, earlier outcome) {
 }
 
 // eachKept visits the kept groups, with the rows that the job and those that it completes have for them.
-func eachKept(j *jobdir.Job, visit func(outcome) error) error {
-	local, err := j.LocalResults()
+func eachKept(ctx context.Context, j *jobdir.Job, visit func(outcome) error) error {
+	own, err := runInFolder(j)
 	if err != nil {
 		return err
 	}
-	improve := func(o outcome) error {
-		addLocal(local, &o, j.ID())
+	show := func(g jobdir.Group, earlier *outcome) error {
+		o, err := own.outcome(ctx, g, nil, earlier)
+		if err != nil {
+			return err
+		}
 		return visit(o)
 	}
 	if j.Completes() != nil {
-		return eachKept(j.Completes(), improve)
+		return eachKept(ctx, j.Completes(), func(earlier outcome) error { return show(earlier.Group, &earlier) })
 	}
-	kept, err := j.KeptGroups(local)
-	for i := 0; i < len(kept) && err == nil; i++ {
-		err = improve(without(kept[i], exchange.NoFailure))
+	for i := 0; i < len(own.kept) && err == nil; i++ {
+		err = show(own.kept[i], nil)
 	}
 	return err
 }
@@ -257,20 +229,11 @@ func eachKept(j *jobdir.Job, visit func(outcome) error) error {
 func checksumOfIDs(ids []string) uint32 { return crc32.ChecksumIEEE([]byte(strings.Join(ids, "\x00"))) }
 
 func localRows(l jobdir.LocalResult, run ident.Job) []row {
-	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Params, l.Behind}
+	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Params, l.Behind, true}
 	for i, record := range l.Records {
 		if rows[i].state = Pending; record.Label != "" || record.Failure != exchange.NoFailure {
 			rows[i] = rowOf(record, Local, by)
 		}
 	}
 	return rows
-}
-
-// addLocal lets a sound local row stand, since it was saved only while its document had no other.
-func addLocal(l jobdir.LocalResults, o *outcome, run ident.Job) {
-	for _, result := range l[o.Place] {
-		if len(result.Records) == len(o.IDs) && (result.IDs == 0 || result.IDs == checksumOfIDs(o.IDs)) {
-			o.join(localRows(result, run), func(row) bool { return true })
-		}
-	}
 }

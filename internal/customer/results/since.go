@@ -2,43 +2,14 @@ package results
 
 import (
 	"context"
-	"fmt"
 	"iter"
+	"time"
 
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/worker/function"
 )
-
-// A Cursor marks how far a job's rows have been read. It is text, to be saved between runs of a program.
-type Cursor string
-
-// Start is the cursor before any job's first row.
-const Start Cursor = "start"
-
-const cursorFormat = "%.8s-%d-%d"
-
-func cursorAt(id ident.Job, at api.Position) Cursor {
-	return Cursor(fmt.Sprintf(cursorFormat, id, at.Record, at.Events))
-}
-
-// Check refuses a cursor that is malformed, or another job's.
-func (c Cursor) Check(id ident.Job) error {
-	_, err := c.position(id)
-	return err
-}
-
-func (c Cursor) position(id ident.Job) (at api.Position, err error) {
-	if c == Start {
-		return at, nil
-	}
-	if _, err := fmt.Sscanf(string(c), "%8s-%d-%d", new(string), &at.Record, &at.Events); err != nil || cursorAt(id, at) != c {
-		return at, api.Errorf(api.Invalid, "%.40q is no cursor of job %.8s: give the one that the last read ended with, or %q", c, id, Start)
-	}
-	return at, nil
-}
 
 // News is where a read of new rows has ended.
 type News struct {
@@ -47,45 +18,90 @@ type News struct {
 	Ended bool `json:"ended"`
 	// Cancelled tells that it ended early, so that some documents may have had no row.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// Stale tells that the job has ended, and that the rows from Start up to here are not those that it has now: a merge,
+	// Finish or a restore has changed some since they were given. Read from Start again.
+	Stale bool `json:"stale,omitempty"`
 }
 
 // idsAtOnce is about how many bytes of the cluster's pages share one pass over the job's IDs.
 const idsAtOnce = 16 << 20
 
 // Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did.
-// From [Start] to the end of the job that gives each such row once, after those of the documents that it kept from the cluster.
-// It gives none that Finish or another run made for a document that was sent, and none again whose state a merge has changed.
+// Those of the documents that it kept from the cluster come first, and those that only Finish or an earlier run made come when it has ended.
+// From [Start] to the end of the job each document's row comes once, as Labels gives it then. If any has changed by the end, the News is Stale.
 // After an error, read from the same cursor again.
 func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit func(Label) error) (News, error) {
-	at, err := after.position(j.ID())
+	at, err := after.bookmark(j.ID())
 	if err != nil {
 		return News{}, err
 	}
-	status, err := rd.caller.Status(ctx, j.ID())
-	if err == nil && after == Start && j.Input() == j {
-		err = showKept(j, visit)
+	f := &follower{Reader: rd, job: j, bookmark: at, visit: visit, began: time.Now()}
+	f.status, err = rd.caller.Status(ctx, j.ID())
+	if err == nil && after == Start {
+		err = eachKept(ctx, j, f.show)
 	}
 	if err != nil {
 		return News{}, err
 	}
-	idsEach := int(status.Terms.Documents / uint64(j.Terms().Groups)) // The folder's terms were made before the documents were counted.
-	unchecked := uncheckedPlaces(j, status.Dependent)
-	show := func(batch []SealedResult) error { return rd.showRows(ctx, j, batch, unchecked, visit) }
-	if err := inBatches(rd.settledPages(ctx, j, &at), idsEach, show); err != nil {
+	idsEach := int(f.status.Terms.Documents / uint64(j.Terms().Groups)) // The folder's terms were made before the documents were counted.
+	err = inBatches(rd.settledPages(ctx, j, &f.Position), idsEach, func(batch []SealedResult) error { return f.showSettled(ctx, batch) })
+	news := News{Ended: f.status.State.Ended(), Cancelled: f.status.State == job.Cancelled}
+	if err == nil && news.Ended {
+		news.Stale, err = f.end(ctx)
+	}
+	if err != nil {
 		return News{}, err
 	}
-	return News{cursorAt(j.ID(), at), status.State.Ended(), status.State == job.Cancelled}, nil
+	news.Cursor = f.cursor(j.ID())
+	return news, nil
 }
 
-func showKept(j *jobdir.Job, visit func(Label) error) error {
-	return eachKept(j, func(o outcome) (err error) {
-		for i := 0; i < len(o.IDs) && err == nil; i++ {
-			if o.rows[i].state != elsewhere {
-				err = visit(o.label(i))
-			}
+// A follower is one read of new rows.
+type follower struct {
+	*Reader
+	bookmark
+	job    *jobdir.Job
+	status api.JobStatus
+	began  time.Time
+	visit  func(Label) error
+}
+
+// due yields the documents whose rows a follower is given. One that was sent and has no result gets none.
+func (o outcome) due(yield func(int) bool) {
+	for i := range o.IDs {
+		if state := o.rows[i].state; state != elsewhere && (state != Pending || o.Kept) && !yield(i) {
+			return
 		}
-		return err
-	})
+	}
+}
+
+func (f *follower) show(o outcome) error {
+	for i := range o.due {
+		f.given += o.trace(i, f.job.ID())
+		if err := f.visit(o.label(i)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// end shows, once, the rows of the groups that the run has left unsettled. It then compares all that was given with all that there is.
+func (f *follower) end(ctx context.Context) (stale bool, _ error) {
+	var all uint64
+	others, err := hasRowsFromElsewhere(f.job)
+	if err == nil && (others || len(f.status.Dependent)+len(f.status.Disputed) > 0) {
+		err = f.eachOutcome(ctx, f.job, f.job.GroupsSoFar(), func(o outcome) error {
+			for i := range o.due {
+				all += o.trace(i, f.job.ID())
+			}
+			if f.closed || o.settled || o.Kept {
+				return nil
+			}
+			return f.show(o)
+		})
+	}
+	f.closed = true
+	return all != f.given || f.settled > f.status.Accepted+f.status.Failed, err
 }
 
 // resultBytes is about what a result takes in memory beside its sealed bytes, and idBytes what each of its IDs does.
@@ -109,11 +125,11 @@ func inBatches(pages iter.Seq2[[]SealedResult, error], idsEach int, show func([]
 	return show(batch)
 }
 
-func (rd *Reader) showRows(ctx context.Context, j *jobdir.Job, batch []SealedResult, unchecked map[uint32]bool, visit func(Label) error) error {
+func (f *follower) showSettled(ctx context.Context, batch []SealedResult) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	numbers := make([]uint32, len(batch))
+	j, numbers := f.job, make([]uint32, len(batch))
 	for i := range batch {
 		numbers[i] = batch[i].Task.Index()
 	}
@@ -125,23 +141,49 @@ func (rd *Reader) showRows(ctx context.Context, j *jobdir.Job, batch []SealedRes
 	if err != nil {
 		return err
 	}
-	own, whole := makerOf(j), func(context.Context) iter.Seq2[[]SealedResult, error] {
+	own, err := runAfter(ctx, j, f.status, f.began)
+	if err != nil {
+		return err
+	}
+	earlier, err := f.earlierOutcomes(ctx, numbers)
+	if err != nil {
+		return err
+	}
+	whole := func(context.Context) iter.Seq2[[]SealedResult, error] {
 		return func(yield func([]SealedResult, error) bool) { yield(batch, nil) }
 	}
-	slabs := func(ctx context.Context) iter.Seq2[[]SealedResult, error] { return rd.withRecords(ctx, j.ID(), whole) }
+	slabs := func(ctx context.Context) iter.Seq2[[]SealedResult, error] { return f.withRecords(ctx, j.ID(), whole) }
 	for result, err := range flatten(ctx, openLarge(ctx, j, slabs, program)) {
 		if err != nil {
 			return err
 		}
 		g := jobdir.Group{Place: result.Task.Index(), IDs: ids[result.Dealt.Index()]}
-		o := judge(g, result, unchecked[g.Place], own)
-		for i := range g.IDs {
-			if err := visit(o.label(i)); err != nil {
-				return err
-			}
+		o, err := own.outcome(ctx, g, &result, earlier[g.Place])
+		if f.settled++; err == nil {
+			err = f.show(o)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// earlierOutcomes returns, by their places, those of some groups in the job that this one completes.
+func (f *follower) earlierOutcomes(ctx context.Context, numbers []uint32) (map[uint32]*outcome, error) {
+	found := map[uint32]*outcome{}
+	if f.job.Completes() == nil {
+		return found, nil
+	}
+	for _, number := range numbers {
+		found[f.job.InputGroup(number)] = nil
+	}
+	return found, f.eachOutcome(ctx, f.job.Completes(), f.job.GroupsSoFar(), func(o outcome) error {
+		if _, wanted := found[o.Place]; wanted {
+			found[o.Place] = &outcome{rows: o.rows}
+		}
+		return nil
+	})
 }
 
 // settledPages yields the groups that were settled after a position, and moves that along.

@@ -34,6 +34,8 @@ type Summary struct {
 	Failed    int `json:"failed_groups,omitempty"`
 	Unchecked int `json:"unchecked_groups,omitempty"`
 	Disputed  int `json:"disputed_groups,omitempty"`
+	// Apart ones are in it too, with the labels that a family's members got one by one.
+	Apart int `json:"apart_groups,omitempty"`
 }
 
 // Summary sums up a job, which may still be running. It always agrees with the labels, since it is made from them.
@@ -153,6 +155,9 @@ func (s *Summary) count(o outcome) {
 		s.Groups++
 	} else if has(Failed) {
 		s.Failed++
+	}
+	if has(Apart) {
+		s.Apart++
 	}
 	if has(Disputed) {
 		s.Disputed++

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,26 +21,46 @@ type localRun struct {
 	done    chan struct{}
 	records []function.Record
 	err     error
-	// onlyIfKept counts the records that found no room in the group's result, and were labelled alone.
+	// pieces is as in a [jobdir.Group].
+	pieces []int
+	// onlyIfKept counts the records of a group whose result would have no room for them.
 	onlyIfKept int
 }
 
-func (r *localRun) run(ctx context.Context, program function.Program, asKept bool) {
+// runHere runs a group as this machine does, with no bound on its result.
+func runHere(ctx context.Context, program function.Program, families kin, docs []intake.Document, pieces []int) ([]function.Record, error) {
+	records, err := function.RunHere(ctx, program, jobdir.ContentsOf(docs))
+	if err != nil {
+		return nil, err
+	}
+	err = families.clearLoose(idsOf(docs), records)
+	for _, i := range pieces {
+		records[i].Apart = function.SeesGroups(program) && records[i].Failure == exchange.NoFailure
+	}
+	return records, err
+}
+
+func idsOf(docs []intake.Document) []string {
+	ids := make([]string, len(docs))
+	for i, doc := range docs {
+		ids[i] = doc.ID
+	}
+	return ids
+}
+
+func (r *localRun) run(ctx context.Context, program function.Program, families kin, asKept bool) {
+	if asKept {
+		if r.records, r.err = runHere(ctx, program, families, r.docs, r.pieces); r.err == nil && !function.HaveRoom(program, r.records) {
+			r.onlyIfKept = len(r.records)
+		}
+		return
+	}
 	var result []byte
 	if result, r.err = program.Run(ctx, jobdir.ContentsOf(r.docs)); r.err == nil {
 		r.records, r.err = program.Records(result)
 	}
-	if asKept && r.err == nil {
-		r.err = function.MakeRoom(r.records, func(i int) ([]function.Record, error) {
-			alone := localRun{docs: r.docs[i : i+1]}
-			if alone.run(ctx, program, false); alone.err != nil && function.FailureOf(alone.err) != exchange.Disowned {
-				return []function.Record{{Failure: function.FailureOf(alone.err)}}, nil
-			}
-			if alone.err == nil && alone.records[0].Failure == exchange.NoFailure {
-				r.onlyIfKept++
-			}
-			return alone.records, alone.err
-		})
+	if r.err == nil {
+		r.err = families.clearLoose(idsOf(r.docs), r.records)
 	}
 }
 
@@ -48,32 +69,32 @@ func (r *localRun) row(i int) Label {
 	if r.err == nil {
 		record = r.records[i]
 	}
-	if record.Failure != exchange.NoFailure {
-		return Label{ID: r.docs[i].ID, State: Failed, Failure: record.Failure}
-	}
-	return Label{ID: r.docs[i].ID, State: Accepted, Label: record.Label, Fields: record.Fields}
+	return Label{ID: r.docs[i].ID, State: rowOf(record, Accepted, nil).state, Label: record.Label, Fields: record.Fields, Failure: record.Failure}
 }
 
 // localRuns bounds the groups in flight, each of which may use all the memory that a module is allowed.
 var localRuns = min(runtime.GOMAXPROCS(0), 16)
 
 // RunLocally runs groups side by side, and writes their rows in the input's order. With asKept they are those of groups that
-// submit keeps on this machine, and not those that volunteers would give. It counts the rows in which those differ.
+// submit keeps on this machine, and not those that volunteers would give. It counts the rows of the groups in which those differ.
 func RunLocally(ctx context.Context, program function.Program, in *intake.Input, asKept bool, write func(Label) error) (function.Summary, int, error) {
 	onlyIfKept := 0
 	var records []function.Record
+	families, piecesOf := kin(sync.OnceValues(func() (jobdir.Origin, error) { return jobdir.OriginOf(in) })), jobdir.PiecesOf(in)
 	queue := make(chan *localRun, localRuns-1)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(queue)
+		number := 0
 		for docs, err := range in.All(groupCtx) {
 			if err != nil {
 				return err
 			}
-			r := &localRun{docs: docs, done: make(chan struct{})}
+			r := &localRun{docs: docs, done: make(chan struct{}), pieces: piecesOf(number)}
+			number++
 			select {
 			case queue <- r:
-				group.Go(func() error { defer close(r.done); r.run(groupCtx, program, asKept); return nil })
+				group.Go(func() error { defer close(r.done); r.run(groupCtx, program, families, asKept); return nil })
 			case <-groupCtx.Done():
 				return groupCtx.Err()
 			}

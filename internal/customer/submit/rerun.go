@@ -35,6 +35,8 @@ type RerunOptions struct {
 	// NoFamilies says that no unread column of the input holds families. A function that sees a group's documents together
 	// needs it if `capline submit` did not ask, because its own function saw each alone.
 	NoFamilies bool
+	// SharedFamilies likewise says that a family's name means the same in all files of the input.
+	SharedFamilies bool
 	// Readers are further conditions. A rerun keeps those of every run before it, so it never admits more owners.
 	Readers job.Readers
 	// These are as in JobOptions. A NoCombine of false is its Combine.
@@ -45,6 +47,10 @@ type RerunOptions struct {
 
 func (o RerunOptions) noCombineAfter(j *jobdir.Job) bool {
 	return *cmp.Or(o.NoCombine, new(!j.Terms().Combine))
+}
+
+func (o RerunOptions) answers() jobdir.Answers {
+	return jobdir.Answers{NoFamilies: o.NoFamilies, SharedFamilies: o.SharedFamilies}
 }
 
 // A Rerun is a job that runs another's documents again.
@@ -77,7 +83,7 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 	if rerun, err = e.findRerun(ctx, j, record, options.noCombineAfter(j)); err != nil || rerun.Existing {
 		return rerun, err
 	}
-	if err := j.CheckReading(ctx, options.functionOf(record), options.NoFamilies); err != nil {
+	if err := j.CheckReading(ctx, options.functionOf(record), options.answers()); err != nil {
 		return Rerun{}, err
 	}
 	manifest, err := e.rerunManifest(ctx, j, &record, options)
@@ -237,7 +243,7 @@ func (e *Engine) PlanRerun(ctx context.Context, j *jobdir.Job, options RerunOpti
 		return job.RerunPlan{}, err
 	}
 	revised := options.functionOf(record)
-	if err := j.CheckReading(ctx, revised, options.NoFamilies); err != nil {
+	if err := j.CheckReading(ctx, revised, options.answers()); err != nil {
 		return job.RerunPlan{}, err
 	}
 	manifest, err := e.rerunManifest(ctx, j, &record, options)

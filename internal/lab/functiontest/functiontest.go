@@ -17,6 +17,9 @@ const Probe = "capline/internal/lab/functiontest/testdata/probe"
 // Alone is the package of a reactor that declares each, and records of 5,200 bytes.
 const Alone = "capline/internal/lab/functiontest/testdata/alone"
 
+// Family is the package of a reactor whose labels depend on a document's family.
+const Family = "capline/internal/lab/functiontest/testdata/family"
+
 // Model is the package of a reactor that holds 235 MB, and Reader of one that reads data. A document tells either what to write over.
 const (
 	Model  = "capline/internal/lab/functiontest/testdata/model"

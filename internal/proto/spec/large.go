@@ -54,5 +54,11 @@ func (s Spec) AsAsked() Spec {
 	if !s.IsBuiltIn() {
 		s.Large, s.Varies, s.Unsummed = false, false, false
 	}
+	switch s.Format {
+	case Matched:
+		s.Format = Current
+	case MatchedOneByOne:
+		s.Format = OneByOne
+	}
 	return s
 }

@@ -6,13 +6,24 @@ import "math/bits"
 // results must match byte for byte. In format 0, that of the first release, results have any length.
 type Format uint8
 
-// Current is the format of new jobs. Every result has a length that is known beforehand, so that a length shows
+// Current is the format of the built-in, and the base of those that follow. Every result has a length that is known beforehand, so that a length shows
 // nothing of the result, and the ledgers can reserve memory exactly.
 const Current Format = 1
 
 // OneByOne is Current for a module that declares "each", which is then called on one document at a time. It is a format
 // so that a job which an earlier release opened, and ran in groups whatever its module said, goes on as it began.
 const OneByOne Format = 2
+
+// Matched and MatchedOneByOne take the place of those two in a module's new jobs. Output whose lines cannot be matched to
+// its documents is discarded, and a result tells if a function that should have seen its group whole did not.
+const (
+	Matched         Format = 3
+	MatchedOneByOne Format = 4
+	LastFormat             = MatchedOneByOne
+)
+
+// IsOneByOne reports whether a module is called on one document at a time.
+func (f Format) IsOneByOne() bool { return f == OneByOne || f == MatchedOneByOne }
 
 // Sizes that a module's job may declare.
 const (

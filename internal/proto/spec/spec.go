@@ -84,8 +84,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("a function's memory limit is at most %d MiB, not %d", MaxMemoryMiB, s.MemoryMiB)
 	case s.Seconds > MaxSeconds:
 		return fmt.Errorf("a function's time limit is at most %d seconds, not %d", MaxSeconds, s.Seconds)
-	case s.Format > OneByOne:
-		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, OneByOne)
+	case s.Format > LastFormat:
+		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, LastFormat)
 	case s.Needs&^AllAbilities != 0:
 		return errors.New("the function needs an ability that this capline does not know: upgrade it")
 	case s.ResultBytes > MaxResultBytes:

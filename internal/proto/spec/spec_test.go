@@ -24,7 +24,7 @@ func TestJSONHasAModuleInHexAndOnlyWhenSet(t *testing.T) {
 }
 
 func TestSettingsPastTheirBoundsAreRefused(t *testing.T) {
-	for _, s := range []Spec{{Cost: MaxCost + 1}, {MemoryMiB: MaxMemoryMiB + 1}, {Seconds: MaxSeconds + 1}, {Format: OneByOne + 1}, {ResultBytes: MaxResultBytes + 1}} {
+	for _, s := range []Spec{{Cost: MaxCost + 1}, {MemoryMiB: MaxMemoryMiB + 1}, {Seconds: MaxSeconds + 1}, {Format: LastFormat + 1}, {ResultBytes: MaxResultBytes + 1}} {
 		if s.Validate() == nil {
 			t.Errorf("%+v was accepted", s)
 		}

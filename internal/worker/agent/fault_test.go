@@ -39,7 +39,7 @@ func TestAFaultOfTheMachinesOwnIsNotBlamedOnTheFunctionAndSpendsNoMore(t *testin
 	c := edgetest.Start(t)
 	c.AddPlacer()
 	job := c.Upload(40, 100, nil)
-	job.Function.Format = spec.OneByOne + 1 // which this worker is too old for
+	job.Function.Format = spec.LastFormat + 1 // which this worker is too old for
 	c.Ledger.Open(job)
 	m := c.AddMachine(1, agent.Config{})
 	c.Await("it says why it takes no work", func() bool { return strings.Contains(m.Stats().Trouble, "upgrade") })

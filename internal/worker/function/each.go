@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
 
@@ -45,7 +46,7 @@ func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc 
 	if err != nil {
 		return nil, err
 	}
-	result := moduleResult{entries: entries}
+	result := moduleResult{entries: entries, apart: docs > 1 && p.spec.Format == spec.Matched}
 	if docs == 1 && len(summaries) == 1 {
 		result.summary = summaries[0]
 	} else if p.HasOwnCombine() {

@@ -58,5 +58,5 @@ func decodeResultInFormat0(encoded []byte) (moduleResult, error) {
 		}
 		entries[i].line = dictionary[code]
 	}
-	return moduleResult{entries, summary}, nil
+	return moduleResult{entries: entries, summary: summary}, nil
 }

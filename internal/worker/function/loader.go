@@ -108,9 +108,9 @@ func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data Dat
 	program, err := l.LoadFor(ctx, ident.Job{}, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path, params)
 	if module, ok := program.(moduleProgram); ok {
 		module.spec = module.description.size(s)
-		module.spec.Needs = needsOf(module.module)
+		module.spec.Format, module.spec.Needs = spec.Matched, needsOf(module.module)
 		if module.description.Each {
-			module.spec.Format = spec.OneByOne
+			module.spec.Format = spec.MatchedOneByOne
 		}
 		return module.spec, module, nil
 	}

@@ -47,7 +47,7 @@ func timeFor(s spec.Spec, docs [][]byte) time.Duration {
 
 func (p moduleProgram) HasOwnCombine() bool { return p.description.Combine }
 
-func (p moduleProgram) Each() bool { return p.spec.Format == spec.OneByOne }
+func (p moduleProgram) Each() bool { return p.spec.Format.IsOneByOne() }
 
 func (p moduleProgram) TakesBytes() bool { return p.description.Bytes }
 
@@ -117,8 +117,12 @@ func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(er
 
 // runTogether calls the module once, and reads a line for each document and then the summary, if there is one.
 func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleResult, error) {
+	return p.runBy(ctx, p.runFor(docs), docs)
+}
+
+func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs [][]byte) (moduleResult, error) {
 	var result moduleResult
-	output, err := p.call(ctx, p.job, timeFor(p.spec, docs), p.runFor(docs), docs)
+	output, err := p.call(ctx, p.job, timeFor(p.spec, docs), run, docs)
 	if err != nil {
 		return result, err
 	}
@@ -144,7 +148,10 @@ func (p moduleProgram) runTogether(ctx context.Context, docs [][]byte) (moduleRe
 		return result, errBadSummary
 	}
 	result.summary = output
-	return result, nil
+	if p.spec.Format < spec.Matched {
+		return result, nil
+	}
+	return result, p.checkMatched(ctx, result)
 }
 
 func (p moduleProgram) failed(reason error) entry {
@@ -167,20 +174,27 @@ func (p moduleProgram) decode(result []byte) (decoded moduleResult, records []Re
 	if err != nil {
 		return decoded, nil, err
 	}
-	records = make([]Record, len(decoded.entries))
+	if records, err = p.read(decoded.entries); decoded.mark() != markWhole {
+		p.markApart(records)
+	}
+	return decoded, records, err
+}
+
+func (p moduleProgram) read(entries []entry) (records []Record, err error) {
+	records = make([]Record, len(entries))
 	long := map[string]Record{}
-	for i, e := range decoded.entries {
+	for i, e := range entries {
 		if e.failure != exchange.NoFailure {
 			records[i].Failure = e.failure
 		} else if record, repeated := long[e.line]; repeated {
 			records[i] = record
 		} else if records[i], err = p.lines().read(e.line); err != nil {
-			return decoded, nil, errBadResult
+			return nil, errBadResult
 		} else if len(e.line) > spec.MaxResult { // A result of 1 MiB that repeats one line must not open as gigabytes.
 			long[e.line] = records[i]
 		}
 	}
-	return decoded, records, nil
+	return records, nil
 }
 
 func (p moduleProgram) Records(result []byte) ([]Record, error) {

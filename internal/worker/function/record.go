@@ -21,6 +21,8 @@ type Record struct {
 	Fields []Field
 	// Failure, if set, takes the place of the rest: Crashed, MemoryLimit, ResultTooLarge or BadOutput.
 	Failure exchange.Failure
+	// Apart tells that the function saw this document alone, though it is meant to see a group whole.
+	Apart bool `json:",omitempty"`
 }
 
 // A Field is one named value of a record: a JSON string, number, boolean, array or null.

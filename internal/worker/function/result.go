@@ -18,6 +18,9 @@ const (
 	markWhole     = 0
 	markFaulty    = 1
 	markNoPartial = 2
+	// markApart takes the place of markWhole if the documents were run one by one only because their group's call failed.
+	// A faulty result needs none, since that is the only way in which a part of a group can fail.
+	markApart = 3
 
 	newLine     = 0
 	firstRepeat = 16
@@ -41,11 +44,15 @@ type entry struct {
 type moduleResult struct {
 	entries []entry
 	summary []byte
+	// apart is as markApart says.
+	apart bool
 }
 
 func (r moduleResult) mark() byte {
 	if slices.ContainsFunc(r.entries, func(e entry) bool { return e.failure != exchange.NoFailure }) {
 		return markFaulty
+	} else if r.apart {
+		return markApart
 	}
 	return markWhole
 }
@@ -83,6 +90,7 @@ func decodeResult(s spec.Spec, encoded []byte) (r moduleResult, err error) {
 		return r, errBadResult
 	}
 	encoded = encoded[:len(encoded)-s.SummarySize()]
+	r.apart = encoded[0] == markApart && s.Format == spec.Matched
 	docs, rest, ok := cutNumber(encoded[1:])
 	if docs == 0 || docs > spec.MaxGroupDocs {
 		return r, errBadResult

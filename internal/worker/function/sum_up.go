@@ -26,6 +26,15 @@ func (p moduleProgram) SumUp(ctx context.Context, records []Record) (Summary, er
 	if !p.SumsUpRecords() {
 		return Summary{}, nil
 	}
+	summaries, err := p.summarize(ctx, records)
+	if err != nil {
+		return Summary{}, err
+	}
+	return p.sum(ctx, summaries, nil)
+}
+
+// summarize returns the module's summary of each batch of the records.
+func (p moduleProgram) summarize(ctx context.Context, records []Record) ([][]byte, error) {
 	var lines, summaries [][]byte
 	for _, record := range records {
 		if record.Failure == exchange.NoFailure {
@@ -35,11 +44,11 @@ func (p moduleProgram) SumUp(ctx context.Context, records []Record) (Summary, er
 	for batch := range slices.Chunk(lines, min(recordsAtOnce, bytesAtOnce/max(1, int(longestLine(p))))) {
 		summary, err := p.call(ctx, p.job, timeLimit(p.spec), sandbox.Summarize, batch)
 		if err != nil {
-			return Summary{}, err
+			return nil, err
 		}
 		summaries = append(summaries, summary)
 	}
-	return p.sum(ctx, summaries, nil)
+	return summaries, nil
 }
 
 // line undoes parseRecord. It has only what a row shows, so nothing that a row hides can reach a summary.

@@ -98,10 +98,28 @@ func (p moduleProgram) try(ctx context.Context, sample Sample) (trial Trial, _ e
 			deadline.Reset(trialTime)
 		}
 		trial.Documents += len(records)
-		isCut := slices.ContainsFunc(records, func(r Record) bool { return r.Failure == exchange.ResultTooLarge })
-		trial.Overfull = trial.Overfull || isCut && len(docs) > RoomFor(p)
+		trial.Overfull = trial.Overfull || isCut(records) && len(docs) > RoomFor(p)
 	}
 	return trial, nil
+}
+
+func isCut(records []Record) bool {
+	return slices.ContainsFunc(records, func(r Record) bool { return r.Failure == exchange.ResultTooLarge })
+}
+
+// TryRoom runs the sample's first group that is past RoomFor, compiled only, so that the answer does not depend on an
+// interpreter's speed. It shows nothing if there is none, or this machine cannot run it.
+func TryRoom(ctx context.Context, program Program, sample Sample) (fits, shown bool) {
+	i := slices.IndexFunc(sample, func(docs [][]byte) bool { return len(docs) > RoomFor(program) })
+	if i < 0 {
+		return false, false
+	}
+	result, err := program.Run(ctx, sample[i])
+	if err != nil {
+		return false, false
+	}
+	records, err := program.Records(result)
+	return err == nil && !isCut(records), true
 }
 
 // smallestFirst gives a slow module its best chance. The other groups stay as they came, and so of every size.

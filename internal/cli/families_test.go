@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/customer/jobdir"
+	"capline/internal/lab/drill/embedder"
+	"capline/internal/lab/functiontest"
+	"capline/internal/proto/spec"
+)
+
+func familyModule(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "f.wasm")
+	noError(t, os.WriteFile(path, functiontest.Reactor(t, functiontest.Family), 0o600))
+	return path
+}
+
+func TestAFunctionOfWholeFamiliesIsNotRunOnFilesThatWereJoinedUnasked(t *testing.T) {
+	firm, mail, module := newIdleCustomer(t), t.TempDir(), familyModule(t)
+	for _, name := range []string{"ann", "bob"} {
+		rows := fmt.Sprintf(`{"id":"%s1","family":"F0","text":"a mail of %[1]s"}`+"\n"+`{"id":"%[1]s2","family":"F1","text":"a note of %[1]s"}`+"\n", name)
+		noError(t, os.WriteFile(filepath.Join(mail, name+".jsonl"), []byte(rows), 0o600))
+	}
+	submit := []string{mail, "--cap", "100%", "--no-combine"}
+	job := firm.submit(submit...)
+	id := job.ID.String()
+
+	noError(t, os.Remove(filepath.Join(job.Folder, "reading")))
+	for _, command := range [][]string{{"results", id, "--partial"}, {"rerun", id, "--function", module}} {
+		if said := firm.run(exitFailed, command...); !strings.Contains(said, "how its input was read") {
+			t.Error(said)
+		}
+	}
+	firm.submit(submit...)
+
+	for _, command := range [][]string{{"rerun", id}, {"finish", id, mail}} {
+		if said := firm.run(exitUsage, append(command, "--function", module)...); !strings.Contains(said, "--joined-families shared") {
+			t.Error(said)
+		}
+	}
+	firm.run(exitOK, "try", mail, "--joined-families", "apart")
+	firm.run(exitOK, "finish", id, mail, "--joined-families", "shared", "--function", module, "--params", paramsFile(t, "plain"))
+}
+
+func paramsFile(t *testing.T, params string) string {
+	path := filepath.Join(t.TempDir(), "params")
+	noError(t, os.WriteFile(path, []byte(params), 0o600))
+	return path
+}
+
+func TestAKeptFamilyThatRunsInPiecesIsInDoubt(t *testing.T) {
+	firm := newIdleCustomer(t)
+	input := []string{batchOf(t, 0, spec.MaxGroupDocs+21, "F", spec.MaxGroupDocs+1), "--function", familyModule(t), "--large-families", "local", "--docs-per-group", "20"}
+	id := firm.submit(append(input, "--cap", "100%")...).ID.String()
+	for _, command := range [][]string{{"results", id, "--partial"}, append([]string{"try"}, input...)} {
+		if said := firm.run(exitIncomplete, command...); !strings.Contains(said, "in doubt for 2,0") {
+			t.Error(said)
+		}
+	}
+}
+
+func TestFinishTakesLongLinesAndSavesThemBeforeTheyFillItsMemory(t *testing.T) {
+	firm := newIdleCustomer(t)
+	input, module := batchOf(t, 0, 45, "", 0), filepath.Join(t.TempDir(), "f.wasm")
+	noError(t, os.WriteFile(module, embedder.Module(900_000, 900_000), 0o600))
+	job := firm.submit(input, "--function", module, "--cap", "100%", "--result-bytes", "200")
+	firm.run(exitOK, "finish", job.ID.String(), input, "--result-bytes", "1000000", "--summary")
+	if files := must.Get(os.ReadDir(filepath.Join(job.Folder, jobdir.LocalDir))); len(files) < 2 {
+		t.Error("40 MB of rows were saved at once")
+	}
+}

@@ -1,0 +1,158 @@
+package jobdir
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"capline/internal/base/codec"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
+	"capline/internal/proto/spec"
+)
+
+// Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
+// They are Pending until FinishKept or Finish has run them. It replaces those of an earlier call.
+// Submit puts them on record, so that no later job sends them. They must be run before that, and cannot change afterwards.
+func (j *Job) Keep(groups [][]string) error {
+	if j.input != nil {
+		return api.Errorf(api.Invalid, "%s is a rerun, and has the groups that %s keeps: call Keep on that", j, j.input)
+	} else if slices.ContainsFunc(groups, func(ids []string) bool { return len(ids) == 0 }) {
+		return api.Errorf(api.Invalid, "a group that is kept needs a document")
+	}
+	return j.locked(func() error {
+		if j.isListed() {
+			listed, err := j.KeptIDs()
+			if err == nil && !slices.EqualFunc(listed, groups, slices.Equal) {
+				err = api.Errorf(api.Invalid, "what %s keeps is on record already, so a later job could send these: call Keep before Submit", j)
+			}
+			return err
+		}
+		var before KeptIDs
+		_ = j.LoadValue(&before, KeptFile) // A damaged file is replaced.
+		if err := j.SaveValue(KeptIDs{Groups: append([][]string{}, groups...), Texts: before.Texts}, KeptFile); err != nil {
+			return err
+		}
+		return j.Update(func(course *Course) { course.Kept = len(groups) })
+	})
+}
+
+// KeptIDs are what keptFile holds.
+type KeptIDs struct {
+	Groups [][]string `json:"groups"`
+	// Beside is as in a Group, by a group's place among these.
+	Beside map[int][]int `json:"beside,omitempty"`
+	// Pieces is likewise.
+	Pieces map[int][]int `json:"pieces,omitempty"`
+	// Texts is for a job with no roll.
+	Texts KeptTexts `json:"texts,omitempty"`
+}
+
+// UnmarshalJSON also reads the groups alone, as earlier releases wrote them.
+func (k *KeptIDs) UnmarshalJSON(data []byte) error {
+	if bytes.HasPrefix(data, []byte("[")) {
+		return json.Unmarshal(data, &k.Groups)
+	}
+	type plain KeptIDs
+	return json.Unmarshal(data, (*plain)(k))
+}
+
+// KeptIDs returns those of each group that was never sent.
+func (j *Job) KeptIDs() (ids [][]string, _ error) {
+	kept, err := j.KeptGroups(nil)
+	if err == nil && len(kept) == 0 && !j.HasRoll() {
+		err = j.Input().checkNoneKept()
+	}
+	for _, g := range kept {
+		ids = append(ids, g.IDs)
+	}
+	return ids, err
+}
+
+// checkNoneKept is for a job of an earlier release, which did not count its kept groups, but ran them before any others.
+func (j *Job) checkNoneKept() error {
+	files, err := j.LocalFiles()
+	if len(files) == 0 {
+		return err
+	}
+	var first []LocalResult
+	if err = j.LoadValue(&first, LocalDir, files[0]); slices.ContainsFunc(first, func(l LocalResult) bool { return l.Group >= j.record.Terms.Groups }) {
+		return j.errLacksKept()
+	}
+	return err
+}
+
+func (j *Job) errLacksKept() error {
+	return j.ErrLacks("the IDs of the documents that were kept from the cluster")
+}
+
+// KeptGroups returns those that were never sent. local may be nil.
+func (j *Job) KeptGroups(local LocalResults) (groups []Group, _ error) {
+	var kept KeptIDs
+	if err := j.Input().LoadValue(&kept, KeptFile); err != nil {
+		return nil, err
+	}
+	// An earlier release did not count them, but their results show that there were some.
+	if kept.Groups == nil && (j.Input().Course().Kept > 0 || local[j.record.Terms.Groups] != nil) {
+		return nil, j.errLacksKept()
+	}
+	for i, ids := range kept.Groups {
+		groups = append(groups, Group{Place: j.record.Terms.Groups + uint32(i), IDs: ids, Kept: true, Beside: kept.Beside[i], Pieces: kept.Pieces[i]})
+	}
+	return groups, nil
+}
+
+// PiecesOf returns a function that gives the Pieces of each of an input's groups.
+func PiecesOf(in *intake.Input) func(group int) []int {
+	isPiece := map[uint32]bool{}
+	for _, family := range in.LargeFamilies(spec.MaxGroupDocs, nil) {
+		for _, row := range family.Rows {
+			isPiece[row] = true
+		}
+	}
+	return func(group int) (pieces []int) {
+		if len(isPiece) == 0 {
+			return nil
+		}
+		for i, stamp := range in.AppendStamps(nil, group) {
+			if isPiece[stamp.Row] {
+				pieces = append(pieces, i)
+			}
+		}
+		return pieces
+	}
+}
+
+// KeptTexts has the digest of the texts of each group that a program keeps, by the digest of its IDs.
+type KeptTexts map[string]string
+
+// Add takes a group's documents.
+func (k KeptTexts) Add(docs []intake.Document) {
+	ids, texts := digestsOfKept(docs)
+	k[ids] = texts
+}
+
+func digestsOfKept(docs []intake.Document) (ids, texts string) {
+	ofIDs, ofTexts := sha256.Sum256(AppendIDs(nil, docs)), sha256.New()
+	for _, doc := range docs {
+		ofTexts.Write(codec.AppendLen(nil, len(doc.Bytes)))
+		ofTexts.Write(doc.Bytes)
+	}
+	return hex.EncodeToString(ofIDs[:]), hex.EncodeToString(ofTexts.Sum(nil))
+}
+
+// SaveKeptTexts must be called within WhileSaving, since any run may be the first to see a group.
+func (j *Job) SaveKeptTexts(seen KeptTexts) error {
+	if j = j.Input(); len(seen) == 0 {
+		return nil
+	}
+	kept := KeptIDs{Texts: KeptTexts{}}
+	if err := j.LoadValue(&kept, KeptFile); err != nil {
+		return err
+	}
+	maps.Copy(kept.Texts, seen)
+	return j.SaveValue(kept, KeptFile)
+}

@@ -1,0 +1,112 @@
+package results
+
+import (
+	"context"
+	"time"
+
+	"capline/internal/customer/jobdir"
+	"capline/internal/proto/api"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/worker/function"
+)
+
+// A run is what one job's status and folder add to its results. Every way of reading gets its rows from [run.outcome].
+type run struct {
+	job       *jobdir.Job
+	own       *maker
+	kin       kin
+	local     jobdir.LocalResults
+	kept      []jobdir.Group
+	unchecked map[uint32]bool
+}
+
+// runInFolder knows nothing of the cluster. It refuses a folder that lacks the kept groups, before any row is shown.
+func runInFolder(j *jobdir.Job) (r *run, err error) {
+	r = &run{job: j, own: makerOf(j), kin: kinOf(j), unchecked: map[uint32]bool{}}
+	if r.local, err = j.LocalResults(); err == nil {
+		r.kept, err = j.KeptGroups(r.local)
+	}
+	return r, err
+}
+
+// runAfter must follow the fetching of the results that it will be given, which began at some time.
+func runAfter(ctx context.Context, j *jobdir.Job, status api.JobStatus, began time.Time) (*run, error) {
+	if err := j.AwaitSaving(ctx, began); err != nil {
+		return nil, err
+	}
+	r, err := runInFolder(j)
+	for _, task := range status.Dependent {
+		if !task.IsCombine() {
+			r.unchecked[j.InputGroup(task.Index())] = true
+		}
+	}
+	return r, err
+}
+
+// outcome works out a group's rows from the run's result, the outcome in the job that it completes, and what was made
+// on this machine. Either of the first two may be nil.
+func (r *run) outcome(ctx context.Context, g jobdir.Group, result *Result, earlier *outcome) (o outcome, err error) {
+	if result == nil {
+		o = without(g, exchange.NoFailure)
+	} else if o, err = r.judge(g, result); err != nil {
+		return o, err
+	}
+	if o.settled = result != nil; earlier != nil {
+		o.joinEarlier(r.job.Record(), *earlier)
+	}
+	err = r.addLocal(ctx, &o)
+	return o, err
+}
+
+func (r *run) judge(g jobdir.Group, result *Result) (outcome, error) {
+	if result.Failure != exchange.NoFailure {
+		return without(g, result.Failure), nil
+	}
+	records, state := result.records, Accepted
+	switch {
+	case len(records) == 0 || g.IDs != nil && len(records) != len(g.IDs):
+		return without(g, exchange.BadOutput), nil
+	case result.Disputed:
+		state = Disputed
+	case r.unchecked[g.Place]:
+		state = Unchecked
+	}
+	o, err := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain, records: records}, r.kin.clearLoose(g.IDs, records)
+	for i, record := range records {
+		o.rows[i] = rowOf(record, state, r.own)
+	}
+	return o, err
+}
+
+// addLocal lets a sound local row stand, since it was saved only while its document had no other.
+func (r *run) addLocal(ctx context.Context, o *outcome) error {
+	for _, saved := range r.local[o.Place] {
+		result, err := saved.Read()
+		if err != nil {
+			return err
+		} else if len(result.Records) != len(o.IDs) || result.IDs != 0 && result.IDs != checksumOfIDs(o.IDs) {
+			continue
+		}
+		if !result.Marked {
+			if err := r.markEarlier(ctx, o.IDs, result); err != nil {
+				return err
+			}
+		}
+		o.join(localRows(result, r.job.ID()), func(row) bool { return true })
+	}
+	return nil
+}
+
+// markEarlier takes what an earlier release saved. Nothing can be told of another module's records.
+func (r *run) markEarlier(ctx context.Context, ids []string, result jobdir.LocalResult) error {
+	if result.Module != r.own.module || result.Module == (ident.Hash{}) {
+		return nil
+	}
+	program, err := r.job.Program(ctx)
+	if err != nil {
+		return err
+	}
+	function.MarkIfApart(program, result.Records)
+	return r.kin.clearLoose(ids, result.Records)
+}

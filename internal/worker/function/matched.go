@@ -1,0 +1,96 @@
+package function
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+)
+
+// Nothing in a module's output shows where its lines end and its summary begins. So one line too few or too many would give
+// each later document another's label, and only the module's other operations can tell.
+
+var errUnmatched = fmt.Errorf("%w: what follows a line for each document is not the summary of those lines; print exactly one for each, "+
+	"and then what summarize prints for them", ErrBadOutput)
+
+// mostShift is how many lines the border is looked for on either side of its place, in a module with no summarize.
+const mostShift = 3
+
+// checkMatched fails unless the output was cut where its summary begins.
+func (p moduleProgram) checkMatched(ctx context.Context, result moduleResult) error {
+	switch {
+	case !p.HasOwnCombine(): // Its lines were counted.
+		return nil
+	case len(result.entries) == 1 && len(p.Fields()) > 0: // The record is whole, and has no neighbour.
+		return nil
+	case p.SumsUpRecords():
+		return p.checkBySummarize(ctx, result)
+	}
+	return p.checkByCombine(ctx, result)
+}
+
+func (p moduleProgram) checkBySummarize(ctx context.Context, result moduleResult) (err error) {
+	records := make([]Record, len(result.entries))
+	for i, e := range result.entries {
+		if records[i], err = p.lines().read(e.line); err != nil {
+			return err
+		}
+	}
+	summaries, err := p.summarize(ctx, records)
+	if isOwnFault(err) { // That alone costs no document its label.
+		return p.checkByCombine(ctx, result)
+	} else if err != nil {
+		return err
+	}
+	made, printed := summaries[0], result.summary
+	if len(summaries) > 1 {
+		if made, err = p.merge(ctx, summaries); err == nil {
+			printed, err = p.merge(ctx, [][]byte{printed})
+		}
+	}
+	if err == nil && !isSameText(made, printed) {
+		return errUnmatched
+	}
+	return err
+}
+
+// checkByCombine takes a text for a summary if combine gives it back. A module need not print its own in that form, so this
+// fails only output in which such a summary begins among the labels, or after lines of which combine makes nothing.
+func (p moduleProgram) checkByCombine(ctx context.Context, result moduleResult) (failure error) {
+	combine := func(text []byte) (combined []byte, err error) {
+		if err = failure; err == nil {
+			combined, err = p.merge(ctx, [][]byte{text})
+		}
+		if !isOwnFault(err) {
+			failure = err
+		}
+		return combined, err
+	}
+	isSummary := func(text []byte) bool {
+		combined, err := combine(text)
+		return err == nil && isSameText(combined, text)
+	}
+	isForeign := func(text []byte) bool {
+		combined, err := combine(text)
+		ofNothing, _ := combine(nil)
+		return !isSameText(text, nil) && (err != nil || isSameText(combined, ofNothing) && !isSameText(combined, text))
+	}
+	if isSummary(result.summary) {
+		return nil
+	}
+	longer, shorter := result.summary, result.summary
+	for shift := 1; shift <= mostShift; shift++ {
+		if last := len(result.entries) - shift; last >= 0 && len(p.Fields()) == 0 {
+			if longer = slices.Concat([]byte(result.entries[last].line+"\n"), longer); isSummary(longer) {
+				return errUnmatched
+			}
+		}
+		_, shorter, _ = bytes.Cut(shorter, []byte("\n"))
+		if len(shorter) > 0 && isSummary(shorter) && isForeign(result.summary[:len(result.summary)-len(shorter)]) {
+			return errUnmatched
+		}
+	}
+	return failure
+}
+
+func isSameText(a, b []byte) bool { return bytes.Equal(bytes.TrimSpace(a), bytes.TrimSpace(b)) }
