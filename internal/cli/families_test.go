@@ -74,3 +74,11 @@ func TestFinishTakesLongLinesAndSavesThemBeforeTheyFillItsMemory(t *testing.T) {
 		t.Error("40 MB of rows were saved at once")
 	}
 }
+
+func TestAFamilyIsNamedForTheDocumentAtItsTop(t *testing.T) {
+	input := filepath.Join(t.TempDir(), "in.csv")
+	noError(t, os.WriteFile(input, []byte("id,ParentID,text\nC,B,inner\nB,A,zip\nA,,mail\n"), 0o600))
+	if _, rows, _ := runHere(t, "try", input, "--with", "family"); strings.Count(rows, ",A\n") != 3 {
+		t.Error(rows)
+	}
+}

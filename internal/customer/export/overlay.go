@@ -97,6 +97,8 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 		idType, err := local.IDType()
 		if err != nil {
 			return source, err
+		} else if local.IsInput(flags.Path) {
+			return source, api.Errorf(api.Invalid, "%s is the input of job %s, and this command would overwrite it: write somewhere else", flags.Path, words.ShortID(local.ID()))
 		}
 		source.IDType &= idType
 		program, err := local.Program(ctx)

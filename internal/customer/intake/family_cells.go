@@ -18,6 +18,15 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 			continue
 		}
 		record, err := in.recordOf(reader, rows[i])
+		for steps := 0; err == nil && steps < len(rows); steps++ { // An attachment's attachment names no more than its own parent.
+			named := DigestOfID(record.family)
+			parent := slices.IndexFunc(rows, func(row uint32) bool { return in.Digest(row).ID == named })
+			if parent < 0 || parent == i || !*in.namesFamily.at(rows[parent]) {
+				break
+			}
+			i = parent
+			record, err = in.recordOf(reader, rows[i])
+		}
 		if err != nil {
 			return err
 		}

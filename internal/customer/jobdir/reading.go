@@ -2,6 +2,7 @@ package jobdir
 
 import (
 	"context"
+	"os"
 
 	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
@@ -22,11 +23,12 @@ type reading struct {
 	NoFamilyColumn bool `json:"no_family_column,omitempty"`
 	// IDType tells whether the IDs were integers.
 	IDType intake.IDType `json:"id_type,omitempty"`
+	File   intake.File   `json:"file,omitzero"`
 }
 
 // NoteReading records how a job's input was read, so that a later function is held to it.
 func (j *Job) NoteReading(in *intake.Input) error {
-	if err := j.SaveValue(reading{in.Unasked, in.UnaskedJoin, in.Natives, !in.HasFamilyColumn, in.IDType}, readingFile); err != nil {
+	if err := j.SaveValue(reading{in.Unasked, in.UnaskedJoin, in.Natives, !in.HasFamilyColumn, in.IDType, in.File()}, readingFile); err != nil {
 		return err
 	}
 	return j.locked(func() error { return j.Update(func(course *Course) { course.HasReading = true }) })
@@ -60,6 +62,14 @@ func (j *Job) HasNoFamilies() bool { return j.Input().record.NoFamilies || j.Lac
 func (j *Job) IDType() (intake.IDType, error) {
 	read, err := j.checkedReading()
 	return read.IDType, err
+}
+
+// IsInput reports whether a file lies where the job's input did, and has its size.
+func (j *Job) IsInput(path string) bool {
+	read, _ := j.checkedReading() // IDType reports it.
+	input, err := os.Stat(read.File.Path)
+	other, _ := os.Stat(path)
+	return err == nil && os.SameFile(input, other) && input.Size() == read.File.Size
 }
 
 // CheckReading refuses a function for which the input would not have been taken as it was. What the job's own function

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"capline/internal/lab/functiontest"
+	"capline/internal/lab/knownbugs"
 )
 
 func TestATrialFailsIfTheEnginesDiffer(t *testing.T) {
@@ -12,6 +13,12 @@ func TestATrialFailsIfTheEnginesDiffer(t *testing.T) {
 	if _, err := Try(t.Context(), load(t, functiontest.TwoFaced()), Sample{group("a")}); !errors.Is(err, ErrEnginesDiffer) {
 		t.Error(err)
 	}
+}
+
+func TestNoModulePassesATrialThatComparedNothing(t *testing.T) {
+	t.Parallel()
+	_, err := Try(t.Context(), load(t, functiontest.TwoFaced()), nil)
+	knownbugs.Expect(t, "trial-may-compare-nothing", err == nil, "a module whose engines differ passes with no sample")
 }
 
 func TestATrialPassesWhatIsNoDifference(t *testing.T) {

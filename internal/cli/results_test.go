@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestResultsNeverReplaceTheJobsInput(t *testing.T) {
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 20, "", 0)
+	command := []string{"results", firm.submit(input, "--cap", "100%").ID.String(), "--partial", "--overwrite", "-o", input}
+	if said := firm.run(exitUsage, command...); !strings.Contains(said, "is the input of") {
+		t.Error(said)
+	}
+	noError(t, os.WriteFile(input, []byte("something else"), 0o600))
+	firm.run(exitOK, command...)
+}
+
+// Such a cursor is what a restore from an earlier backup leaves.
+func TestACursorThatIsPastTheJobsGroupsIsStale(t *testing.T) {
+	firm := newIdleCustomer(t)
+	id := firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%").ID.String()
+	firm.run(exitOK, "cancel", id)
+	firm.run(exitOK, "results", id, "--partial", "--since", id[:8]+"-1-5") // as an earlier release wrote it
+	if said := firm.run(exitIncomplete, "results", id, "--partial", "--since", id[:8]+"-1-5-3-0-0"); !strings.Contains(said, "have changed") {
+		t.Error(said)
+	}
+}
