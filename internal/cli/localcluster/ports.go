@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"capline/internal/base/freeport"
 	"capline/internal/ledger/setup"
 )
 
@@ -62,11 +63,9 @@ func (r *reservations) take(port int) error {
 		return err
 	}
 	for _, needed := range []int{port, port + setup.MetricsOffset} {
-		trial, err := net.Listen("tcp", loopback(needed))
-		if err != nil {
+		if err := freeport.Check(loopback(needed)); err != nil {
 			return errors.Join(err, guard.Close())
 		}
-		_ = trial.Close()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

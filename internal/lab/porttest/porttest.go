@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"testing"
+
+	"capline/internal/base/freeport"
 )
 
 // A Range is blocks of ports. The first of each is a guard: a test listens on it until it ends, which keeps other tests off the block.
@@ -50,11 +52,9 @@ func (r Range) Addrs(t testing.TB, n int) []string {
 // areFree notices other programs, and a server that has outlived its test.
 func areFree(first, n int) bool {
 	for port := first; port < first+n; port++ {
-		trial, err := net.Listen("tcp", Loopback(port))
-		if err != nil {
+		if freeport.Check(Loopback(port)) != nil {
 			return false
 		}
-		_ = trial.Close()
 	}
 	return true
 }
