@@ -33,7 +33,7 @@ func chooseSource(asked string) (*source, error) {
 	case asked != "":
 		return nil, errors.New("the blob store's option credentials can only be " + instanceRole)
 	case file != "" && os.Getenv("AWS_ACCESS_KEY_ID") == "":
-		return &source{Provider: &credentials.FileAWSCredentials{Filename: file}, name: file}, nil
+		return &source{Provider: &profileKeys{files: profileFiles{credentials: file}}, name: file}, nil
 	}
 	return environmentSource(), nil
 }

@@ -6,16 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
-	"gopkg.in/ini.v1"
 )
 
 const inputScheme = "s3://"
@@ -25,6 +23,8 @@ const inputScheme = "s3://"
 type Input struct {
 	*bucket
 	key string
+	// patience is how long one request may go on failing.
+	patience time.Duration
 }
 
 // An Object is one version of one of an Input's.
@@ -46,7 +46,7 @@ func InputName(location string) string {
 
 // OpenInput takes s3://bucket/key with the options of Open. The key is as it is written, as in the AWS command.
 // The instance's role is asked for only if the options say so.
-func OpenInput(location string) (*Input, error) {
+func OpenInput(location string, patience time.Duration) (*Input, error) {
 	path, options, _ := strings.Cut(strings.TrimPrefix(location, inputScheme), "?")
 	name, key, _ := strings.Cut(path, "/")
 	if strings.ContainsAny(name, ":@") {
@@ -56,34 +56,21 @@ func OpenInput(location string) (*Input, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the URL's options: %w", err)
 	}
-	profile, err := usersProfile()
-	if err != nil {
-		return nil, err
+	profile, err := usersFiles().load()
+	if err != nil && !isNoProfile(err) {
+		return nil, fmt.Errorf("the AWS profile %q: %w", profileName(), err)
 	}
+	forS3, _, _ := profile.GetServiceBaseEndpoint(context.Background(), "S3") // It cannot fail.
 	for option, usual := range map[string]string{
-		"endpoint": cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), profile.Key("endpoint_url").String()),
-		"region":   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile.Key("region").String()),
+		"endpoint": cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), forS3, profile.BaseEndpoint),
+		"region":   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile.Region),
 	} {
 		if usual != "" && !query.Has(option) {
 			query.Set(option, usual)
 		}
 	}
 	b, err := openBucket(&url.URL{Host: name, RawQuery: query.Encode()}, usersSource)
-	return &Input{b, key}, err
-}
-
-// usersProfile is empty if there is no such file or profile.
-func usersProfile() (*ini.Section, error) {
-	home, _ := os.UserHomeDir() // With none there is no file.
-	path := cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(cmp.Or(home, "/"), ".aws", "config"))
-	config, err := ini.LooseLoad(path)
-	if err != nil { // The parser's own error repeats a line, which may hold a secret.
-		return nil, fmt.Errorf("%s cannot be read as an AWS config file", path)
-	}
-	if name := cmp.Or(os.Getenv("AWS_PROFILE"), "default"); name != "default" {
-		return config.Section("profile " + name), nil
-	}
-	return config.Section("default"), nil
+	return &Input{b, key, patience}, err
 }
 
 // usersSource adds the user's AWS profile to a server's sources. With no credentials anywhere, requests are anonymous.
@@ -91,24 +78,51 @@ func usersSource(asked string) (*source, error) {
 	if asked != "" || os.Getenv("AWS_ACCESS_KEY_ID") != "" {
 		return chooseSource(asked)
 	}
-	named := os.Getenv("AWS_PROFILE")
-	profile := &source{Provider: new(credentials.FileAWSCredentials), name: fmt.Sprintf("the AWS profile %q", cmp.Or(named, "default"))}
+	profile := &source{Provider: &profileKeys{files: usersFiles()}, name: fmt.Sprintf("the AWS profile %q", profileName())}
 	_, err := profile.RetrieveWithCredContext(nil)
-	if named == "" && errors.Is(err, fs.ErrNotExist) {
+	if os.Getenv("AWS_PROFILE") == "" && isNoProfile(err) {
 		return environmentSource(), nil
 	}
 	return profile, err
 }
 
 // List returns the object with the Input's key, or else all that lie under it as in a folder.
-func (in *Input) List(ctx context.Context) (objects []Object, _ error) {
+func (in *Input) List(ctx context.Context) (objects []Object, err error) {
+	err = in.patiently(ctx, func() (err error) {
+		objects, err = in.list(ctx)
+		return err
+	})
+	// Some tools mark a folder with an empty object of the same name.
+	isFolder := map[string]bool{}
+	for _, object := range objects {
+		for end := range len(object.Name) {
+			if object.Name[end] == '/' {
+				isFolder[object.Name[:end]] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(objects, func(o Object) bool { return o.Size == 0 && isFolder[o.Name] }), err
+}
+
+// CheckStillEmpty is for objects that were listed as empty, which no Copy reads.
+func (in *Input) CheckStillEmpty(ctx context.Context, object Object) error {
+	return in.patiently(ctx, func() error {
+		info, err := in.core.StatObject(ctx, in.name, object.key, minio.StatObjectOptions{})
+		if err == nil && info.Size != 0 {
+			err = errChanged
+		}
+		return in.explain(object.key, err)
+	})
+}
+
+func (in *Input) list(ctx context.Context) (objects []Object, _ error) {
 	prefix, absence := in.key, errors.New("there is nothing to read, as an object or as a folder: check the key, which takes no wildcard")
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		// Some stores show a folder as an empty object. A refusal here has no body, so the listing tells its cause.
 		info, err := in.core.StatObject(ctx, in.name, in.key, minio.StatObjectOptions{})
 		if err == nil && info.Size > 0 {
 			return []Object{{Size: info.Size, key: in.key, etag: info.ETag}}, nil
-		} else if status := minio.ToErrorResponse(err).StatusCode; err != nil && status/100 != 4 {
+		} else if status := minio.ToErrorResponse(err).StatusCode; err != nil && (status/100 != 4 || mayPass(err)) {
 			return nil, in.explain(in.key, err)
 		} else if err != nil && status != http.StatusNotFound {
 			absence = err
@@ -130,32 +144,49 @@ func (in *Input) List(ctx context.Context) (objects []Object, _ error) {
 
 // Copy writes a range of an object at the same offset of w. It fails if the object is no longer the one that was listed.
 func (in *Input) Copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64) error {
+	return in.patiently(ctx, func() error { return in.explain(object.key, in.copy(ctx, w, object, offset, length)) })
+}
+
+var (
+	errChanged   = errors.New("it changed while it was being read; run the command again once nothing is writing to it")
+	errBrokenOff = errors.New("the answer broke off")
+)
+
+func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64) error {
 	var options minio.GetObjectOptions
-	_ = options.SetMatchETag(object.etag) // It refuses only an empty one, from a store that has none.
-	err := options.SetRange(offset, offset+length-1)
+	_ = options.SetMatchETag(object.etag)  // It refuses only an empty one, from a store that has none.
+	options.Set("Accept-Encoding", "gzip") // Some stores would otherwise unpack an object, and still list its packed size.
+	if err := options.SetRange(offset, offset+length-1); err != nil {
+		return err
+	}
+	body, info, header, err := in.core.GetObject(ctx, in.name, object.key, options)
 	if err != nil {
 		return err
 	}
-	for range attempts { // The library repeats a request, but not an answer that breaks off.
-		var body io.ReadCloser
-		if body, _, _, err = in.core.GetObject(ctx, in.name, object.key, options); err != nil {
-			break
-		}
-		_, err = io.CopyN(io.NewOffsetWriter(w, offset), body, length)
-		if _ = body.Close(); err == nil {
-			return nil
-		}
+	defer func() { _ = body.Close() }() // It was only read.
+	bare := func(etag string) string { return strings.Trim(strings.TrimPrefix(etag, "W/"), `"`) }
+	sent := cmp.Or(header.Get("Content-Range"), fmt.Sprintf("bytes 0-%d/%d", info.Size-1, info.Size))
+	if object.etag != "" && bare(info.ETag) != bare(object.etag) { // A gateway may have dropped the condition.
+		return errChanged
+	} else if asked := fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, object.Size); sent != asked || info.Size >= 0 && info.Size != length {
+		return fmt.Errorf("the store was asked for %s and sent others, as one does that unpacks objects or ignores ranges: copy the input to a disk, and pass that", asked)
 	}
-	return in.explain(object.key, err)
+	if _, err := io.CopyN(io.NewOffsetWriter(w, offset), body, length); err != nil {
+		return fmt.Errorf("%w: %w", errBrokenOff, err)
+	}
+	return nil
 }
 
 func (in *Input) explain(key string, err error) error {
+	if err == nil {
+		return nil
+	}
 	advice := ""
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Region != "" && in.region != "" && refusal.Region != in.region:
 		advice = " Set AWS_REGION to " + refusal.Region
 	case refusal.Code == minio.PreconditionFailed, refusal.Code == minio.NoSuchKey:
-		err = errors.New("it changed while it was being read; run the command again once nothing is writing to it")
+		err = errChanged
 	case refusal.StatusCode == http.StatusForbidden, refusal.Code == "ExpiredToken":
 		advice = " Check " + in.source + ", or add ?credentials=" + instanceRole + " to use this host's role"
 	}

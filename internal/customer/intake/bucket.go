@@ -35,8 +35,8 @@ type copiedObject struct {
 	start int64
 }
 
-func downloadFrom(ctx context.Context, location string, progress func(bytes int64)) (_ *download, err error) {
-	from, err := blob.OpenInput(location)
+func downloadFrom(ctx context.Context, location string, options Options) (_ *download, err error) {
+	from, err := blob.OpenInput(location, options.Patience)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func downloadFrom(ctx context.Context, location string, progress func(bytes int6
 	}
 	d, end := &download{}, int64(0)
 	for _, object := range objects {
-		if slices.ContainsFunc(strings.Split(object.Name, "/"), func(name string) bool { return name != "" && isSystemFile(name) }) {
+		if isSkipped(object) {
 			object.Size = 0 // It is only counted.
 		}
 		d.objects, end = append(d.objects, copiedObject{object, end}), end+object.Size
@@ -55,11 +55,15 @@ func downloadFrom(ctx context.Context, location string, progress func(bytes int6
 	if d.file, d.release, err = newScratch(); err != nil {
 		return nil, err
 	}
-	if err := d.fill(ctx, from, progress); err != nil {
+	if err := d.fill(ctx, from, options.Copying); err != nil {
 		d.release()
 		return nil, err
 	}
 	return d, nil
+}
+
+func isSkipped(object blob.Object) bool {
+	return slices.ContainsFunc(strings.Split(object.Name, "/"), func(name string) bool { return name != "" && isSystemFile(name) })
 }
 
 func (d *download) fill(ctx context.Context, from *blob.Input, progress func(bytes int64)) error {
@@ -80,7 +84,22 @@ func (d *download) fill(ctx context.Context, from *blob.Input, progress func(byt
 			})
 		}
 	}
-	return cmp.Or(fetches.Wait(), ctx.Err())
+	if err := cmp.Or(fetches.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return d.checkEmpty(ctx, from)
+}
+
+// checkEmpty comes last, since some writers make an empty object first and fill it later.
+func (d *download) checkEmpty(ctx context.Context, from *blob.Input) error {
+	checks, checking := errgroup.WithContext(ctx)
+	checks.SetLimit(rangesAtOnce)
+	for _, object := range d.objects {
+		if object.Size == 0 && !isSkipped(object.Object) && checking.Err() == nil {
+			checks.Go(func() error { return from.CheckStillEmpty(checking, object.Object) })
+		}
+	}
+	return cmp.Or(checks.Wait(), ctx.Err())
 }
 
 // under returns the objects whose names start with prefix.
@@ -111,6 +130,7 @@ func (d *download) readFolder(prefix string) (entries folderEntries, skipped int
 		case len(d.under(within+"cur/"))+len(d.under(within+"new/")) > 0:
 			return entries, skipped, errHiddenMail(prefix + name)
 		default:
+			entries.leaveOut(name)
 			skipped += files
 		}
 	}

@@ -91,7 +91,10 @@ func (s *scanner) checkClaims(byID []uint32) error {
 		}
 		return nil
 	}
-	return s.checkRanges()
+	if err := s.checkRanges(); err != nil || len(s.questions) > 0 {
+		return err
+	}
+	return s.checkOthers(byID)
 }
 
 func (s *scanner) askAboutParted(row, other uint32) {

@@ -59,6 +59,11 @@ func (s *scanner) exportOf(row uint32) int {
 	return sort.Search(len(s.exports), func(i int) bool { return s.exports[i].firstRow > row }) - 1
 }
 
+// familiesMatter holds for any DAT file: it comes from a review platform, whose users count on families whatever the function.
+func (s *scanner) familiesMatter() bool {
+	return !s.options.Each || s.in.source.table != nil && s.in.source.table.isDAT()
+}
+
 // askForFamilies asks wherever an unread column could hold families that matter. If they do not matter to this
 // function, it notes that it has not asked.
 func (s *scanner) askForFamilies() {
@@ -72,8 +77,7 @@ func (s *scanner) askForFamilies() {
 			}
 		}
 	}
-	// A DAT file comes from a review platform, whose users count on families whatever the function.
-	matter := !s.options.Each || s.in.source.table != nil && s.in.source.table.isDAT()
+	matter := s.familiesMatter()
 	for _, e := range s.exports {
 		named := s.options.FamilyColumn
 		switch {

@@ -52,6 +52,9 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 	if s.skipped += skipped; err != nil {
 		return err
 	}
+	if entries.tableLog != "" {
+		s.tableLog = prefix + entries.tableLog
+	}
 	slices.SortFunc(entries.starts, func(a, b int) int { return bytes.Compare(entries.name(a), entries.name(b)) })
 	if s.isOwnFolder(prefix, entries) && s.leavesOut(prefix) {
 		return nil
@@ -99,6 +102,15 @@ func (s *source) listEmptyShards(w io.Writer) (err error) {
 type folderEntries struct {
 	names  []byte
 	starts []int
+	// tableLog is a hidden name that says which rows of the folder's Parquet files still count.
+	tableLog string
+}
+
+// leaveOut takes each name that is no document's.
+func (e *folderEntries) leaveOut(name string) {
+	if strings.HasPrefix(name, ".hoodie") {
+		e.tableLog = name
+	}
 }
 
 func (e *folderEntries) name(start int) []byte {
@@ -142,6 +154,7 @@ func readFolder(ctx context.Context, path string) (entries folderEntries, skippe
 		}
 		for _, entry := range batch {
 			if isSystemFile(entry.Name()) {
+				entries.leaveOut(entry.Name())
 				files, err := countLeftOut(filepath.Join(path, entry.Name()))
 				if skipped += files; err != nil {
 					return entries, skipped, err

@@ -22,10 +22,12 @@ var natives = []signature{
 	{"PK\x03\x04", "a Word file, a workbook or another archive"},
 	{"\xd0\xcf\x11\xe0", "a Word, Excel or Outlook file"},
 	{`{\rtf`, "a Word file in RTF"},
+	{"\x1f\x8b\x08", compressed}, {"\x28\xb5\x2f\xfd", compressed}, {"\xfd7zXZ\x00", compressed}, {"\x04\x22\x4d\x18", compressed}, {"BZh91AY&SY", compressed},
+	{"x\x9c", compressed},
 	{"\xff\xd8\xff", "an image"}, {"\x89PNG", "an image"}, {"GIF87a", "an image"}, {"GIF89a", "an image"}, {"II*\x00", "an image"}, {"MM\x00*", "an image"},
 }
 
-const otherNative = "a binary file"
+const compressed, otherNative = "a compressed file", "a binary file"
 
 func nativeKind(content []byte) string   { return kindAmong(natives, content) }
 func dataFormatOf(content []byte) string { return kindAmong(dataFormats, content) }

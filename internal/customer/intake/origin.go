@@ -40,7 +40,7 @@ func locateInput(ctx context.Context, path string, options Options) (o origin, e
 		}
 		o.path, o.stream = "standard input", untilDone(ctx, options.Stdin)
 	case blob.IsInput(path):
-		if o.bucket, err = downloadFrom(ctx, path, options.Copying); err == nil {
+		if o.bucket, err = downloadFrom(ctx, path, options); err == nil {
 			o.path, o.isFolder = blob.InputName(path), o.bucket.content("") == nil
 		}
 	default:

@@ -26,13 +26,16 @@ func (s *source) copyParquet(ctx context.Context, w io.Writer, content *io.Secti
 	}
 	names := file.Columns()
 	for _, name := range s.options.namedColumns() {
-		if top, _, _ := strings.Cut(name, "."); slices.Contains(names, top) && !slices.Contains(names, name) {
+		if holds := func(top string) bool { return strings.HasPrefix(name, top+".") }; slices.ContainsFunc(names, holds) && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
 	h, err := readHeader(names, s.options)
 	if err != nil {
 		return 0, err
+	}
+	if id := names[h.columns[idRole][0]]; file.IsRetyped(id) {
+		return 0, fmt.Errorf("the IDs in column %q are neither all strings nor all integers of 64 bits, so they would come back as text that does not join to them: cast that column to text first, as with astype(str)", id)
 	}
 	var needed []string
 	for _, i := range slices.Concat(h.columns[:]...) {
@@ -71,8 +74,14 @@ func (s *source) isParquetPart(name string) (is bool) {
 func (s *source) isOwnParquet(name string) (is bool) {
 	_ = s.readListed(name, func(content *io.SectionReader) error { // An error recurs when its rows are read.
 		file, err := parquetrows.Open(content, content.Size(), nil)
-		is = err == nil && file.IsResults()
-		return err
+		if err != nil || !file.DescendsFromResults() || len(file.Columns()) == 0 {
+			return err
+		}
+		// Only Capline's own file vouches that its further columns are a function's fields, and no texts.
+		keys := file.Columns()
+		fields, mayBe := s.fieldsOfResults(keys[0], keys[1:])
+		is = mayBe && (len(fields) == 0 || !file.WasRewritten())
+		return nil
 	})
 	return is
 }
@@ -87,9 +96,9 @@ func (s *source) checkPartsAreAlone() error {
 			other = cmp.Or(other, file.name)
 		}
 	}
-	if part == "" || other == "" {
+	if other = cmp.Or(other, s.tableLog); part == "" || other == "" {
 		return nil
 	}
 	return fmt.Errorf("in %s, %q is a Parquet file and %q is not: pass one file, or a folder with only a table's parts. "+
-		"Export a Delta or Iceberg table first, since its parts may hold deleted rows. --whole-files takes every file as one document", s.path, part, other)
+		"Export a Delta, Iceberg or Hudi table first, since its parts may hold deleted rows. --whole-files takes every file as one document", s.path, part, other)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress"
+	"github.com/parquet-go/parquet-go/format"
 
 	"capline/internal/base/must"
 	"capline/internal/customer/intake/parquetrows"
@@ -33,7 +34,12 @@ var firstPart, secondPart = parquetOf([]parquetRow{{1, "one"}, {2, ""}}), parque
 
 func TestParquetIsTheSameInputAsAnyOtherFormat(t *testing.T) {
 	whole := parquetOf([]parquetRow{{1, "one"}, {2, ""}, {3, "three"}}, parquet.MaxRowsPerRowGroup(2))
-	results := parquetOf([]parquetRow{{1, "legal"}}, parquet.KeyValueMetadata(parquetrows.ResultsKey, "1"))
+	type labelled struct {
+		ID    int64   `parquet:"id"`
+		Label string  `parquet:"label"`
+		Score float64 `parquet:"score"`
+	}
+	results := parquetOf([]labelled{{1, "legal", 0.5}}, parquet.KeyValueMetadata(parquetrows.ResultsKey, "1"))
 	want := scan(t, loadFile(t, "id,text\n1,one\n2,\n3,three\n"), Options{})
 	for name, in := range map[string]*Input{
 		"a file":             scan(t, loadFile(t, whole), Options{}),
@@ -126,7 +132,10 @@ func TestADamagedLZ4PageIsRefusedBeforeItIsDecoded(t *testing.T) {
 	for version := 1; version <= 2; version++ {
 		file := parquetOf([]parquetRow{{1, "<" + strings.Repeat("abcdefgh", 50)}}, parquet.Compression(&parquet.Lz4Raw), parquet.DataPageVersion(version))
 		// The first repeat now lies before the page's start.
-		expectError(t, loadFile(t, strings.Replace(file, "h\x08\x00", "h\x08\x70", 1)), Options{}, "damaged", "lz4")
+		damage := func(_ *format.PageHeader, body []byte) []byte {
+			return bytes.Replace(body, []byte("h\x08\x00"), []byte("h\x08\x70"), 1)
+		}
+		expectError(t, loadFile(t, withLastPage(file, damage)), Options{}, "damaged", "lz4")
 	}
 }
 
@@ -175,7 +184,14 @@ func TestIDsAndFamiliesAreFoundWhereverATableKeepsThem(t *testing.T) {
 	expectGroups(t, scan(t, loadFile(t, parquetOf([]indexed{{101, 0, "a"}}, index)), Options{}), "101=a")
 }
 
-func TestRowGroupsWithDifferentCodecsAreRefusedAsSuch(t *testing.T) {
-	file := parquetOf([]parquetRow{{1, "a"}, {2, "b"}}, parquet.MaxRowsPerRowGroup(1), parquet.Compression(&parquet.Snappy))
-	expectError(t, loadFile(t, strings.Replace(file, "\x18\x02id\x15\x02", "\x18\x02id\x15\x00", 1)), Options{}, "one compression")
+func TestEachRowGroupIsUnpackedByItsOwnCodec(t *testing.T) {
+	plain, packed := parquetOf([]parquetRow{{1, "a"}}), parquetOf([]parquetRow{{2, "b"}}, parquet.Compression(&parquet.Snappy))
+	meta, later := footerOf(plain), footerOf(packed).RowGroups[0]
+	for i := range later.Columns {
+		c := &later.Columns[i]
+		c.MetaData.DataPageOffset, c.OffsetIndexOffset = c.MetaData.DataPageOffset+int64(len(plain)), int64(len(plain+packed))-int64(c.OffsetIndexLength)
+	}
+	later.Ordinal, meta.NumRows = 1, 2
+	meta.RowGroups = append(meta.RowGroups, later)
+	expectGroups(t, scan(t, loadFile(t, withFooter(plain+packed, meta)), Options{}), "1=a 2=b")
 }

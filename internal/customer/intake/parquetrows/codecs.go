@@ -2,34 +2,40 @@ package parquetrows
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress"
 	"github.com/parquet-go/parquet-go/format"
-	"github.com/pierrec/lz4/v4"
 )
 
 // checkCodecs refuses what the library cannot unpack.
 func (f *File) checkCodecs() error {
-	groups := f.file.Metadata().RowGroups
-	for _, group := range groups {
-		for i, chunk := range group.Columns {
-			switch codec, first := chunk.MetaData.Codec, groups[0].Columns[i].MetaData.Codec; {
-			case group.NumRows == 0:
-			case codec == format.LZO || codec == format.Lz4:
+	for _, group := range f.file.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			if codec := chunk.MetaData.Codec; group.NumRows > 0 && (codec == format.LZO || codec == format.Lz4) {
 				return fmt.Errorf("the Parquet file is compressed with Hadoop's %s: write it with snappy, zstd, gzip, brotli or lz4_raw", codec)
-			case codec != first: // The library would unpack every group as it does the first.
-				return fmt.Errorf("the Parquet file has some rows as %s and others as %s: write it again with one compression", first, codec)
 			}
 		}
 	}
 	return nil
 }
 
-// checkLZ4 unpacks a page of that codec. The library takes any fault in one for a lack of room, and doubles its buffer without end.
-func checkLZ4(codec format.CompressionCodec, header *format.PageHeader, packed []byte) error {
-	v2 := &header.DataPageHeaderV2.V
-	if codec != format.Lz4Raw || header.Type == format.DataPageV2 && v2.IsCompressed.Valid && !v2.IsCompressed.V {
-		return nil
+// unpack returns a page's levels and values.
+func (c chunk) unpack(header *format.PageHeader, packed []byte) ([]byte, error) {
+	levels, isPacked := levelBytes(header), header.DataPageHeaderV2.V.IsCompressed
+	// parquet-mr stores no bytes at all for the values of a page of nulls, which no codec takes.
+	if c.codec == format.Uncompressed || isPacked.Valid && !isPacked.V || int(levels) == len(packed) {
+		return packed, nil
 	}
-	_, err := lz4.UncompressBlock(packed[v2.RepetitionLevelsByteLength+v2.DefinitionLevelsByteLength:], make([]byte, header.UncompressedPageSize))
-	return err
+	values, err := parquet.LookupCompressionCodec(c.codec).Decode(make([]byte, header.UncompressedPageSize), packed[levels:])
+	return slices.Insert(values, 0, packed[:levels]...), err
 }
+
+// unpacked stands in for a codec, since the library is given pages that unpack has been through.
+type unpacked struct{ compress.Codec }
+
+func (unpacked) Decode(dst, src []byte) ([]byte, error) { return append(dst[:0], src...), nil }
+
+var pagesAreUnpacked = parquet.FileCompressionCodecs(
+	unpacked{&parquet.Snappy}, unpacked{&parquet.Gzip}, unpacked{&parquet.Brotli}, unpacked{&parquet.Zstd}, unpacked{&parquet.Lz4Raw})

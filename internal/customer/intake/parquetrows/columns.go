@@ -30,28 +30,38 @@ func (f *File) rows(ctx context.Context) parquet.RowReadSeekCloser {
 		}
 	}
 	var columns []parquet.ColumnChunk
-	for i, first := range f.file.RowGroups()[0].ColumnChunks() {
-		c := &column{ColumnChunk: first}
-		c.nextRun, c.stop = iter.Pull2(f.runsOf(ctx, i, 1+int(decodingBytes*sizes[i]/all)))
+	for i, leaf := range leavesOf(f.file.Root()) {
+		c := &column{ColumnChunk: f.file.RowGroups()[0].ColumnChunks()[i]}
+		c.nextRun, c.stop = iter.Pull2(f.runsOf(ctx, leaf, 1+int(decodingBytes*sizes[i]/all)))
 		columns = append(columns, c)
 	}
 	return parquet.NewColumnChunkRowReader(columns)
 }
 
-func (f *File) runsOf(ctx context.Context, column, room int) iter.Seq2[[]parquet.Page, error] {
+// leavesOf goes by place, since two columns may have one name.
+func leavesOf(c *parquet.Column) (leaves []*parquet.Column) {
+	if c.Leaf() {
+		return []*parquet.Column{c}
+	}
+	for _, child := range c.Columns() {
+		leaves = append(leaves, leavesOf(child)...)
+	}
+	return leaves
+}
+
+func (f *File) runsOf(ctx context.Context, leaf *parquet.Column, room int) iter.Seq2[[]parquet.Page, error] {
 	return inorder.Run(ctx, room, func(_ context.Context, add func(int, inorder.Work[[]parquet.Page]) error) (err error) {
 		defer recoverDamage(&err)
 		buffer := bufio.NewReader(nil)
 		decode := func(r run) error {
 			return add(r.weight, func(context.Context) ([]parquet.Page, error) { return r.decode() })
 		}
-		leaf, _ := f.file.Schema().Lookup(f.file.Schema().Columns()[column]...)
 		for i, group := range f.file.RowGroups() {
 			if group.NumRows() == 0 {
 				continue
 			}
-			c := f.chunk(i, column)
-			if c.NumValues() < group.NumRows() || c.NumValues() > group.NumRows() && leaf.MaxRepetitionLevel == 0 {
+			c := f.chunk(i, leaf)
+			if c.NumValues() < group.NumRows() || c.NumValues() > group.NumRows() && leaf.MaxRepetitionLevel() == 0 {
 				return damaged("a column has another number of rows than its group")
 			} else if err := c.eachRun(room/runsAtOnce, buffer, decode); err != nil {
 				return err

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -41,13 +42,28 @@ type chunk struct {
 	*parquet.FileColumnChunk
 	codec  format.CompressionCodec
 	stored *io.SectionReader
+	leaf   *parquet.Column
 }
 
-func (f *File) chunk(group, column int) chunk {
+// takeChunks returns where each chunk is stored. It lifts the library's bound on each, which pages would pass once unpacked.
+func takeChunks(file *parquet.File) (stored [][]*io.SectionReader) {
+	for _, group := range file.Metadata().RowGroups {
+		var chunks []*io.SectionReader
+		for i := range group.Columns {
+			meta := &group.Columns[i].MetaData
+			chunks = append(chunks, io.NewSectionReader(file, startOf(meta), min(meta.TotalCompressedSize, file.Size()-startOf(meta))))
+			meta.TotalCompressedSize = math.MaxInt64 / 2
+		}
+		stored = append(stored, chunks)
+	}
+	return stored
+}
+
+func (f *File) chunk(group int, leaf *parquet.Column) chunk {
+	column := leaf.Index()
 	meta := &f.file.Metadata().RowGroups[group].Columns[column].MetaData
-	start := cmp.Or(meta.DictionaryPageOffset, meta.DataPageOffset)
 	own, _ := f.file.RowGroups()[group].ColumnChunks()[column].(*parquet.FileColumnChunk)
-	return chunk{own, meta.Codec, io.NewSectionReader(f.file, start, min(meta.TotalCompressedSize, f.file.Size()-start))}
+	return chunk{own, meta.Codec, f.stored[group][column], leaf}
 }
 
 func (c chunk) pageAt(start int64, buffer *bufio.Reader) (storedPage, error) {
@@ -107,12 +123,11 @@ func (r run) decode() (pages []parquet.Page, err error) {
 	var stored []byte
 	for _, some := range [...][]storedPage{r.dictionary, r.pages} {
 		for _, p := range some {
-			start := int64(len(stored))
-			stored = append(stored, make([]byte, p.end-p.start)...)
-			if _, err := io.ReadFull(io.NewSectionReader(r.stored, p.start, p.end-p.start), stored[start:]); err != nil {
+			packed := make([]byte, p.end-p.body)
+			if _, err := io.ReadFull(io.NewSectionReader(r.stored, p.body, p.end-p.body), packed); err != nil {
 				return nil, damaged(err)
 			}
-			if err := checkLZ4(r.codec, &p.header, stored[start+p.body-p.start:]); err != nil {
+			if stored, err = r.appendBare(stored, p.header, packed); err != nil {
 				return nil, damaged(err)
 			}
 		}

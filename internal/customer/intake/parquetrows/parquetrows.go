@@ -3,10 +3,12 @@ package parquetrows
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -16,6 +18,8 @@ const (
 	Magic = "PAR1\x15"
 	// ResultsKey is in the metadata of every file of results that Capline writes.
 	ResultsKey = "capline.results"
+	// retypedKey is in a table from the Python client. It lists the columns whose values would come back as another type.
+	retypedKey = "capline.retyped"
 )
 
 // A File is an open Parquet file.
@@ -24,18 +28,22 @@ type File struct {
 	// constants are further columns, with one value for all rows.
 	constants map[string]string
 	index     rangeIndex
+	// stored has the bytes of each row group's chunks.
+	stored [][]*io.SectionReader
 }
 
 // Open reads the footer. It adds those of the constant columns that the file lacks.
 func Open(content io.ReaderAt, size int64, constants map[string]string) (_ *File, err error) {
 	defer recoverDamage(&err)
-	file, err := parquet.OpenFile(content, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
+	file, err := parquet.OpenFile(content, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), pagesAreUnpacked)
 	if err != nil {
 		return nil, damaged(err)
+	} else if err := checkFooter(file); err != nil {
+		return nil, err
 	}
 	constants = maps.Clone(constants)
 	maps.DeleteFunc(constants, func(name, _ string) bool { return file.Root().Column(name) != nil })
-	return &File{file, constants, rangeIndexOf(file)}, nil
+	return &File{file, constants, rangeIndexOf(file), takeChunks(file)}, nil
 }
 
 func damaged(cause any) error {
@@ -49,10 +57,22 @@ func recoverDamage(err *error) {
 	}
 }
 
-// IsResults reports whether Capline wrote the file.
-func (f *File) IsResults() bool {
+// DescendsFromResults reports whether the file has the mark of results. Arrow hands that on to any table that is made from them.
+func (f *File) DescendsFromResults() bool {
 	_, found := f.file.Lookup(ResultsKey)
 	return found
+}
+
+// WasRewritten reports whether the file is from another library than Capline's.
+func (f *File) WasRewritten() bool {
+	return !strings.Contains(f.file.Metadata().CreatedBy, "parquet-go")
+}
+
+// IsRetyped reports whether a column of a dataframe would not join to its own values as text.
+func (f *File) IsRetyped(column string) bool {
+	var columns []string
+	note, _ := f.file.Lookup(retypedKey)
+	return json.Unmarshal([]byte(note), &columns) == nil && slices.Contains(columns, column)
 }
 
 // IsEmpty reports whether the file has no row.

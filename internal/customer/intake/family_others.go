@@ -1,0 +1,192 @@
+package intake
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A family column that ties some rows may not tie all that belong together. So it must agree with each column that has no
+// role and is named for families, attachments or parents, and must be there in every file that has columns of its own.
+
+var (
+	namesRelatives = regexp.MustCompile(`attach|^att(id|doc|bates|list)|child|parent|fam.*(member|ids|list)`)
+	// namesOtherTies matches those of them that are about a conversation or a place, which holds many families.
+	namesOtherTies = regexp.MustCompile(`thread|conv|repl|folder|container|categor`)
+	// measuresRelatives matches those of such headings under which a number is no document's.
+	measuresRelatives = regexp.MustCompile(`count|cnt|size|bytes|pages|total|order|seq|index|level|depth|^(has|is|n|no|num|number)(of)?(att|child|parent)|(attach(ment)?|child)(no|num|number)$`)
+)
+
+// otherColumns are those of a header that have no role, and are named for families or for a document's relatives.
+type otherColumns struct {
+	families, relatives []int
+	// measures tells for each of the latter whether its numbers count something.
+	measures []bool
+}
+
+func (h *header) findOthers(plain []string) {
+	for _, i := range h.mayBeUnread {
+		if familyNames.has(plain[i]) {
+			h.others.families = append(h.others.families, i)
+		} else if namesRelatives.MatchString(plain[i]) && !namesOtherTies.MatchString(plain[i]) && !ofText.MatchString(plain[i]) && !slices.Contains(slices.Concat(h.columns[:]...), i) {
+			h.others.relatives, h.others.measures = append(h.others.relatives, i), append(h.others.measures, measuresRelatives.MatchString(plain[i]))
+		}
+	}
+}
+
+// A relative is a name in a cell of such a column, which may be a document's.
+type relative struct {
+	id     uint64
+	column string
+}
+
+// readOthers notes what a row says in those columns.
+func (h *header) readOthers(r *record, cellOf func(column int) []byte) {
+	for _, i := range h.others.families {
+		if cell := cellOf(i); !isPlaceholder(cell) && !slices.Contains(nones, string(cell)) {
+			r.otherFamilies = append(r.otherFamilies, h.names[i])
+		}
+	}
+	for n, i := range h.others.relatives {
+		note := func(id []byte) {
+			if !isPlaceholder(id) && string(id) != "0" && (!h.others.measures[n] || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
+				r.relatives = append(r.relatives, relative{nameHash(id), h.names[i]})
+			}
+		}
+		for item := range bytes.FieldsFuncSeq(cellOf(i), func(c rune) bool { return c == ',' || c == ';' || c == '|' || c == '\n' || c == '®' }) {
+			item = bytes.Trim(item, " \t\r\"'[]{}()")
+			note(item)
+			if words := bytes.Fields(item); len(words) > 1 {
+				areNumbers := !slices.ContainsFunc(words, func(word []byte) bool { return !isNumber(word) })
+				for _, word := range words {
+					if areNumbers || !isNumber(word) { // The 3 of "Exhibit 3 signed.pdf" is no ID.
+						note(word)
+					}
+				}
+			}
+		}
+	}
+}
+
+// listOf spells a value of JSON as a load file's list. Numbers within objects are left out, as sizes or another numbering.
+func listOf(value jsontext.Value) (list []byte) {
+	if text, ok := scalar(value); ok {
+		return text
+	}
+	for d := jsontext.NewDecoder(bytes.NewBuffer(value), lenient); ; {
+		token, err := d.ReadToken()
+		if err != nil { // The line has been decoded once, so this is its end.
+			return list
+		}
+		within, members := d.StackIndex(d.StackDepth())
+		if token.Kind() == '"' && (within == '[' || members%2 == 0) || token.Kind() == '0' && within == '[' {
+			list = append(append(list, token.String()...), ';')
+		}
+	}
+}
+
+// otherFamilies is what the scan has seen of such columns.
+type otherFamilies struct {
+	relatives column[claim]
+	// alone has the first row of an export that fills a column that is named for families, if none fills it beside the family column.
+	alone map[exportColumn]int64
+	files []fileColumns
+}
+
+// fileColumns are those of one file of JSON Lines or Parquet.
+type fileColumns struct {
+	export          int
+	offset          int64
+	unread          []string
+	hasFamilyColumn bool
+}
+
+type exportColumn struct {
+	export int
+	name   string
+}
+
+// filledBeside takes the place of that row's offset otherwise. The flag has then chosen between two columns.
+const filledBeside = -1
+
+// noteOthers takes each sound row in turn.
+func (s *scanner) noteOthers(row uint32, r *record) {
+	for _, named := range r.relatives {
+		s.others.relatives.add(claim{named.id, row})
+	}
+	if r.section == nil {
+		if all := s.others.files; len(all) == 0 || all[len(all)-1].export != len(s.exports) {
+			s.others.files = append(all, fileColumns{export: len(s.exports), offset: r.offset})
+		}
+		file := &s.others.files[len(s.others.files)-1]
+		file.unread, file.hasFamilyColumn = withNames(file.unread, r.unread), file.hasFamilyColumn || r.hasFamilyColumn
+	}
+	for _, name := range r.otherFamilies {
+		c := exportColumn{len(s.exports) - 1, name}
+		if _, seen := s.others.alone[c]; len(r.family) > 0 {
+			s.others.alone[c] = filledBeside
+		} else if !seen {
+			s.others.alone[c] = r.offset
+		}
+	}
+}
+
+// checkOthers comes once every row has its family.
+func (s *scanner) checkOthers(byID []uint32) error {
+	if len(s.in.Columns.Family) == 0 && s.options.FamilyColumn == "" { // Every filled column is then asked about.
+		return nil
+	}
+	for _, c := range slices.SortedFunc(maps.Keys(s.others.alone), func(a, b exportColumn) int { return cmp.Or(a.export-b.export, cmp.Compare(a.name, b.name)) }) {
+		if offset := s.others.alone[c]; offset != filledBeside {
+			s.askAboutOther(offset, c.name, fmt.Sprintf("has a family where column %q has none: give the two one name, pass each export by itself", s.options.FamilyColumn))
+			return nil
+		}
+	}
+	for i := range s.others.relatives.length {
+		c := s.others.relatives.at(i)
+		other, found := s.rowOf(byID, c.id)
+		if !found || s.family(other) == s.family(c.row) {
+			continue
+		}
+		r, err := s.in.recordOf(s.reader, c.row)
+		named := slices.IndexFunc(r.relatives, func(named relative) bool { return named.id == c.id })
+		if err != nil || named < 0 {
+			return cmp.Or(err, ErrChanged)
+		}
+		s.askAboutOther(r.offset, r.relatives[named].column, fmt.Sprintf("names the document at %s, which would be parted from this one: export a column that has the family on every row",
+			s.in.source.locate(s.in.places.at(other).offset)))
+		return nil
+	}
+	s.checkFilesWithoutFamilies()
+	return nil
+}
+
+// checkFilesWithoutFamilies is for files of JSON Lines or Parquet, which have no header to be judged by. One with no family
+// column may only have left out its nulls, unless it has a column that the others lack.
+func (s *scanner) checkFilesWithoutFamilies() {
+	known := map[string]bool{}
+	for _, file := range s.others.files {
+		for _, name := range file.unread {
+			known[plainName(name)] = known[plainName(name)] || file.hasFamilyColumn
+		}
+	}
+	for _, file := range s.others.files {
+		if i := slices.IndexFunc(file.unread, func(name string) bool { return !known[plainName(name)] }); i >= 0 {
+			s.askAboutOther(file.offset, file.unread[i], "may hold this file's families, since it lacks the others' family column: give the two one name, pass each file by itself")
+			return
+		}
+	}
+}
+
+func (s *scanner) askAboutOther(offset int64, column, finding string) {
+	if s.familiesMatter() {
+		s.ask(offset, "column %q %s, pass --no-families, or pass --family-key %q if it says nothing of families", column, finding, s.in.Columns.ID[0])
+	} else {
+		s.in.Unasked = withNames(s.in.Unasked, []string{column})
+	}
+}

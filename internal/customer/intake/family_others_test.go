@@ -1,0 +1,52 @@
+package intake
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+func TestAFamilyColumnMustAgreeWithListsOfAttachments(t *testing.T) {
+	const parted = "which would be parted from this one"
+	table := func(heading, cell string) files {
+		return load(fmt.Sprintf("id,Family,%s,text\nMSG-1,F1,,a\nATT-1,F1,,b\nMSG-2,,%q,c\nATT-2,,,d\n7,,,e\n", heading, cell))
+	}
+	lines := func(member string) files {
+		return load(`{"id":"M1","family":"F","text":"a"}` + "\n" + `{"id":"A1","family":"F","text":"b"}` + "\n" + `{"id":"M2","text":"c",` + member + "}\n" + `{"id":"A2","text":"d"}` + "\n" + `{"id":7,"text":"e"}`)
+	}
+	const asTable, asLines = "MSG-1=a ATT-1=b / MSG-2=c / ATT-2=d / 7=e", "M1=a A1=b / M2=c / A2=d / 7=e"
+	expectReadingsInGroups(t, map[string]reading{
+		"one":                 {files: table("AttachmentIDs", "ATT-2"), refusal: parted},
+		"a list":              {files: table("Child Documents", "X; ATT-2"), refusal: parted},
+		"Python's list":       {files: table("attachments", "['X', 'ATT-2']"), refusal: parted},
+		"numbers":             {files: table("Attachments", "9 7"), refusal: parted},
+		"a parent":            {files: table("Attached To", "MSG-1"), refusal: parted},
+		"a count":             {files: table("Attachment Count", "7"), want: asTable},
+		"files' names":        {files: table("Attachments", "Exhibit 7 signed.pdf"), want: asTable},
+		"settled by the flag": {files: table("AttachmentIDs", "ATT-2"), options: Options{FamilyKey: "id"}, want: asTable},
+		"an array":            {files: lines(`"attachments":["A2"]`), refusal: parted},
+		"objects":             {files: lines(`"attachments":[{"id":"A2","text":"d"}]`), refusal: parted},
+		"objects' sizes":      {files: lines(`"attachments":[{"A2":"x","size":7}]`), want: asLines},
+	})
+	if in := scan(t, inputOf(t, table("AttachmentIDs", "ATT-2")), eachAlone); !slices.Equal(in.Unasked, []string{"AttachmentIDs"}) {
+		t.Errorf("a rerun would not be asked about the list: %q", in.Unasked)
+	}
+}
+
+func TestOneFamilyColumnDoesNotVouchForRowsThatHaveAnother(t *testing.T) {
+	part := func(prefix, members string) string {
+		return rowsOf(`{"id":"`+prefix+`%d","text":"a"`+members+`}`, 1, 3)
+	}
+	parts := func(first, second string) files {
+		return files{"part-1.jsonl": part("A", first), "part-2.jsonl": part("B", second)}
+	}
+	named := Options{FamilyColumn: "envelope"}
+	expectReadingsInGroups(t, map[string]reading{
+		"in two files":       {files: parts(`,"envelope":"E"`, `,"Family":"F"`), options: named, refusal: `column "Family"`},
+		"in one file":        {files: load(part("A", `,"envelope":"E"`) + part("B", `,"Family":"F"`)), options: named, refusal: `column "Family"`},
+		"under one header":   {files: load("id,envelope,Family,text\nA1,E,,a\nA2,E,,a\nB1,,F,a\nB2,,F,a\n"), options: named, refusal: `column "Family"`},
+		"under any name":     {files: parts(`,"family":"E"`, `,"Umschlag":"F"`), refusal: `column "Umschlag"`},
+		"chosen by the flag": {files: load("id,envelope,GroupID,text\nA1,E,x,a\nA2,E,x,a\nB1,,x,a\n"), options: named, want: "A1=a A2=a / B1=a"},
+		"with nulls omitted": {files: parts(`,"family":"E","by":"Ann"`, `,"by":"Bob"`), want: "A1=a A2=a / B1=a / B2=a"},
+	})
+}

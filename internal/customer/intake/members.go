@@ -1,0 +1,39 @@
+package intake
+
+import (
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// raiseNamed makes a key of each member within an object that a flag names with dots, so that it is read as any key is.
+func (p *jsonParser) raiseNamed() {
+	for _, name := range p.options.namedColumns() {
+		if strings.Contains(name, ".") {
+			if value := memberOf(p.object, name); value != nil {
+				p.object[name] = value
+			}
+		}
+	}
+}
+
+// memberOf is nil if there is no such member, and null if what should hold it is. A key may have dots of its own.
+func memberOf(object map[string]jsontext.Value, name string) jsontext.Value {
+	found := object[name]
+	for dot := 0; dot < len(name) && (found == nil || found.Kind() == 'n'); dot++ {
+		if name[dot] != '.' {
+			continue
+		}
+		var members map[string]jsontext.Value
+		switch outer := object[name[:dot]]; {
+		case outer.Kind() == 'n', string(outer) == `""`: // A NaN has become the latter.
+			found = jsontext.Value("null")
+		case outer.Kind() == '{' && json.Unmarshal(outer, &members, lenient) == nil:
+			if inner := memberOf(members, name[dot+1:]); inner != nil {
+				found = inner
+			}
+		}
+	}
+	return found
+}
