@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Self, SupportsFloat, TypeAlias
 
 from . import _models
-from ._errors import BadInput, Error
+from ._errors import BadInput, Error, TimeLimit
 from ._models import Task
 from ._program import Call, FilePath, Flag, find
 from ._reports import Audit, Report, Status
@@ -132,6 +132,12 @@ class Job:
         """Follows the job until it ends, for at most so many seconds. It raises unless every document has a sound result."""
         if isinstance(timeout, SupportsFloat):
             timeout = timedelta(seconds=float(timeout))
+        if timeout is not None and timeout <= timedelta(0):  # The command takes no such limit.
+            if (status := self.status()).state not in ("finished", "cancelled"):
+                error = TimeLimit(f"the job is {status.state}, and has not ended")
+                error.report = status
+                raise error
+            timeout = None
         self.client._report("status", [self.id], follow=True if timeout is None else timeout)
         return self
 

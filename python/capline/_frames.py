@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import sys
 from collections.abc import Mapping, Sized
 from typing import IO, TYPE_CHECKING, Any
@@ -13,9 +14,15 @@ if TYPE_CHECKING:
 
 
 def write_frame(frame: object, file: IO[bytes]) -> None:
+    import pyarrow as pa
     import pyarrow.parquet as pq
 
-    pq.write_table(as_table(frame), file, compression="none", use_dictionary=False, write_statistics=False)
+    from ._cells import as_array, heading, retyped
+
+    columns = [(heading(name), as_array(column)) for name, column in columns_of(frame)]
+    note = {"capline.retyped": json.dumps(list(retyped(columns)))}  # Only the program knows which column is the ID.
+    table = pa.Table.from_arrays([array for _, array in columns], names=[name for name, _ in columns], metadata=note)
+    pq.write_table(table, file, compression="none", use_dictionary=False, write_statistics=False)
 
 
 def read_table(file: IO[bytes]) -> pa.Table:
@@ -26,13 +33,6 @@ def read_table(file: IO[bytes]) -> pa.Table:
 
 def is_a(frame: object, module: str, name: str) -> bool:
     return isinstance(frame, getattr(sys.modules.get(module), name, ()))
-
-
-def as_table(frame: Any) -> pa.Table:
-    import pyarrow as pa
-
-    columns = columns_of(frame)
-    return pa.Table.from_arrays([as_array(column) for _, column in columns], names=[str(name) for name, _ in columns])
 
 
 def columns_of(frame: Any) -> list[tuple[object, Any]]:
@@ -49,9 +49,10 @@ def columns_of(frame: Any) -> list[tuple[object, Any]]:
         lengths = {name: len(column) for name, column in frame.items()}
         if len(set(lengths.values())) > 1:
             raise BadInput(f"the columns differ in length: {lengths}")
+        check_indexes(frame)
         return list(frame.items())
     if is_a(frame, "polars", "DataFrame") or is_a(frame, "polars", "LazyFrame"):
-        frame = frame.lazy().collect().to_arrow()  # Its stream has views of strings, which not every pyarrow writes.
+        return [(column.name, column) for column in frame.lazy().collect()]
     if hasattr(frame, "__arrow_c_stream__"):
         try:
             table = pa.table(frame)
@@ -61,16 +62,11 @@ def columns_of(frame: Any) -> list[tuple[object, Any]]:
     raise WrongType(f"documents are a path, a dict of columns, or a pandas, Polars or Arrow table with an ID and a text, not {type(frame).__name__}")
 
 
-def as_array(column: Any) -> Any:
-    """A column that Parquet cannot hold, such as one of mixed objects or of intervals, goes as text."""
-    import pyarrow as pa
-    import pyarrow.parquet as pq
-
-    try:
-        array = column if isinstance(column, pa.Array | pa.ChunkedArray) else pa.array(column, from_pandas=True)
-        pq.write_table(pa.table({"sample": array[:1]}), pa.BufferOutputStream())
-        return array
-    except (pa.ArrowException, OverflowError):
-        import pandas as pd
-
-        return pa.array(pd.Series(column, dtype=object).astype("string"), from_pandas=True)
+def check_indexes(columns: Mapping[Any, Any]) -> None:
+    """pandas pairs Series by their indexes, and Arrow by their places, so either could be meant."""
+    series = [(name, column.index) for name, column in columns.items() if is_a(column, "pandas", "Series")]
+    for name, index in series[1:]:
+        if not index.equals(series[0][1]):
+            raise BadInput(
+                f'the Series "{series[0][0]}" and "{name}" have different indexes: pass pandas.DataFrame(columns) to pair them by index, or lists to pair them by position'
+            )

@@ -5,9 +5,11 @@ from __future__ import annotations
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sysconfig
 import tempfile
+import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sized
 from contextlib import ExitStack, suppress
 from datetime import timedelta
@@ -26,6 +28,7 @@ FilePath: TypeAlias = str | os.PathLike[str]
 Flag: TypeAlias = bool | float | FilePath | timedelta | Collection[str] | None
 
 STOP_SECONDS = 10
+INTERRUPTED = 130
 
 
 def find(program: FilePath | None) -> str:
@@ -123,9 +126,11 @@ class Call(ExitStack):
     def run(self, command: str, arguments: Iterable[str], flags: Mapping[str, Flag]) -> Error | None:
         line = [self.program, command, "--json", "--progress", *spell(flags), "--", *arguments]
         # A terminal interrupts a whole group, and a notebook may not. In a session of its own the program gets just the one
-        # signal from here, and a second would end it before it has tidied up.
+        # signal from here, and a second would end it before it has tidied up. But Python interrupts only its main thread, so
+        # the program of any other must hear the terminal itself.
+        is_main = threading.current_thread() is threading.main_thread()
         with subprocess.Popen(
-            line, stdin=self.stdin, stdout=self.stdout, stderr=subprocess.PIPE, env=self.environment, pass_fds=self.inherited, start_new_session=True
+            line, stdin=self.stdin, stdout=self.stdout, stderr=subprocess.PIPE, env=self.environment, pass_fds=self.inherited, start_new_session=is_main
         ) as process:
             try:
                 error = self.listen(process)
@@ -161,6 +166,8 @@ class Call(ExitStack):
             display.clear()
         if process.wait() == 0:
             return None
+        if process.returncode in (INTERRUPTED, -signal.SIGINT) and threading.current_thread() is not threading.main_thread():
+            raise KeyboardInterrupt
         return error or Failed(f"{self.program} ended with code {process.returncode}. {stray}".rstrip())
 
 

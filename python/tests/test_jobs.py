@@ -136,6 +136,22 @@ def test_an_interrupt_ends_the_program_and_leaves_the_job_and_no_file(logged_in,
         notebook.send_signal(signal.SIGINT)
         assert notebook.stderr.read().endswith("KeyboardInterrupt\n")
     assert capline.job("long").status().state == "held"
+    with pytest.raises(capline.TimeLimit):
+        capline.job("long").wait(0)
+
+
+def test_a_terminals_interrupt_ends_a_call_in_a_thread(logged_in):
+    call = f"capline.submit, {documents('thread', 10, first=400)}, wait=True, **{STUCK}"
+    code = f"import capline, concurrent.futures as f, sys; sys.modules['ipykernel'] = sys; f.ThreadPoolExecutor().submit({call}).result()"
+    with subprocess.Popen(
+        [sys.executable, "-c", "import signal; signal.signal(signal.SIGINT, signal.default_int_handler);" + code], stderr=subprocess.PIPE, text=True, start_new_session=True
+    ) as script:
+        try:
+            assert any("Waiting for" in line for line in script.stderr)
+            os.killpg(script.pid, signal.SIGINT)
+            assert "KeyboardInterrupt" in script.communicate(timeout=120)[1]
+        finally:
+            script.kill()
 
 
 def test_mistakes_are_exceptions(cluster, logged_in, tmp_path):

@@ -110,8 +110,9 @@ def test_any_frame_gives_them_too(kind, expected):
         (pa.array([datetime.datetime(1969, 1, 2, 3, 4, 5, 6)]), pa.array(["1969-01-02 03:04:05.000006"])),
     ],
 )
-def test_ids_come_back_whole(given, returned):
-    rows = quiet.run_locally({"id": given, "text": [f"text {n}" for n in range(len(given))]})
+def test_ids_come_back_whole(given, returned, tmp_path):
+    pq.write_table(pa.table({"id": given, "text": [f"text {n}" for n in range(len(given))]}), tmp_path / "written")
+    rows = quiet.run_locally(tmp_path / "written")
     assert rows["id"].combine_chunks() == (returned or given)
 
 

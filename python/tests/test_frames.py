@@ -1,0 +1,95 @@
+"""Each value of a frame arrives as it is, or is refused."""
+
+import datetime
+import decimal
+import random
+import uuid
+
+import capline
+import duckdb
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from capline._frames import write_frame
+from cluster import EMBEDDER, documents
+
+quiet = capline.Client(progress=False)
+DAY = datetime.datetime(2020, 1, 2)
+JOINABLE = {"int": lambda n: n, "str": lambda n: f"D{n} ", "digits": lambda n: f"{n:03}", "huge": lambda n: 2**63 + n, "negative": lambda n: -n}
+RETYPED = {
+    "mixed": lambda n: n if n % 3 else f"{n}-A", "uuid": lambda n: uuid.UUID(int=n), "date": lambda n: DAY.date() + datetime.timedelta(n),
+    "decimal": lambda n: decimal.Decimal(n) / 4, "float": lambda n: n / 4, "bytes": lambda n: b"D%d" % n, "wide": lambda n: 2**70 + n,
+    "period": lambda n: pd.Period("2020-01") + n, "time or number": lambda n: n or DAY, "span": datetime.timedelta,
+}  # fmt: skip
+ODD = RETYPED | {
+    "file name": lambda n: "r\udce9sumé", "bytes or number": lambda n: n or b"\xff", "infinite": lambda n: decimal.Decimal("Infinity"),
+    "object": lambda n: object(), "struct": lambda n: {"a": n or "x", "b": {}}, "list": lambda n: [n, "x"], "null": lambda n: None, "complex": complex,
+}  # fmt: skip
+LIBRARIES = {"dict": dict, "pandas": pd.DataFrame, "polars": pl.DataFrame, "arrow": pa.table, "duckdb": lambda columns: duckdb.from_arrow(pa.table(columns))}
+
+
+def ids_of(frame):
+    if isinstance(frame, duckdb.DuckDBPyRelation):
+        return [row[0] for row in frame.select("id").fetchall()]
+    return frame["id"].to_pylist() if isinstance(frame, pa.Table) else list(frame["id"])
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_random_tables_are_refused_or_come_back_joined(library):
+    choose, texts, outcomes = random.Random(library), documents("random", 12)["text"], []
+    labels = dict(zip(texts, quiet.run_locally({"id": range(12), "text": texts})["label"].to_pylist(), strict=True))
+    assert len(set(labels.values())) > 1
+    for kind, make in (JOINABLE | RETYPED).items():
+        columns = {"id": [make(n) for n in range(12)], "text": choose.sample(texts, 12)}
+        frame = None
+        for other in ["null", *choose.sample(sorted(ODD), 4)]:
+            try:
+                frame = LIBRARIES[library](wider := columns | {other: [ODD[other](n) for n in range(12)]})
+                columns = wider
+            except BaseException:  # This library cannot hold such a column. Polars may even panic.
+                continue
+        if frame is None:
+            continue
+        try:
+            rows = quiet.run_locally(frame)
+        except capline.BadInput as refusal:
+            assert kind in RETYPED and '"id"' in str(refusal)
+            outcomes.append("refused")
+            continue
+        # DuckDB hands its UUIDs over as strings, and joins the two.
+        ids = [str(each) if library == "duckdb" and kind == "uuid" else each for each in ids_of(frame)]
+        assert dict(zip(rows["id"].to_pylist(), rows["label"].to_pylist(), strict=True)) == {each: labels[text] for each, text in zip(ids, columns["text"], strict=True)}
+        assert len(rows.to_pandas()) == len(pl.from_arrow(rows)) == len(duckdb.from_arrow(rows)) == 12
+        outcomes.append("joined")
+    assert outcomes.count("joined") >= 4 and outcomes.count("refused") >= 4
+
+
+def test_series_with_other_indexes_are_refused():
+    frame = pd.DataFrame(documents("series", 4))
+    with pytest.raises(capline.BadInput, match="different indexes"):
+        quiet.run_locally({"id": frame.id, "text": frame.text[::-1]})
+    assert quiet.run_locally({"id": frame.id, "text": frame.text}) == quiet.run_locally(frame)
+
+
+def test_a_text_is_never_cut(tmp_path):
+    with open(tmp_path / "frame", "wb") as file:
+        write_frame({"id": [1], "text": np.array(["page one\0page two"])}, file)
+    assert pq.read_table(tmp_path / "frame")["text"].to_pylist() == ["page one\0page two"]
+    for cell in [np.array(["page"] * 2000), "half a pair: \ud83d"]:
+        with pytest.raises(capline.BadInput, match='row 2, "text"'):
+            quiet.run_locally({"id": [1, 2], "text": ["a", cell]})
+
+
+def test_a_polars_column_that_arrow_lacks_is_no_obstacle():
+    frame = pl.DataFrame(documents("wide", 3))
+    assert quiet.run_locally(frame.with_columns(hash=pl.col("id").cast(pl.Int128))) == quiet.run_locally(frame)
+
+
+def test_a_table_that_was_made_from_results_is_read(tmp_path):
+    rows = quiet.run_locally(documents("first", 3), model=EMBEDDER)
+    pq.write_table(rows.select(["id"]).append_column("text", [["a", "b", "c"]]), tmp_path / "a.parquet")
+    pq.write_table(pa.table(documents("second", 3, first=3)), tmp_path / "b.parquet")
+    assert len(quiet.run_locally(tmp_path)) == 6
