@@ -85,6 +85,13 @@ func (c *Client) SetStanding(ctx context.Context, request StandingRequest) error
 	return err
 }
 
+// Vouch gives the operator's word that no ledger and no blob store was put back from a copy. It ends the waits for
+// machines to show that, after a cold start or a restore. If the word is false, an owner can pass the cap.
+func (c *Client) Vouch(ctx context.Context) error {
+	_, err := api.Vouch.Call(ctx, c.caller, api.None{})
+	return err
+}
+
 // SetQuota changes a customer's quota, or the default. It returns once a restore would keep the change.
 func (c *Client) SetQuota(ctx context.Context, request QuotaRequest) error {
 	_, err := api.SetQuota.Call(ctx, c.caller, request)

@@ -143,6 +143,7 @@ func theWayBackWorks(e *estate) {
 	backup := e.backup()
 
 	e.upgrade()
+	e.ok("cluster", "vouch") // The earlier fleet has gone.
 	later := e.addWorkers("later", 6)
 	e.ok("owners", "merge", "w0", "later0")
 	e.awaitJob(running, archived)

@@ -91,6 +91,7 @@ func TestAPromptOutlastsARestore(t *testing.T) {
 		"from a backup": func(e *estate, job string) string {
 			e.ok("cancel", job)
 			e.restoreAndWait(e.backup())
+			e.ok("cluster", "vouch") // No machine can.
 			return strings.TrimSpace(e.run("rerun", job).stdout)
 		},
 	} {

@@ -28,7 +28,7 @@ func (a *app) clusterCommand() *cobra.Command {
 	}
 	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterZonesCommand(),
 		a.clusterAddPlacerCommand(), a.clusterRemovePlacerCommand(), a.clusterAddMirrorCommand(), a.clusterRemoveMirrorCommand(), a.clusterFillMirrorCommand(),
-		a.clusterForgetCommand(), a.clusterTryStoreCommand())
+		a.clusterForgetCommand(), a.clusterVouchCommand(), a.clusterTryStoreCommand())
 	return cmd
 }
 

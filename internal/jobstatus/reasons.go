@@ -117,6 +117,8 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	switch {
 	case p.Suspended:
 		return "the job's customer is suspended, so nothing is dealt until the operator unsuspends it"
+	case p.Doubted:
+		return "the servers have had a cold start or a restore, so nothing is dealt until more of the owners from before it have shown that no record was lost. `capline cluster status` says how many. If they are gone, the operator can end the wait with `capline cluster vouch`"
 	case p.NoMemory:
 		return "the job has had more retries than its memory allows for, and the ledgers have none to spare, so it waits for an older job to end"
 	case p.NoStore:
@@ -134,7 +136,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case p.NoInput:
 		return "a placer cannot read the job's documents, module or data from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
 	case p.Mustering:
-		return "the servers have just started, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost, or have had a minute to. Every shard must have a leader for that"
+		return "the servers have just started, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost. A new upload waits for a minute at most. Every shard must have a leader for that"
 	case p.NoKey:
 		return "the ledger cannot read the job's key from the blob store; if that is lost, repeat the command that submitted the job"
 	case p.Shunned:

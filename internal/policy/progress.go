@@ -25,7 +25,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	suspended := p.Informed() && slices.Contains(p.suspended, r.order.ID)
 	g := job.Progress{
 		Note: r.note, Hold: r.holds.logged.Standing(r.Findings()), Parked: len(r.retries.parked), Cause: r.commonestCause(),
-		Mustering: p.mustering, Suspended: suspended, NoMemory: !suspended && slices.Contains(p.crowding, r.order.ID),
+		Mustering: p.mustering, Doubted: slices.Contains(p.doubted, r.order.ID), Suspended: suspended, NoMemory: !suspended && slices.Contains(p.crowding, r.order.ID),
 		NoStore: !p.serving, NoDirectory: p.isAdrift(), NoKey: !r.admitted, NoInput: r.lacksInput(now),
 		ResultsWait: r.resultsWait, Unbegun: r.waiting[unbegun], Sending: r.waiting[sending],
 		SinceGrant: now - r.grantedAt, Awaited: r.awaited, Late: r.late, Recalled: len(r.retries.recalls),

@@ -245,7 +245,7 @@ func (c *caller) checkListed(ctx context.Context, manifest *pack.Manifest) error
 
 // bindUpload binds a job that brings documents, whose list is in the store before any of their keys can leave.
 func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order) (err error) {
-	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Compared: (*directory.Compared)(request.Compared), KeptNothing: request.KeptNothing}
+	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Repeated: request.Repeated, Compared: (*directory.Compared)(request.Compared), KeptNothing: request.KeptNothing}
 	// The directory would say the same, but only after a key for the job had been stored.
 	c.directory.Inspect(func(state *directory.State) {
 		if !state.Knows(order.ID) {
@@ -318,6 +318,9 @@ func (c *caller) release(ctx context.Context, ref api.JobRef) (bool, error) {
 	runs, released, err := c.unreadRuns(ctx, ref.Job)
 	if runs == 0 || released {
 		return released, err
+	}
+	if err := c.checkInquest(ref.Job); err != nil {
+		return false, err
 	}
 	_, err = c.directory.Commit(ctx, directory.Command{Release: &directory.Release{Job: ref.Job, Runs: runs}}, nil)
 	if errors.Is(err, directory.ErrConflict) {

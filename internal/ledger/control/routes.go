@@ -91,6 +91,7 @@ func routes() map[string]handler {
 	handle(h, api.SetStanding, quick, (*caller).setStanding)
 	handle(h, api.SetTags, quick, (*caller).setTags)
 	handle(h, api.SetQuota, quick, (*caller).setQuota)
+	handle(h, api.Vouch, quick, (*caller).vouch)
 	handle(h, api.Reissue, quick, (*caller).reissue)
 	handle(h, api.Merge, slow, (*caller).merge)
 	handle(h, api.Merges, paged, (*caller).merges)

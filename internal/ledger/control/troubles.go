@@ -1,5 +1,7 @@
 package control
 
+import "slices"
+
 // ClosedWords say what Closed means.
 const ClosedWords = "the cluster was restored from a backup, and takes no call until it has read from the blob store what was decided since, and saved that again"
 
@@ -24,7 +26,7 @@ func (s *Server) Troubles() []string {
 	} else if !d.Saving() {
 		troubles = append(troubles, "the cluster has just started, and acknowledges no decision until it has seen that no earlier ledgers use its blob store, and saved its register")
 	}
-	return append(troubles, s.Room.Overfull()...)
+	return slices.Concat(troubles, doubtTroubles(d), s.Room.Overfull())
 }
 
 // RegisterProblem says why this node, as the directory's leader, cannot use the register. It is empty while all is well.

@@ -55,6 +55,9 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 	}
 	head.Seq, head.Again, head.Parts = outcome.Seq, outcome.Again, r.parts
 	head.Proof = r.stamper.prove(head.Shard, outcome.Machine, outcome.Enrollment, outcome.Seq)
+	if len(r.parts) > 0 {
+		head.Watermark = r.vault.Watermark()
+	}
 	r.plain = head.Append(r.plain[:0])
 	return r.vault.Channel(outcome.Machine, outcome.Enrollment).SealReply(dst, request, r.plain), nil
 }

@@ -32,6 +32,10 @@ type Command struct {
 	Rollback *struct{}      `json:"rollback,omitempty"`
 	Epoch    uint64         `json:"epoch,omitempty"`
 	Confront *Progress      `json:"confront,omitempty"`
+	Doubt    *RaiseDoubt    `json:"doubt,omitempty"`
+	Heard    *Heard         `json:"heard,omitempty"`
+	Finding  *Finding       `json:"finding,omitempty"`
+	Vouch    *Vouch         `json:"vouch,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
 	Quota    *SetQuota      `json:"quota,omitempty"`
@@ -138,6 +142,14 @@ func (s *State) Do(c Command) Outcome {
 		return s.enterEpoch(c.Epoch)
 	case c.Confront != nil:
 		return s.confront(*c.Confront)
+	case c.Doubt != nil:
+		return s.raiseDoubt(c.Doubt)
+	case c.Heard != nil:
+		return s.heard(c.Heard)
+	case c.Finding != nil:
+		return s.find(c.Finding)
+	case c.Vouch != nil:
+		return s.vouch(c.Vouch)
 	case c.Inherit != nil:
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:

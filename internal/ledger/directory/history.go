@@ -29,6 +29,14 @@ func (s *State) EpochOf(version uint64) uint64 {
 	return 0
 }
 
+// Before returns the last version before the present run of an epoch's entries.
+func (s *State) Before(id uint64) uint64 {
+	if n := len(s.Epochs); n > 0 && s.Epochs[n-1].ID == id {
+		return s.Epochs[n-1].After
+	}
+	return s.Latest
+}
+
 // Lacks reports whether a shard has applied a version that this history does not have.
 func (s *State) Lacks(p Progress) bool {
 	return p.Version > s.Latest || p.Epoch != 0 && p.Epoch != s.EpochOf(p.Version)

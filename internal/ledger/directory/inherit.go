@@ -23,6 +23,8 @@ type Inherit struct {
 	// Superseded comes with the Last, and so do the uploads that are to be Unlisted.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
 	Unlisted   []ident.Job  `json:"unlisted,omitempty"`
+	// Reach comes with it too, and opens an Inquest. Earlier releases' commands lack it.
+	Reach []uint64 `json:"reach,omitzero"`
 }
 
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
@@ -94,6 +96,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 			// No job opens before the register has it. One that lacks it is another life's, begun after a loss, and may lack its reruns too.
 			j := &s.Bindings[i]
 			j.RunsForgotten, j.Unheard, j.Copied = j.RunsForgotten || j.Unheard, false, 0
+		}
+		if c.Reach != nil && !s.Rehearsal {
+			s.openInquest(c.Reach)
 		}
 		merges = append(merges, s.Merges()...)
 	}

@@ -54,6 +54,8 @@ type Job struct {
 	EndInDoubt bool `json:"end_in_doubt,omitempty"`
 	// Uploading is set if the job was deleted while packs of it may have been on their way to the blob store.
 	Uploading bool `json:"uploading,omitempty"`
+	// Repeated is the Bind's.
+	Repeated bool `json:"repeated,omitempty"`
 	Provenance
 	// Archive is set while the job is Archived, and never changes while the directory is open.
 	Archive *Archive `json:"archive,omitempty"`
@@ -99,6 +101,8 @@ type Bind struct {
 	Shard ident.Shard `json:"shard,omitempty"`
 	// Registered keeps the job from its shard, and from calls, until the register has it. Earlier releases' commands lack it.
 	Registered bool `json:"registered,omitempty"`
+	// Repeated tells that the customer has offered the job before, perhaps to a history that is lost.
+	Repeated bool `json:"repeated,omitempty"`
 	// Listed tells that the blob store has the list of the job's documents. Compared is nil if they may have been sent before.
 	Listed   bool      `json:"listed,omitempty"`
 	Compared *Compared `json:"compared,omitempty"`
@@ -164,7 +168,7 @@ func (s *State) bind(c *Bind) Outcome {
 		return refuse(ErrConflict, "the job has %d groups, and no shard has room for more than %d: submit again when other jobs have ended, or ask the operator to add a ledger",
 			c.Order.Terms.Groups, room)
 	}
-	j := Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Shard: shard}
+	j := Job{Order: c.Order, Customer: c.Customer, Name: c.Name, Repeated: c.Repeated, Shard: shard}
 	s.countJob(&j)
 	if c.Listed {
 		s.noteKept(s.ensureList(c.Customer, c.Order.ID), c.KeptNothing)

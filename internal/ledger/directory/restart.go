@@ -20,7 +20,7 @@ type Copy struct {
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []ident.Job) {
 	defer s.forgetTouches()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
-	s.RolledBack = 0
+	s.RolledBack, s.Doubting, s.Inquiry = 0, Doubt{}, Inquest{}
 	s.dropUnsavedReleases()
 	for i := range s.Bindings {
 		s.Bindings[i].Provenance, s.Bindings[i].Unheard = s.provenance(&s.Bindings[i]), true

@@ -60,6 +60,10 @@ type header struct {
 	RolledBack uint64 `json:"rolled_back,omitempty"`
 	// Epochs are never changed in place: see history.go.
 	Epochs []epoch `json:"epochs,omitempty"`
+	// Doubting and Vouched: see doubt.go. Inquiry: see inquest.go.
+	Doubting Doubt   `json:"doubt,omitzero"`
+	Vouched  uint64  `json:"vouched,omitempty"`
+	Inquiry  Inquest `json:"inquest,omitzero"`
 	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
 	Life  uint32 `json:"life,omitempty"`
 	Begun bool   `json:"begun,omitempty"`

@@ -41,7 +41,7 @@ func (f *Feed) feedCharges(ctx context.Context, sh lead.Shard, waiting <-chan st
 		}
 		ids, _ := lead.JobsThat(ctx, sh, awaitsCharges) // The signal comes again.
 		// A rerun deals nothing until it has its charges, and those are whole only if no shard has lost a later run.
-		mustered := sync.OnceValue(func() error { return f.awaitMusters(ctx, whileWarm) })
+		mustered := sync.OnceValue(func() error { return f.awaitMusters(ctx, sh, whileWarm) })
 		var failed bool
 		for _, id := range ids {
 			err := mustered()

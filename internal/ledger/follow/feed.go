@@ -39,7 +39,8 @@ type poll struct {
 	// Whole asks for every enrollment's presence, which a shard keeps outside its log.
 	Whole bool
 	// RolledBack is the kernel's verdict.
-	RolledBack bool `json:",omitempty"`
+	RolledBack bool      `json:",omitempty"`
+	Muster     mustering `json:",omitzero"`
 	Backlog    feed.Backlog
 	Overgrown  map[ident.Job]capacity.Overgrowth `json:",omitempty"`
 }
@@ -64,6 +65,9 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			sleep.For(ctx, pollWait)
 		}
 		return feed.Update{From: poll.Version, To: poll.Version, RolledBack: true}, nil
+	}
+	if err := f.noteMuster(ctx, d, poll); err != nil {
+		return update, err
 	}
 	f.Room.NotePoll(poll.Shard, poll.Leader, time.Now())
 	f.backlogs.post(poll.Shard, poll.Backlog, time.Now())
@@ -92,6 +96,9 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 		if update.Epoch = state.EpochOf(update.To); state.Followers.Has(poll.Shard, poll.Version+1) {
 			update.Confirmed = poll.Version + 1
 		}
+		f.musters.answer(d, state, poll, &update)
+		update.Unfounded, update.Watermark = state.Unfounded(poll.Shard), state.Watermark()
+		f.Vault.RaiseWatermark(update.Watermark) // for heartbeats
 		update.Ending, update.RolledBack = state.LastEnding(), state.IsRolledBack()
 	}
 	if d.View().Followers.Has(poll.Shard, poll.Version) {
@@ -116,6 +123,7 @@ func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- 
 	read := func(state *kernel.Kernel, p *policy.Policy) {
 		progress.Version, progress.Whole, progress.Backlog = state.Version(), !p.Informed(), p.Backlog()
 		progress.Overgrown, progress.RolledBack, progress.Epoch = capacity.OvergrownOf(state, p), state.RolledBack(), state.Epoch()
+		progress.Muster.Heard.Raised, progress.Muster.Heard.Owners = sh.Muster().Roll.Count(state.Owner)
 		signalIf(slices.ContainsFunc(state.Jobs(), (*kernel.Job).Ended), ended)
 		signalIf(slices.ContainsFunc(state.Jobs(), awaitsCharges), waiting)
 	}
@@ -153,12 +161,16 @@ func signalIf(due bool, to chan<- struct{}) {
 func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func(*kernel.Kernel, *policy.Policy)) error {
 	polling, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	progress.Muster.Call, progress.Muster.Overdue = sh.Muster().Overdue()
 	answer, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
 	if err != nil {
 		return err
 	}
 	update, err := answer.update()
 	if err == nil {
+		f.Vault.RaiseWatermark(update.Watermark)
+		sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
+		sh.Muster().Roll.Follow(update.Muster.Doubt, update.Muster.Witnesses)
 		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
 	}
 	// Each part's news is worked out from the kernel as it then is, and goes into the next entry.
@@ -166,6 +178,7 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 	for _, part := range splitUpdate(update) {
 		if err == nil {
 			err = sh.Do(ctx, news, func(k *kernel.Kernel, p *policy.Policy) {
+				part.Doubted = update.Doubted
 				p.Follow(part)
 				news = scribe.News(k, part)
 				read(k, p)
@@ -174,6 +187,9 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 	}
 	if err == nil && news != nil {
 		err = sh.Do(ctx, news, read)
+	}
+	if err == nil && update.Muster.Excused && update.To >= update.Muster.Doubt {
+		sh.Muster().Excuse(progress.Muster.Call)
 	}
 	return err
 }

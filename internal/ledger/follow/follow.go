@@ -11,6 +11,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/capacity"
+	"capline/internal/ledger/custody"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/mesh"
@@ -21,6 +22,7 @@ import (
 // Config is what a Feed needs from its ledger.
 type Config struct {
 	Node      layout.NodeID
+	Vault     *custody.Vault
 	Blobs     blob.Store
 	Mesh      *mesh.Mesh
 	Logger    *slog.Logger
@@ -36,6 +38,7 @@ type Config struct {
 type Feed struct {
 	Config
 	backlogs backlogs
+	musters  musters
 	followed sync.Map // ident.Shard → followed, for those that this node leads
 }
 

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,10 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/rpc"
+	"capline/internal/policy"
 	"capline/internal/proto/ident"
 )
 
@@ -46,14 +49,15 @@ type musterQuery struct {
 
 const afterColdStart, whileWarm = true, false
 
-var musteredRPC = rpc.Path[musterQuery, struct{}]("/v1/control/mustered")
+// musteredRPC answers with the version that raised a doubt for which earlier uploads still wait, or zero.
+var musteredRPC = rpc.Path[musterQuery, uint64]("/v1/control/mustered")
 
 // endMusters ends each muster of a shard that this node leads, once every shard's has heard enough.
 func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 	var warnedOf uint64
 	// The call is read before any shard is asked, so that no answer ends a later one.
 	for call := sh.Muster().AwaitHeard(ctx); call != 0; call = sh.Muster().AwaitHeard(ctx) {
-		switch err := f.awaitMusters(ctx, afterColdStart); {
+		switch err := f.awaitMusters(ctx, sh, afterColdStart); {
 		case err == nil:
 			sh.Muster().End(call)
 		case ctx.Err() != nil:
@@ -68,32 +72,44 @@ func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 
 // awaitMusters fails unless every shard soon says that its muster has heard enough, and found nothing.
 // A muster speaks only for its own shard's history, while the runs of one upload go to any shard.
-func (f *Feed) awaitMusters(ctx context.Context, cold bool) error {
+// If one was only excused, the shard that asks must have heard which jobs are still to wait.
+func (f *Feed) awaitMusters(ctx context.Context, sh lead.Shard, cold bool) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	var asking errgroup.Group
 	for _, id := range f.Mesh.Layout().ReadyShards() {
 		asking.Go(func() error {
-			if _, err := musteredRPC.Call(ctx, f.Mesh, id, musterQuery{id, cold}); err != nil {
+			doubt, err := musteredRPC.Call(ctx, f.Mesh, id, musterQuery{id, cold})
+			if err != nil {
 				return fmt.Errorf("shard %d has not shown that it lost no run: %w", id, err)
 			}
-			return nil
+			return awaitVersion(ctx, sh, doubt)
 		})
 	}
 	return asking.Wait()
 }
 
-func (f *Feed) serveMustered(ctx context.Context, query musterQuery) (none struct{}, err error) {
+func awaitVersion(ctx context.Context, sh lead.Shard, version uint64) (err error) {
+	for applied := uint64(0); err == nil && applied < version; {
+		if err = sh.Do(ctx, nil, func(k *kernel.Kernel, _ *policy.Policy) { applied = k.Version() }); applied < version {
+			sleep.For(ctx, rpc.RetryPause)
+			err = cmp.Or(err, ctx.Err())
+		}
+	}
+	return err
+}
+
+func (f *Feed) serveMustered(ctx context.Context, query musterQuery) (doubt uint64, err error) {
 	sh, err := f.Shards.Leading(query.Shard)
 	if err != nil {
-		return none, err
+		return 0, err
 	}
 	if query.Cold && !sh.ConfirmMuster(ctx) {
-		return none, errors.New("its leader hears from no placer")
+		return 0, errors.New("its leader hears from no placer")
 	}
 	rolledBack, err := sh.AwaitMuster(ctx)
 	if err == nil && rolledBack {
 		err = dirlog.ErrRolledBack()
 	}
-	return none, err
+	return sh.Muster().Roll.Doubt(), err
 }

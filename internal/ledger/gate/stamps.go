@@ -72,14 +72,19 @@ func (s *Shard) advanceMuster(p *policy.Policy, conditions policy.Conditions) {
 		return
 	}
 	count := s.muster.Advance(conditions.Elapsed, p)
-	log := s.gate.config.Logger.Info
-	if count.Present < count.Needed {
-		log = s.gate.config.Logger.Warn
-	}
 	if count.Over() && count.Needed > 0 {
-		log("the wait for machines after a cold start is over, and none has shown this shard a rollback",
+		s.gate.config.Logger.Info("the wait for machines after a cold start is over, and none has shown this shard a rollback",
 			"shard", s.id, "owners_heard", count.Present, "owners_wanted", count.Needed, "waited", count.Waited.Round(time.Millisecond))
 	}
+}
+
+// calling returns the call that machines are to answer, and whether the shard takes their requests meanwhile.
+func (s *Shard) calling() (call uint64, dealing bool) {
+	if call = s.muster.Call(); call != 0 {
+		return call, false
+	}
+	call = s.muster.Roll.Call()
+	return call, call != 0
 }
 
 // ConfirmMuster reports whether the shard's muster is of this history.

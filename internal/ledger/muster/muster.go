@@ -15,15 +15,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
 
 const (
-	// Patience is how long a shard waits for owners who could answer and do not.
+	// Patience is how long new uploads wait for owners who could answer and do not. No time frees an earlier one.
 	Patience = time.Minute
 	// enoughOwners ends the wait in a fleet of any size.
 	enoughOwners = 256
 )
+
+// Enough is how many of the known owners must answer. One owner's word is never enough while there is another.
+// The directory's log depends on it.
+func Enough(known int) int { return min(max((known+1)/2, 2), known, enoughOwners) }
 
 // A Census is the owners whom the directory has seen in the last day.
 type Census interface {
@@ -37,23 +42,30 @@ type Muster struct {
 	call atomic.Uint64
 	// short is set while too few owners have answered the call.
 	short atomic.Bool
+	// Roll hears those who come late.
+	Roll Roll
 
-	mu      sync.Mutex
-	present map[ident.Enrollment]bool
-	waited  time.Duration
+	mu        sync.Mutex
+	present   map[ident.Enrollment]bool
+	newcomers feed.Enrollments
+	waited    time.Duration
 	// heard, if anybody waits on it, is closed when a call has next been heard by enough.
 	heard chan struct{}
 }
 
 // Begin holds the shard back, under a new call.
 func (m *Muster) Begin() {
-	var call [8]byte
-	rand.Read(call[:])
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.present, m.waited = map[ident.Enrollment]bool{}, 0
+	m.present, m.newcomers, m.waited = map[ident.Enrollment]bool{}, nil, 0
 	m.short.Store(true) // first, so that nobody sees the new call as heard
-	m.call.Store(binary.BigEndian.Uint64(call[:]) | 1)
+	m.call.Store(newCall())
+}
+
+func newCall() uint64 {
+	var call [8]byte
+	rand.Read(call[:])
+	return binary.BigEndian.Uint64(call[:]) | 1
 }
 
 // Call is the number that machines must repeat, so that no placer can end the wait with what they once said.
@@ -85,6 +97,7 @@ func (m *Muster) AwaitHeard(ctx context.Context) uint64 {
 
 // Hear notes that a machine has answered a call. Its stamp must have been judged.
 func (m *Muster) Hear(call uint64, from ident.Enrollment) {
+	m.Roll.hear(call, from)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.HeardEnough() && call == m.Call() {
@@ -108,19 +121,58 @@ type Count struct {
 	Waited          time.Duration
 }
 
-// Over reports whether the shard has waited enough.
-func (c Count) Over() bool { return c.Present >= c.Needed || c.Waited >= Patience }
+// Over reports whether enough owners have answered.
+func (c Count) Over() bool { return c.Present >= c.Needed }
+
+// Overdue returns the call, and whether too few have answered it in their time.
+func (m *Muster) Overdue() (call uint64, overdue bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Call(), !m.HeardEnough() && m.waited >= Patience
+}
+
+// Discount keeps some enrollments from counting under one call.
+func (m *Muster) Discount(call uint64, newcomers feed.Enrollments) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if call == m.Call() {
+		m.newcomers = newcomers
+	}
+}
+
+// Excuse ends the wait for machines under one call. The shard must know which jobs are still to wait.
+func (m *Muster) Excuse(call uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if call == m.Call() {
+		m.stopHearing()
+	}
+}
+
+func (m *Muster) stopHearing() {
+	m.short.Store(false)
+	if m.heard != nil {
+		close(m.heard)
+		m.heard = nil
+	}
+}
 
 // Advance adds time in which machines could have answered. The muster has heard enough once the count that it returns is Over.
 func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	// One owner's word is never enough while there is another.
 	known := census.KnownOwners()
-	needed := min(max((known+1)/2, 2), known, enoughOwners)
-	owners := map[ident.Enrollment]bool{}
+	for e := range ident.Enrollment(8 * len(m.newcomers)) {
+		if !m.newcomers.Has(e) {
+			continue
+		}
+		if owner, counts := census.KnownOwner(e); counts && owner == e {
+			known--
+		}
+	}
+	needed, owners := Enough(known), map[ident.Enrollment]bool{}
 	for e := range m.present {
-		if owner, counts := census.KnownOwner(e); counts {
+		if owner, counts := census.KnownOwner(e); counts && !m.newcomers.Has(owner) {
 			owners[owner] = true
 		}
 		if len(owners) >= needed {
@@ -130,11 +182,7 @@ func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	m.waited += elapsed
 	count := Count{len(owners), needed, m.waited}
 	if count.Over() {
-		m.short.Store(false)
-		if m.heard != nil {
-			close(m.heard)
-			m.heard = nil
-		}
+		m.stopHearing()
 	}
 	if known == 0 {
 		m.call.Store(0) // No other shard waits for a machine either.

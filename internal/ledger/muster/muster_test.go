@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"capline/internal/ledger/muster"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
 
@@ -37,7 +38,7 @@ func TestItWaitsForHalfOfTheOwnersOrAFewHundred(t *testing.T) {
 	}
 }
 
-func TestNoCheatOrPlacerCutsTheMinuteShort(t *testing.T) {
+func TestNeitherACheatNorAPlacerNorTimeEndsTheWait(t *testing.T) {
 	var m muster.Muster
 	m.Begin()
 	earlier := m.Call()
@@ -52,8 +53,29 @@ func TestNoCheatOrPlacerCutsTheMinuteShort(t *testing.T) {
 	if count := m.Advance(muster.Patience-time.Second, census(4)); m.HeardEnough() || m.Call() == 0 {
 		t.Fatalf("it is over at %+v", count)
 	}
-	if count := m.Advance(time.Second, census(4)); !m.HeardEnough() {
-		t.Errorf("it goes on at %+v", count)
+	if _, overdue := m.Overdue(); overdue {
+		t.Error("it is overdue within the minute")
+	}
+	count := m.Advance(24*time.Hour, census(4))
+	if m.Excuse(earlier); m.HeardEnough() {
+		t.Errorf("it is over at %+v", count)
+	}
+	if _, overdue := m.Overdue(); !overdue {
+		t.Error("it is not overdue after a day")
+	}
+}
+
+func TestOwnersWhoCameAfterTheStartCountForNothing(t *testing.T) {
+	var m muster.Muster
+	var newcomers feed.Enrollments
+	m.Begin()
+	for e := ident.Enrollment(6); e <= 20; e++ {
+		newcomers.Add(e)
+		m.Hear(m.Call(), e)
+	}
+	m.Discount(m.Call(), newcomers)
+	if count := m.Advance(0, census(20)); count.Present != 0 || count.Needed != 3 {
+		t.Errorf("it is at %+v", count)
 	}
 }
 
@@ -68,7 +90,7 @@ func TestAwaitHeardGivesOnlyACallThatEnoughHaveAnswered(t *testing.T) {
 				t.Fatal("it did not wait")
 			}
 		}
-		m.Advance(muster.Patience, census(4))
+		m.Excuse(m.Call())
 		if call := <-calls; call == 0 || call != m.Call() {
 			t.Errorf("it gave call %d for %d", call, m.Call())
 		}

@@ -63,6 +63,7 @@ type presence struct {
 	machineBars    map[ident.Machine]exchange.Bar
 	placers        exchange.Placers
 	mirrors        string
+	abandoned      exchange.Shards
 	placersDigest  uint32
 	// provisional is set while the copies are of a restored directory that had yet to open, and so may be the backup's.
 	provisional bool
@@ -108,7 +109,11 @@ func (t *Tracker) Heartbeat(machine ident.Machine, enrollment ident.Enrollment, 
 		return exchange.BeatReply{}, err
 	}
 	if p := t.heard.Load(); p != nil && p.answers() {
-		return p.beat(machine, enrollment, beat, from, time.Now()), nil
+		reply := p.beat(machine, enrollment, beat, from, time.Now())
+		if t.Witness != nil {
+			reply.Watermark = t.Witness(enrollment, beat.Watermark)
+		}
+		return reply, nil
 	}
 	return exchange.BeatReply{}, mesh.ErrNotHere
 }
@@ -141,7 +146,7 @@ func (p *presence) beat(machine ident.Machine, enrollment ident.Enrollment, beat
 	if fresh && bar == exchange.NotBarred {
 		p.hear(machine, enrollment, from, now)
 	}
-	reply := exchange.BeatReply{Token: uint64(p.tenure)<<32 | uint64(max(now, m.spent+1)), Again: !fresh, Bar: bar, Mirrors: p.mirrors}
+	reply := exchange.BeatReply{Token: uint64(p.tenure)<<32 | uint64(max(now, m.spent+1)), Again: !fresh, Bar: bar, Mirrors: p.mirrors, Abandoned: p.abandoned}
 	if beat.Placers != p.placersDigest {
 		reply.Placers, reply.Relisted = p.placers, true
 	}
@@ -221,6 +226,11 @@ func (p *presence) follow(state *directory.State) {
 	p.placers = exchange.PlacersOf(state.Layout().AddedPlacers)
 	p.placersDigest = p.placers.Digest()
 	p.mirrors = strings.Join(state.Layout().Mirrors, " ")
+	for _, group := range state.Layout().Groups {
+		if group.Abandoned() && !p.abandoned.Has(group.ID) {
+			p.abandoned = p.abandoned.With(group.ID)
+		}
+	}
 	p.provisional = state.Closed()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -17,11 +18,13 @@ import (
 type Tracker struct {
 	Directory *dirlog.Host
 	Clock     *clock.Clock
-	heard     atomic.Pointer[presence]
-	census    atomic.Pointer[Census]
-	tagged    atomic.Pointer[map[job.Tags]Census]
-	unfit     sharedPasses[memoryNeed, Unfit]
-	cores     sharedPasses[callNeed, []float64]
+	// Witness, if set, takes the watermark that a heartbeat shows, and returns the one for its reply.
+	Witness func(ident.Enrollment, exchange.Watermark) exchange.Watermark
+	heard   atomic.Pointer[presence]
+	census  atomic.Pointer[Census]
+	tagged  atomic.Pointer[map[job.Tags]Census]
+	unfit   sharedPasses[memoryNeed, Unfit]
+	cores   sharedPasses[callNeed, []float64]
 }
 
 // New returns a Tracker that has heard nothing.

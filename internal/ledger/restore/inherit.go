@@ -58,9 +58,13 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err != nil {
 		return err
 	}
+	reach, err := k.Register.Reach(ctx)
+	if err != nil {
+		return err
+	}
 	superseded, err := k.earlierIncarnations(ctx)
 	if err == nil {
-		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted})
+		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted, Reach: reach})
 	}
 	if err == nil {
 		k.Logger.Info("the restored cluster has read the register", "facts", count)

@@ -29,6 +29,7 @@ func (k *Keeper) Run(ctx context.Context, d *dirlog.Log) {
 	pruning.Go(func() { k.keepOthersEnded(ctx, d) })
 	k.persist(ctx, d, func() error { return k.inherit(ctx, d) })
 	k.Inherited()
+	pruning.Go(func() { k.holdInquest(ctx, d) })
 	pruning.Go(func() { k.destroySuperseded(ctx, d) })
 	if !d.Saving() {
 		pruning.Go(func() { k.keepSpellings(ctx, d) })

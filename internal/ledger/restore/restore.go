@@ -4,6 +4,7 @@ package restore
 
 import (
 	"log/slog"
+	"sync/atomic"
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/archive"
@@ -22,4 +23,6 @@ type Keeper struct {
 	Archives *archive.Store
 	// Inherited is called once the directory has all that earlier incarnations saved, their deletions too.
 	Inherited func()
+
+	hearing atomic.Pointer[hearing]
 }

@@ -39,11 +39,15 @@ func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 			FirstMerge: update.FirstMerge, Merges: update.Merges, MergeTags: update.MergeTags, Open: update.Open, Drop: update.Drop,
 		})
 	}
-	for _, id := range update.Revoked {
-		if j := k.Job(id); j == nil || !j.Ended() {
-			news = news.Cancel(id, "the operator revoked the job's customer")
+	cancel := func(jobs []ident.Job, reason string) {
+		for _, id := range jobs {
+			if j := k.Job(id); j == nil || !j.Ended() {
+				news = news.Cancel(id, reason)
+			}
 		}
 	}
+	cancel(update.Revoked, "the operator revoked the job's customer")
+	cancel(update.Unfounded, "a machine has shown that the blob store is an old copy, which may lack an earlier run of these documents")
 	return news
 }
 

@@ -98,6 +98,8 @@ type SubmitRequest struct {
 	Compared *Compared `json:"compared,omitempty"`
 	// KeptNothing is as in an Upload.
 	KeptNothing bool `json:"kept_nothing,omitempty"`
+	// Repeated tells that an earlier try has offered this upload. A cluster that was rolled back may have run it.
+	Repeated bool `json:"repeated,omitempty"`
 	// Params are the function's parameters, which the manifest's terms pin.
 	Params []byte `json:"params,omitempty"`
 }

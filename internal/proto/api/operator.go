@@ -28,6 +28,8 @@ var (
 	Reissue = Method[ReissueRequest, None]{Name: "reissue", Roles: operators, Dated: true}
 	// SetQuota answers once a restore would keep the change.
 	SetQuota = Method[QuotaRequest, None]{Name: "quota", Roles: operators, Dated: true}
+	// Vouch gives the operator's word that the cluster has lost nothing, in place of machines' evidence.
+	Vouch = Method[None, None]{Name: "vouch", Roles: operators, Dated: true}
 	// Merge may answer while the merge is pending. Repeat it until it is acknowledged.
 	Merge  = Method[MergeRequest, MergeReply]{Name: "merge", Roles: operators, Dated: true}
 	Merges = Method[None, MergeList]{Name: "merges", Roles: operators}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"capline/internal/base/codec"
+	"capline/internal/proto/ident"
 )
 
 // BeatEvery is the longest that a machine goes without telling the directory, as shard 0, that it is there.
@@ -18,7 +19,8 @@ type Beat struct {
 	// Placers is the digest of those that the machine has.
 	Placers uint32
 	// Version is the worker's, in its own words.
-	Version string
+	Version   string
+	Watermark Watermark
 }
 
 // maxVersion bounds a Beat's Version, which is cut short to fit.
@@ -27,14 +29,14 @@ const maxVersion = 64
 // Append appends the beat's encoding to dst.
 func (b Beat) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, b.Token), b.Instance), b.Placers)
-	return codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)]))
+	return b.Watermark.append(codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)])))
 }
 
 // Decode reads what Append wrote.
 func (b *Beat) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*b = Beat{Token: codec.Uint[uint64](&r), Instance: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r), Version: string(r.Bytes(maxVersion))}
-	return Finish(&r)
+	return readFields(&r, b.Watermark.readField)
 }
 
 // A Bar is what keeps a machine from getting keys.
@@ -58,7 +60,25 @@ type BeatReply struct {
 	Relisted bool
 	Placers  Placers
 	// Mirrors are the URLs from which to take jobs' data first, with spaces between them.
-	Mirrors string
+	Mirrors   string
+	Watermark Watermark
+	// Abandoned shards were given up while they were being made, and will never answer a letter.
+	Abandoned Shards
+}
+
+// Shards is a set of them, with a bit for each.
+type Shards string
+
+// With returns the set with one more.
+func (set Shards) With(shard ident.Shard) Shards {
+	bits := append([]byte(set), make([]byte, max(0, int(shard/8)+1-len(set)))...)
+	bits[shard/8] |= 1 << (shard % 8)
+	return Shards(bits)
+}
+
+// Has reports whether a shard is in the set.
+func (set Shards) Has(shard ident.Shard) bool {
+	return int(shard/8) < len(set) && set[shard/8]&(1<<(shard%8)) != 0
 }
 
 // maxMirrors bounds the bytes of a list of mirrors.
@@ -80,7 +100,10 @@ func readDate(r *codec.Reader) Date { return Date{codec.Uint[uint64](r), codec.U
 func (p BeatReply) Append(dst []byte) []byte {
 	dst = p.Date.Append(codec.AppendUint(codec.AppendBool(codec.AppendUint(dst, p.Token), p.Again), p.Bar))
 	dst = codec.AppendBytes(codec.AppendBool(dst, p.Relisted), []byte(p.Placers))
-	return codec.AppendBytes(dst, []byte(p.Mirrors))
+	if dst = p.Watermark.append(codec.AppendBytes(dst, []byte(p.Mirrors))); p.Abandoned != "" {
+		dst = appendField(dst, abandonedField, []byte(p.Abandoned))
+	}
+	return dst
 }
 
 // Decode reads what Append wrote.
@@ -92,5 +115,9 @@ func (p *BeatReply) Decode(data []byte) error {
 	if p.Bar > Revoked {
 		r.Fail()
 	}
-	return Finish(&r)
+	return readFields(&r, func(tag uint64, field []byte) {
+		if p.Watermark.readField(tag, field); tag == abandonedField {
+			p.Abandoned = Shards(field)
+		}
+	})
 }

@@ -34,6 +34,12 @@ type Update struct {
 	RolledBack bool `json:"rolled_back,omitempty"`
 	// Confirmed is a version that the shard has said that it applied.
 	Confirmed uint64 `json:"confirmed,omitempty"`
+	Muster    Muster `json:"muster,omitzero"`
+	// Doubted has the jobs that wait for more owners' stamps. Unfounded ones are reruns that may lack a lost run's charges.
+	Doubted   []ident.Job `json:"doubted,omitempty"`
+	Unfounded []ident.Job `json:"unfounded,omitempty"`
+	// Watermark is how far the register has come, or zero.
+	Watermark uint64 `json:"watermark,omitempty"`
 	// Ending is the last version at which a token may have stopped working.
 	Ending uint64 `json:"ending,omitempty"`
 	// Revoked and Suspended have all of the shard's jobs whose customers are so. They are nil unless they may have changed.

@@ -24,8 +24,8 @@ type Progress struct {
 	// These each keep it from dealing.
 	NoStore, NoDirectory, NoKey, NoInput, NoMemory bool
 	ResultsWait                                    ResultsWait
-	// Mustering tells that the shard waits for machines' stamps, after a cold start.
-	Mustering bool
+	// Mustering tells that the shard waits for machines' stamps, after a cold start, and Doubted that this job still does.
+	Mustering, Doubted bool
 	// Suspended tells that the job's customer is.
 	Suspended bool
 	// Busy tells that the fleet works for other jobs, and Missed that the draws of those who ask find no card in a large deck.

@@ -18,7 +18,7 @@ import (
 // The ALPN names of the protocols. They carry the version.
 const (
 	MachineProtocol = "capline-machine/4"
-	LinkProtocol    = "capline-link/4"
+	LinkProtocol    = "capline-link/5"
 	PeerProtocol    = "capline-peer/1"
 )
 

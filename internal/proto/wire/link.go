@@ -246,8 +246,9 @@ type Bulletin struct {
 	Shard   ident.Shard
 	Term    uint64
 	Leading bool
-	// Call, unless it is zero, is that of a muster. The shard takes no request until that is over.
-	Call uint64
+	// Call, unless it is zero, is that of a muster. The shard takes no request until that is over, unless it is Dealing.
+	Call    uint64
+	Dealing bool
 	// Offer should have no Cards while the shard deals nothing, as when the blob store is down.
 	Offer Offer
 }
@@ -256,6 +257,7 @@ type Bulletin struct {
 func (b *Bulletin) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindBulletin)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, b.Shard), b.Term), b.Leading)
+	dst = codec.AppendBool(dst, b.Dealing)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, b.Call), b.Offer.Cards), b.Offer.Epoch)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(b.Offer.Weight*weightUnits)), uint8(b.Offer.Round.Milliseconds()))
 	dst = b.Offer.Needs.append(dst)
@@ -269,7 +271,7 @@ const weightUnits = 1 << 20
 // Decode reads a frame's body.
 func (b *Bulletin) Decode(body []byte) error {
 	r := codec.NewReader(body)
-	*b = Bulletin{Shard: readShard(&r), Term: codec.Uint[uint64](&r), Leading: r.Bool(), Call: codec.Uint[uint64](&r)}
+	*b = Bulletin{Shard: readShard(&r), Term: codec.Uint[uint64](&r), Leading: r.Bool(), Dealing: r.Bool(), Call: codec.Uint[uint64](&r)}
 	b.Offer.Cards, b.Offer.Epoch = codec.Uint[uint64](&r), codec.Uint[uint64](&r)
 	b.Offer.Weight = float64(codec.Uint[uint64](&r)) / weightUnits
 	b.Offer.Round = time.Duration(codec.Uint[uint8](&r)) * time.Millisecond

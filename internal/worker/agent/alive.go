@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"capline/internal/base/build"
@@ -168,7 +169,7 @@ func (a *Agent) owedSince() moment {
 
 func (a *Agent) sealBeat(now moment) wire.Letter {
 	l := a.link
-	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version()}
+	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version(), Watermark: a.identity.EarlierWatermark}
 	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, beat.Append(nil)), now
 	return wire.Letter{Sealed: l.beat}
 }
@@ -196,6 +197,8 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	l.bid.stale = l.bid.stale || now-l.datedAt > redateAfter
 	a.date, l.dated, l.datedAt = reply.Date, true, now
 	a.learnPlacers(&reply, now)
+	a.keepWatermark(reply.Watermark)
+	a.lanes = slices.DeleteFunc(a.lanes, func(l *lane) bool { return reply.Abandoned.Has(l.shard) && len(l.tasks) == 0 })
 	a.fetcher.SetMirrors(reply.Mirrors)
 	if reply.Bar == exchange.Revoked {
 		a.finish(ErrRevoked)

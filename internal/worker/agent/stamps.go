@@ -58,16 +58,29 @@ func (a *Agent) stampFor(shard ident.Shard) exchange.Stamp {
 // keepStamp takes a reply's stamp if it is higher. It gives one up for a lower only if the shard has judged it, as the stamp
 // of the letter that the reply closes. The shard would have stopped if that had proved anything, so it was another incarnation's.
 func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
+	a.keepWatermark(reply.Watermark)
 	book, stamp := &a.stamps, exchange.Stamp{Seq: reply.Seq, Proof: reply.Proof}
 	kept := book.latest[l.shard]
 	if judged := closes && kept == l.shown; stamp == kept || stamp.Seq <= kept.Seq && (!judged || kept.Seq == 0) {
 		return
 	}
-	book.latest[l.shard], book.unsaved = stamp, true
+	book.latest[l.shard] = stamp
 	if kept.Seq == 0 {
 		a.anchor(l.shard)
 	}
-	if a.config.Save != nil && !book.saving {
+	a.saveSoon()
+}
+
+func (a *Agent) keepWatermark(w exchange.Watermark) {
+	if w.Version > a.identity.Watermark.Version {
+		a.identity.Watermark = w
+		a.saveSoon()
+	}
+}
+
+func (a *Agent) saveSoon() {
+	book := &a.stamps
+	if book.unsaved = true; a.config.Save != nil && !book.saving {
 		book.saving = true
 		a.loop.Go(a.saveStamps)
 	}

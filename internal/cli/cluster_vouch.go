@@ -1,0 +1,30 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"capline/internal/cli/profile"
+)
+
+func (a *app) clusterVouchCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "vouch",
+		Short: "Say that nothing was lost, if too few machines are left to show it",
+		Long: `After a cold start or a restore, earlier uploads wait until enough owners' machines have shown that no record was lost.
+If those machines are gone, this ends the wait on your word, and the ledgers log that.
+
+Give it only if the blob store is the one that the cluster last used, and no copy or snapshot of it.
+Otherwise an owner may read more than the cap, and no audit will show it.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := a.connect(profile.Operator)
+			if err != nil {
+				return err
+			}
+			if err := c.Vouch(cmd.Context()); err != nil {
+				return err
+			}
+			return a.emit(map[string]bool{"vouched": true}, func(p *page) { p.linef("No upload waits any longer for machines to show that nothing was lost.") })
+		},
+	}
+}

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/ledger/muster"
+	"capline/internal/worker/agent"
+)
+
+func TestNoTimeOrNewcomerFreesAnUploadThatALostHistoryMayHaveRun(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 5)
+		archived := w.finish(w.customer)
+		before, j := w.imageBeforeAJob(fleet)
+		forgetful := fleet[0].identity.Load()
+		fleet.order((*agent.Agent).Resume)
+		w.awaitEnd(j)
+		first, honest, keys := inTurn(fleet[:1].kill(), killAll(w.placers), w.putBack(before)), fleet[1:].kill(), fleet.keys()
+		fleet[0].identity.Store(forgetful)
+		first()
+		newcomers := w.addKeepers("newcomer", 8)
+		must.Get(w.customer.Rerun(w.ctx, archived, client.RerunOptions{}))
+		for range 2 { // At the second start the newcomers are most of the fleet.
+			time.Sleep(muster.Patience + 15*time.Second)
+			w.expectProblem("only 1 of the owners")
+			killAll(w.servers())()
+		}
+		if status := must.Get(w.customer.Status(w.ctx, j.ID())); fleet.keys()+newcomers.keys() != keys || !strings.Contains(status.Reason, "cluster vouch") {
+			w.failf("%d keys have left, and the job says %q", fleet.keys()+newcomers.keys()-keys, status.Reason)
+		}
+		w.finish(w.customer)
+		honest()
+		w.awaitVerdict()
+	})
+}
+
+func TestTheOperatorEndsTheWaitForAFleetThatHasGone(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 5)
+		_, j := w.imageBeforeAJob(fleet)
+		fleet.kill()
+		killAll(w.servers())()
+		newcomers := w.addKeepers("newcomer", 5)
+		if time.Sleep(muster.Patience + 15*time.Second); newcomers.keys() > 0 {
+			w.failf("the job did not wait")
+		}
+		w.demand(w.operator.Vouch(w.ctx), "vouching")
+		w.awaitEnd(j)
+		w.awaitWhole()
+	})
+}
+
+// restoreOnCopy loses a rerun with the store, unless that is kept. It returns the upload, and what starts the fleet.
+func (w *world) restoreOnCopy(kept bool) (upload *client.Job, back func()) {
+	w.open()
+	w.backUp() // so that the machines get other numbers
+	fleet := w.addKeepers("owner", 4)
+	upload = w.finish(w.customer)
+	w.awaitEnd(upload)
+	before := w.takeImage()
+	w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{Checks: 2})).Job)
+	if back = fleet.kill(); !kept {
+		w.putBack(before)()
+	}
+	w.restoreFrom(0)
+	return upload, back
+}
+
+func (w *world) expectRerunToWait(upload *client.Job) *client.Job {
+	rerun, newcomers := must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job, w.addKeepers("newcomer", 3)
+	time.Sleep(muster.Patience + 15*time.Second)
+	if w.expectProblem("that the blob store is the latest"); newcomers.keys() > 0 {
+		w.failf("the rerun did not wait")
+	}
+	return rerun
+}
+
+func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
+	play(t, 3, func(w *world) {
+		upload, back := w.restoreOnCopy(false)
+		w.restoreFrom(0) // The first restore's pieces are later than any watermark.
+		back()
+		for range 2 { // The second time, the machines' watermarks are those of a life that the store has.
+			time.Sleep(30 * time.Second)
+			if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
+				w.failf("a rerun gives %v", err)
+			}
+			w.restoreFrom(0)
+		}
+	})
+}
+
+func TestARestoreOnTheLatestStoreNeedsOnlyItsFleet(t *testing.T) {
+	play(t, 3, func(w *world) {
+		upload, back := w.restoreOnCopy(true)
+		rerun := w.expectRerunToWait(upload)
+		back()
+		w.awaitEnd(rerun)
+	})
+}
+
+func TestALateMachineOverrulesTheOperatorsWordForAnOldStore(t *testing.T) {
+	play(t, 3, func(w *world) {
+		upload, back := w.restoreOnCopy(false)
+		w.demand(w.operator.Vouch(w.ctx), "vouching")
+		names := must.Get(w.operator.Accounts(w.ctx, client.Owner))
+		readers := must.Get(w.customer.Readers(w.ctx, client.ReadersRequest{Exclude: []string{names[0].Name, names[1].Name, names[2].Name}}))
+		rerun := must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{Readers: readers})).Job // It cannot finish.
+		back()
+		time.Sleep(15 * time.Second)
+		if status := must.Get(w.customer.Status(w.ctx, rerun.ID())); status.State != client.Cancelled {
+			w.failf("the rerun is %s", status.State)
+		}
+	})
+}

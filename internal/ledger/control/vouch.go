@@ -1,0 +1,50 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"capline/internal/base/words"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+)
+
+const howToVouch = "If they are gone, and the operator is sure that nothing was put back from a copy, `capline cluster vouch` ends the wait"
+
+func (c *caller) vouch(ctx context.Context, _ api.None) (api.None, error) {
+	outcome, err := c.directory.Commit(ctx, directory.Command{Vouch: &directory.Vouch{Seen: c.seen}}, nil)
+	if err != nil {
+		return api.None{}, err
+	}
+	c.Logger.Warn("the operator vouches that ledgers and blob store have lost nothing, so no job waits for machines to show that", "by", c.name)
+	return api.None{}, c.awaitInForce(ctx, outcome.Version, directory.Operator)
+}
+
+// checkInquest has the caller try again while a restored cluster cannot tell whether it knows every run of an upload.
+func (c *caller) checkInquest(upload ident.Job) (err error) {
+	c.directory.Inspect(func(state *directory.State) {
+		if state.AwaitsInquest(upload) {
+			err = api.Errorf(api.Unavailable, "the cluster was restored, and if its blob store is an old copy, job %s may have had runs that it lacks. "+
+				"It waits until %d owners' machines from before the restore have shown that the store is the latest. "+howToVouch, upload, state.Inquest().Needed)
+		}
+	})
+	return err
+}
+
+// doubtTroubles says nothing while no job waits, since owners may stay away for good.
+func doubtTroubles(d *dirlog.Log) (troubles []string) {
+	d.Inspect(func(state *directory.State) {
+		jobs, doubt := len(state.DoubtedJobs()), state.Doubt()
+		waiting := "so nothing is dealt of " + words.Count(jobs, "job") + " with earlier documents. " + howToVouch
+		switch needed := state.Inquest().Needed; {
+		case jobs == 0:
+		case needed > 0:
+			troubles = append(troubles, fmt.Sprintf("it takes the machines of %d of the owners from before the restore to show that the blob store is the latest, and too few have, %s", needed, waiting))
+		default:
+			troubles = append(troubles, fmt.Sprintf("only %d of the owners from before the last cold start have shown that no record was lost. It takes %d, or as many as a job needs, %s", doubt.Heard, doubt.Needed, waiting))
+		}
+	})
+	return troubles
+}

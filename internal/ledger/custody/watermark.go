@@ -1,0 +1,34 @@
+package custody
+
+import (
+	"crypto/hmac"
+	"fmt"
+
+	"capline/internal/proto/exchange"
+)
+
+func (v *Vault) watermarkAt(version uint64) exchange.Watermark {
+	proof := v.Derive(fmt.Sprint("watermark ", version, v.salt))
+	return exchange.Watermark{Version: version, Proof: exchange.Proof(proof[:])}
+}
+
+// RaiseWatermark takes a version that the register has reached.
+func (v *Vault) RaiseWatermark(version uint64) {
+	for last := v.watermark.Load(); version > v.Watermark().Version; last = v.watermark.Load() {
+		v.watermark.CompareAndSwap(last, new(v.watermarkAt(version)))
+	}
+}
+
+// Watermark returns the highest so far, or zero.
+func (v *Vault) Watermark() (w exchange.Watermark) {
+	if last := v.watermark.Load(); last != nil {
+		return *last
+	}
+	return w
+}
+
+// IsWatermark reports whether any incarnation of the cluster gave it out.
+func (v *Vault) IsWatermark(w exchange.Watermark) bool {
+	genuine := v.watermarkAt(w.Version)
+	return hmac.Equal(genuine.Proof[:], w.Proof[:])
+}

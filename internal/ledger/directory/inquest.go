@@ -1,0 +1,100 @@
+package directory
+
+import (
+	"capline/internal/ledger/muster"
+	"capline/internal/proto/ident"
+)
+
+// A blob store that is an old copy is just as it once rightly was, so a restored cluster cannot tell it from the latest.
+// Machines can: each keeps a watermark, which says how far the register had come. Until enough have shown theirs,
+// an upload from before the restore may have had a run that nobody knows of.
+
+// An Inquest is that of the last restore.
+type Inquest struct {
+	// Reach has the last version of each earlier life that the store knew of.
+	Reach []uint64 `json:"reach,omitempty"`
+	// Needed is how many owners must show a watermark. It is zero once the question is settled.
+	Needed int `json:"needed,omitempty"`
+	// Lacking is the version at which a watermark showed that the store was old, if one has.
+	Lacking uint64 `json:"lacking,omitempty"`
+}
+
+// Weigh reports whether the store had come as far as a watermark of an earlier life, or surely had not.
+// It knows neither of a life whose pieces were given up at an earlier restore.
+func (q Inquest) Weigh(watermark uint64) (had, lacked bool) {
+	lacked = true
+	for _, reached := range q.Reach {
+		if LifeOf(reached) == LifeOf(watermark) {
+			return reached >= watermark, reached < watermark
+		}
+		lacked = lacked && reached < watermark
+	}
+	return false, lacked
+}
+
+// LifeOf returns the life that made a version.
+func LifeOf(version uint64) uint32 { return uint32(version >> lifeShift) }
+
+// Inquest returns the last restore's.
+func (s *State) Inquest() Inquest { return s.Inquiry }
+
+func (s *State) openInquest(reach []uint64) {
+	_, seen, _ := s.Census()
+	s.Inquiry = Inquest{Reach: reach, Needed: max(1, muster.Enough(seen))}
+}
+
+// Finding is what machines' watermarks have shown of the store that the cluster was restored on.
+type Finding struct {
+	Old bool `json:"old,omitempty"`
+}
+
+// find takes proof that the store was old at any time, even after the operator's word.
+func (s *State) find(c *Finding) Outcome {
+	if s.Inquiry.Lacking > 0 || !c.Old && s.Inquiry.Needed == 0 {
+		return Outcome{}
+	}
+	s.Inquiry.Needed, s.Noting = 0, s.nextPressingVersion()
+	if !c.Old {
+		return Outcome{}
+	}
+	s.Inquiry.Lacking = s.Noting
+	for j := range s.AllJobs() {
+		if s.isInherited(j.Order.Input()) {
+			j.RunsForgotten, j.ReadsForgotten, j.Noted = true, true, s.Noting
+		}
+	}
+	s.voidOutrunReleases()
+	return Outcome{}
+}
+
+func (s *State) isInherited(id ident.Job) bool {
+	j := s.job(id)
+	return j != nil && j.Bound <= s.Inherited
+}
+
+// AwaitsInquest reports whether it is too early to say that an upload has had no run but those on record.
+func (s *State) AwaitsInquest(upload ident.Job) bool {
+	return s.Inquiry.Needed > 0 && s.isInherited(upload)
+}
+
+// Unfounded lists a shard's reruns that began before a late machine showed that their charges may be too few.
+func (s *State) Unfounded(shard ident.Shard) (jobs []ident.Job) {
+	if s.Inquiry.Lacking == 0 {
+		return nil
+	}
+	for j := range s.openJobs() {
+		if j.Shard == shard && j.Order.Rerun != nil && s.isInherited(j.Order.Input()) {
+			jobs = append(jobs, j.Order.ID)
+		}
+	}
+	return jobs
+}
+
+// Watermark returns how far machines may be told that the register has come, or zero.
+// Each keeps only the highest, so they are told nothing while their own are needed, or the register lacks what those showed.
+func (s *State) Watermark() uint64 {
+	if !s.HasSavedLife() || s.Closed() || s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking {
+		return 0
+	}
+	return min(s.LastFact(), s.Registered)
+}

@@ -1,0 +1,92 @@
+package follow
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/proto/feed"
+	"capline/internal/proto/ident"
+)
+
+// A mustering is a shard's part of a poll about its wait for machines' stamps.
+type mustering struct {
+	// Call is zero while the shard is warm. Overdue tells that too few owners have answered it in their time.
+	Call    uint64 `json:",omitempty"`
+	Overdue bool   `json:",omitempty"`
+	// Heard counts those who have answered since a doubt was raised.
+	Heard directory.Heard `json:",omitzero"`
+}
+
+// musters is what the directory's leader remembers of shards' polls. A new leader, which has none of it, only waits longer.
+type musters struct {
+	warmAt sync.Map // ident.Shard → the directory's version when the shard last polled while it was warm
+	heard  sync.Map // ident.Shard → directory.Heard
+}
+
+// coldSince returns the last version that may have come before a shard's cold start.
+func (m *musters) coldSince(d *dirlog.Log, state *directory.State, shard ident.Shard) uint64 {
+	last, _ := m.warmAt.Load(shard)
+	warmAt, _ := last.(uint64)
+	return max(warmAt, state.Before(d.Epoch()), state.LastInheriting())
+}
+
+// heardByAll is the least that any shard has heard, since each can prove only its own loss.
+func (m *musters) heardByAll(state *directory.State) directory.Heard {
+	least := directory.Heard{Raised: state.Doubt().Raised, Owners: math.MaxInt}
+	for _, shard := range state.Layout().ReadyShards() {
+		last, _ := m.heard.Load(shard)
+		heard, _ := last.(directory.Heard)
+		if heard.Raised != least.Raised {
+			heard.Owners = 0
+		}
+		least.Owners = min(least.Owners, heard.Owners)
+	}
+	return least
+}
+
+// noteMuster puts in the directory's log what a poll shows of a muster.
+func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err error) {
+	f.musters.heard.Store(poll.Shard, poll.Muster.Heard)
+	var c directory.Command
+	d.Inspect(func(state *directory.State) {
+		doubt, since := state.Doubt(), f.musters.coldSince(d, state, poll.Shard)
+		if poll.Muster.Overdue && max(doubt.Raised, state.LastVouching()) <= since {
+			c.Doubt = &directory.RaiseDoubt{Since: since}
+		} else if !doubt.Open() {
+			return
+		} else if heard := f.musters.heardByAll(state); heard.Owners > doubt.Heard {
+			c.Heard = &heard
+		}
+	})
+	if c.Doubt != nil {
+		f.Logger.Warn("too few owners have answered since a cold start, so new uploads are dealt, and earlier ones wait for more", "shard", poll.Shard)
+	}
+	if c.Doubt != nil || c.Heard != nil {
+		_, err = d.Commit(ctx, c, nil)
+	}
+	return err
+}
+
+// answer adds to an update what its shard must know before it deals.
+func (m *musters) answer(d *dirlog.Log, state *directory.State, poll poll, update *feed.Update) {
+	doubt, since := state.Doubt(), m.coldSince(d, state, poll.Shard)
+	if poll.Muster.Call == 0 {
+		m.warmAt.Store(poll.Shard, state.Version())
+	} else {
+		update.Muster.Newcomers = state.Newcomers(since)
+		update.Muster.Excused = state.LastVouching() > since || poll.Muster.Overdue && doubt.Raised > since
+	}
+	if doubt.Open() {
+		if update.Muster.Doubt = doubt.Raised; poll.Muster.Heard.Raised != doubt.Raised {
+			update.Muster.Witnesses = doubt.Witnesses
+		}
+	}
+	for _, j := range state.DoubtedJobs() {
+		if j.Shard == poll.Shard {
+			update.Doubted = append(update.Doubted, j.Order.ID)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package restore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"capline/internal/base/sleep"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/rpc"
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+)
+
+// A hearing weighs the watermarks that machines show one leader of a restored directory.
+type hearing struct {
+	directory.Inquest
+	life uint32
+	news chan struct{}
+
+	mu sync.Mutex
+	// witnesses have shown one that the store had, since they were last counted. old is set by one that it lacked.
+	witnesses []ident.Enrollment
+	old       bool
+}
+
+// Witness takes the watermark of an authenticated heartbeat, and returns the present one.
+// The machine's key is this incarnation's, so the heartbeat is no replay from before the restore.
+func (k *Keeper) Witness(from ident.Enrollment, shown exchange.Watermark) exchange.Watermark {
+	if h := k.hearing.Load(); h != nil && shown.Version != 0 && directory.LifeOf(shown.Version) != h.life && k.Vault.IsWatermark(shown) {
+		h.hear(from, shown)
+	}
+	return k.Vault.Watermark()
+}
+
+func (h *hearing) hear(from ident.Enrollment, shown exchange.Watermark) {
+	had, lacked := h.Weigh(shown.Version)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.old = h.old || lacked; had {
+		h.witnesses = append(h.witnesses, from)
+	}
+	select {
+	case h.news <- struct{}{}:
+	default:
+	}
+}
+
+func (h *hearing) take() (witnesses []ident.Enrollment, old bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	witnesses, h.witnesses = h.witnesses, nil
+	return witnesses, h.old
+}
+
+// holdInquest logs what the watermarks show, for as long as this node leads. A late machine may still prove a loss.
+func (k *Keeper) holdInquest(ctx context.Context, d *dirlog.Log) {
+	h := &hearing{news: make(chan struct{}, 1)}
+	if d.Inspect(func(state *directory.State) { h.Inquest, h.life = state.Inquest(), state.CurrentLife() }); h.Reach == nil || h.Lacking > 0 {
+		return
+	}
+	k.hearing.Store(h)
+	defer k.hearing.Store(nil)
+	for owners, needed := map[ident.Enrollment]bool{}, h.Needed; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.news:
+		}
+		witnesses, old := h.take()
+		if old {
+			k.Logger.Error("a machine has shown that the cluster was restored on an old copy of its blob store, so no earlier upload runs again: " +
+				"repeat the merges, tags, suspensions, revocations and deletions that came after the copy, and tell customers")
+			find(ctx, d, directory.Finding{Old: true})
+			return
+		}
+		if needed > 0 {
+			if d.Inspect(func(state *directory.State) { owners = withOwners(state, owners, witnesses) }); len(owners) >= needed {
+				k.Logger.Info("machines have shown that the cluster was restored on its latest blob store", "owners", len(owners))
+				find(ctx, d, directory.Finding{})
+				needed = 0
+			}
+		}
+	}
+}
+
+// withOwners counts each owner once, as merges now have it, and only if it was known before the restore.
+func withOwners(state *directory.State, owners map[ident.Enrollment]bool, more []ident.Enrollment) map[ident.Enrollment]bool {
+	next, accounts := map[ident.Enrollment]bool{}, state.Accounts(directory.Owner)
+	for _, e := range slices.AppendSeq(more, maps.Keys(owners)) {
+		if int(e) <= len(accounts) && accounts[e-1].Made <= state.LastInheriting() {
+			next[state.OwnerOf(e)] = true
+		}
+	}
+	return next
+}
+
+func find(ctx context.Context, d *dirlog.Log, finding directory.Finding) {
+	for {
+		if _, err := d.Commit(ctx, directory.Command{Finding: &finding}, nil); err == nil || !sleep.For(ctx, rpc.RetryPause) {
+			return
+		}
+	}
+}
