@@ -12,4 +12,4 @@
 
 **What failed.** The first rule for `combine` refused a sound module whose summary was an unsorted list. It now also wants `combine` to make nothing of the lines before the border, and `TestASummaryNeedNotBeAsCombinePrintsIt` holds it to that.
 
-**Still open,** as `summary-like-labels-hides-a-missing-line`: such output is the same bytes as a sound module's, and only a new interface could tell. Stored results are not checked again.
+**Still open,** as `summary-like-labels-hides-a-missing-line`: such output is the same bytes as a sound module's, and only a new interface could tell. A stored result is checked, and its rows shown as `unmatched`, only if its summary is empty or starts with a record.

@@ -75,6 +75,13 @@ func TestFinishTakesLongLinesAndSavesThemBeforeTheyFillItsMemory(t *testing.T) {
 	}
 }
 
+func TestFamiliesThatWereKeptApartHaveDifferentNames(t *testing.T) {
+	input := fileNamed(t, "in.csv", "id,family,text\nA1,1,a mail\nA2,1,its file\nid,family,text\nB1,1,a note\nB2,1,its sheet\n")
+	if _, rows, _ := runHere(t, "try", input, "--with", "family", "--joined-families", "apart"); strings.Count(rows, ",1\n") != 2 || strings.Count(rows, ",1 (2)\n") != 2 {
+		t.Error(rows)
+	}
+}
+
 func TestAFamilyIsNamedForTheDocumentAtItsTop(t *testing.T) {
 	input := filepath.Join(t.TempDir(), "in.csv")
 	noError(t, os.WriteFile(input, []byte("id,ParentID,text\nC,B,inner\nB,A,zip\nA,,mail\n"), 0o600))

@@ -16,6 +16,15 @@ func TestResultsNeverReplaceTheJobsInput(t *testing.T) {
 	firm.run(exitOK, command...)
 }
 
+func TestAMendedFunctionIsNotRunWithoutParameters(t *testing.T) {
+	firm, input, module := newIdleCustomer(t), batchOf(t, 0, 20, "", 0), familyModule(t)
+	id := firm.submit(input, "--cap", "100%", "--function", module, "--params", paramsFile(t, "first")).ID.String()
+	firm.run(exitOK, "cancel", id)
+	for _, command := range [][]string{{"finish", id, input}, {"rerun", id, "--failed"}} {
+		expectWords(t, firm.run(exitUsage, append(command, "--function", module)...), "--params")
+	}
+}
+
 // Such a cursor is what a restore from an earlier backup leaves.
 func TestACursorThatIsPastTheJobsGroupsIsStale(t *testing.T) {
 	firm := newIdleCustomer(t)

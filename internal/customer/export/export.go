@@ -27,6 +27,8 @@ func problemOf(label results.Label) string {
 		return label.Failure.String()
 	case results.Disputed:
 		return "disputed: independent owners later agreed on a different result"
+	case results.Unmatched:
+		return "unmatched: the function printed a line too few or too many, so this may be another document's label"
 	case results.Apart:
 		return "apart: labelled without the rest of its family, which the function could not take whole"
 	case results.Unchecked:

@@ -125,7 +125,7 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 	source.IDColumn = strings.Join(idColumns, jobdir.IDColumnSeparator)
 	source.IDs = idsOfJobs(jobs)
 	current := 0
-	source.FamilyOf = func(label results.Label) string { return origins[current].FamilyOf(label.ID) }
+	source.FamilyOf = func(label results.Label) string { return origins[current].DistinctFamilyOf(label.ID) }
 	source.FunctionOf = func(label results.Label) string { return FunctionOf(label, jobs[current].Terms().Function) }
 	source.Each = func(report *Report, write func(results.Label) error) error {
 		if len(jobs) > 1 && !flags.Wants(withRun) {

@@ -167,6 +167,9 @@ func (j *Job) FittingProgram(ctx context.Context, r Function) (function.Program,
 	if !slices.Equal(other.Fields(), own.Fields()) {
 		return nil, api.Errorf(api.Invalid, "the function's results would not fit beside the job's: it needs the same fields, %q", own.Fields())
 	}
+	if len(j.record.Params) > 0 && len(r.Params) == 0 && function.ReadsParams(other) {
+		return nil, api.Errorf(api.Invalid, "the job's rows were made with parameters, and a function that is named anew does not get those: give it its own with --params")
+	}
 	if own.HasVectors() && r.Spec.Data != j.record.Terms.Function.Data {
 		return nil, api.Errorf(api.Invalid, "vectors from another model or other data cannot be compared with the job's: keep the job's, or rerun all of it")
 	}

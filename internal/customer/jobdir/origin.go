@@ -8,6 +8,8 @@ import (
 	"io"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"capline/internal/base/safefile"
 	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
@@ -21,6 +23,9 @@ type Origin struct {
 	IDColumn string
 	// Families has each named family, by the digests of its documents' IDs.
 	Families map[uint64]string
+	// Joined exports may each have a family of one name. uses counts those by the name's digest, and namesakes has that
+	// count for the documents of all but the first.
+	uses, namesakes map[uint64]uint32
 }
 
 // originFile, in an upload's folder, holds the ID column's name, a run of familyBatches, and a checksum.
@@ -41,9 +46,14 @@ func IDColumnOf(in *intake.Input) string {
 	return strings.Join(in.Columns.ID, IDColumnSeparator)
 }
 
+func newOrigin() Origin {
+	return Origin{Families: map[uint64]string{}, uses: map[uint64]uint32{}, namesakes: map[uint64]uint32{}}
+}
+
 // OriginOf is for an input that has no job.
 func OriginOf(in *intake.Input) (Origin, error) {
-	o := Origin{IDColumnOf(in), map[uint64]string{}}
+	o := newOrigin()
+	o.IDColumn = IDColumnOf(in)
 	return o, eachFamilyBatch(in, func(b familyBatch) error {
 		o.add(b)
 		return nil
@@ -73,19 +83,35 @@ func eachFamilyBatch(in *intake.Input, take func(familyBatch) error) error {
 func (o Origin) add(b familyBatch) {
 	ids := b.IDs
 	for i, name := range b.Names {
+		digest := xxh3.HashString(name)
+		o.uses[digest]++
 		for _, id := range ids[:b.Sizes[i]] {
-			o.Families[id] = name
+			if o.Families[id] = name; o.uses[digest] > 1 {
+				o.namesakes[id] = o.uses[digest]
+			}
 		}
 		ids = ids[b.Sizes[i]:]
 	}
 }
 
 // FamilyOf is empty for a document in no named family.
-func (o Origin) FamilyOf(id string) string {
-	if name, found := o.Families[intake.DigestOfID([]byte(id))]; found {
-		return name
+func (o Origin) FamilyOf(id string) string { return o.Families[o.keyOf(id)] }
+
+// DistinctFamilyOf is FamilyOf, with a number after a name that an earlier family has too.
+func (o Origin) DistinctFamilyOf(id string) string {
+	key := o.keyOf(id)
+	if number := o.namesakes[key]; number > 0 {
+		return fmt.Sprintf("%s (%d)", o.Families[key], number)
 	}
-	return o.Families[intake.DigestOfID(bytes.TrimSpace([]byte(id)))]
+	return o.Families[key]
+}
+
+func (o Origin) keyOf(id string) uint64 {
+	key := intake.DigestOfID([]byte(id))
+	if _, found := o.Families[key]; found {
+		return key
+	}
+	return intake.DigestOfID(bytes.TrimSpace([]byte(id)))
 }
 
 // SaveOrigin must come before the input is settled.
@@ -114,7 +140,8 @@ func (j *Job) LoadOrigin(withFamilies bool) (o Origin, err error) {
 	}
 	rest := bytes.NewReader(data)
 	values := gob.NewDecoder(rest)
-	o.Families, err = map[uint64]string{}, values.Decode(&o.IDColumn)
+	o = newOrigin()
+	err = values.Decode(&o.IDColumn)
 	for withFamilies && err == nil && rest.Len() > 0 {
 		var b familyBatch
 		if err = values.Decode(&b); err == nil {

@@ -32,7 +32,7 @@ func (k kin) clearLoose(ids []string, records []function.Record) error {
 	}
 	families, members := make([]string, len(records)), map[string]int{}
 	for i, id := range ids {
-		families[i] = origin.FamilyOf(id)
+		families[i] = origin.DistinctFamilyOf(id)
 		members[families[i]]++
 	}
 	for i, family := range families {

@@ -33,6 +33,8 @@ const (
 	// Apart labels were made without the rest of the document's family, by a function that does not declare "each".
 	// Any group of a program's may be a family, unless its job's options say NoFamilies.
 	Apart LabelState = "apart"
+	// Unmatched labels may be other documents', since their module printed a line too few or too many in an earlier release's job.
+	Unmatched LabelState = "unmatched"
 )
 
 // A Label is what the job made of one document.
@@ -94,7 +96,7 @@ func (o outcome) label(document int) Label {
 
 // A Tally counts the documents that lack a sound label.
 type Tally struct {
-	// Missing ones are Pending. Doubted ones are Unchecked, Disputed or Apart.
+	// Missing ones are Pending. Doubted ones have a label in any other state.
 	Missing, Failed, Doubted int
 	// Kept counts those of them that were never sent, which no rerun can label.
 	Kept int

@@ -56,7 +56,7 @@ func (r row) worth() int {
 	switch {
 	case r.isSound():
 		return 5
-	case r.Apart:
+	case r.Apart || r.state == Unmatched:
 		return 3
 	case r.state == Unchecked || r.state == Disputed:
 		return 4

@@ -13,7 +13,9 @@ import (
 
 // A run is what one job's status and folder add to its results. Every way of reading gets its rows from [run.outcome].
 type run struct {
-	job       *jobdir.Job
+	job *jobdir.Job
+	// program is nil if the run is given no results.
+	program   function.Program
 	own       *maker
 	kin       kin
 	local     jobdir.LocalResults
@@ -36,6 +38,9 @@ func runAfter(ctx context.Context, j *jobdir.Job, status api.JobStatus, began ti
 		return nil, err
 	}
 	r, err := runInFolder(j)
+	if err == nil {
+		r.program, err = j.Program(ctx)
+	}
 	for _, task := range status.Dependent {
 		if !task.IsCombine() {
 			r.unchecked[j.InputGroup(task.Index())] = true
@@ -49,7 +54,7 @@ func runAfter(ctx context.Context, j *jobdir.Job, status api.JobStatus, began ti
 func (r *run) outcome(ctx context.Context, g jobdir.Group, result *Result, earlier *outcome) (o outcome, err error) {
 	if result == nil {
 		o = without(g, exchange.NoFailure)
-	} else if o, err = r.judge(g, result); err != nil {
+	} else if o, err = r.judge(ctx, g, result); err != nil {
 		return o, err
 	}
 	if o.settled = result != nil; earlier != nil {
@@ -59,7 +64,7 @@ func (r *run) outcome(ctx context.Context, g jobdir.Group, result *Result, earli
 	return o, err
 }
 
-func (r *run) judge(g jobdir.Group, result *Result) (outcome, error) {
+func (r *run) judge(ctx context.Context, g jobdir.Group, result *Result) (outcome, error) {
 	if result.Failure != exchange.NoFailure {
 		return without(g, result.Failure), nil
 	}
@@ -71,6 +76,11 @@ func (r *run) judge(g jobdir.Group, result *Result) (outcome, error) {
 		state = Disputed
 	case r.unchecked[g.Place]:
 		state = Unchecked
+	}
+	if unmatched, err := function.IsUnmatched(ctx, r.program, result.Plain); err != nil {
+		return outcome{}, err
+	} else if unmatched {
+		state = Unmatched
 	}
 	o, err := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain, records: records}, r.kin.clearLoose(g.IDs, records)
 	for i, record := range records {

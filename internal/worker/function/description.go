@@ -35,6 +35,18 @@ type description struct {
 	Refusal string `json:"refusal"`
 }
 
+// ReadsParams reports whether a function declares that it does.
+func ReadsParams(program Program) bool {
+	p, _ := program.(moduleProgram)
+	return p.description.Params
+}
+
+// SeesGroups reports whether a document's record may depend on the others in its group.
+func SeesGroups(program Program) bool {
+	p, isModule := program.(moduleProgram)
+	return isModule && !p.Each() && !p.description.Each
+}
+
 // A Refusal is a module's own. Its Reason may quote the parameters, so it is no part of the error's text, which a volunteer may log.
 type Refusal struct{ Reason string }
 

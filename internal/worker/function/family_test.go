@@ -80,7 +80,13 @@ func TestAGroupThatIsRunApartSaysSoInsideItsResultAlone(t *testing.T) {
 func TestALineTooFewOrTooManyFailsOnlyItsOwnDocument(t *testing.T) {
 	t.Parallel()
 	plain := familyJudge(t, "plain")
-	blind, each := plain, plain
+	blind, each, earlier := plain, plain, plain
+	earlier.spec.Format = spec.Current
+	for text, want := range map[string]bool{"b": false, "b MUTE": true} {
+		if must(IsUnmatched(t.Context(), earlier, must(earlier.Run(t.Context(), group("a", text, "c"))))) != want {
+			t.Errorf("an earlier release's result for %q is misjudged", text)
+		}
+	}
 	blind.description.Summarize, each.spec.Format = false, spec.MatchedOneByOne
 	for name, p := range map[string]moduleProgram{"fields": familyJudge(t, "first"), "labels": plain, "no summarize": blind, "each": each} {
 		for _, odd := range []string{"b MUTE", "b TWICE"} {

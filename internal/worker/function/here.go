@@ -50,12 +50,6 @@ func RunHere(ctx context.Context, program Program, docs [][]byte) ([]Record, err
 	return records, err
 }
 
-// SeesGroups reports whether a document's record may depend on the others in its group.
-func SeesGroups(program Program) bool {
-	p, isModule := program.(moduleProgram)
-	return isModule && !p.Each() && !p.description.Each
-}
-
 // markApart takes the records of a group whose documents were run one by one.
 func (p moduleProgram) markApart(records []Record) {
 	if len(records) > 1 && SeesGroups(p) {

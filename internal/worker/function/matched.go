@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"capline/internal/proto/spec"
 )
 
 // Nothing in a module's output shows where its lines end and its summary begins. So one line too few or too many would give
@@ -27,6 +29,27 @@ func (p moduleProgram) checkMatched(ctx context.Context, result moduleResult) er
 		return p.checkBySummarize(ctx, result)
 	}
 	return p.checkByCombine(ctx, result)
+}
+
+// IsUnmatched checks a result in an earlier release's format, if it shows a sign: it has no summary, or one that starts
+// with a record. To check every one would cost each read a call for each group.
+func IsUnmatched(ctx context.Context, program Program, encoded []byte) (bool, error) {
+	p, _ := program.(moduleProgram)
+	if p.spec.Format != spec.Current || !p.HasOwnCombine() {
+		return false, nil
+	}
+	result, err := decodeResult(p.spec, encoded)
+	if err != nil || result.mark() != markWhole {
+		return false, err
+	}
+	first, _, _ := bytes.Cut(result.summary, []byte("\n"))
+	if _, notRecord := parseRecord(string(first), p.Fields()); len(result.summary) == 0 || notRecord == nil && len(p.Fields()) > 0 {
+		err = p.checkMatched(ctx, result)
+	}
+	if isOwnFault(err) {
+		return true, nil
+	}
+	return false, err
 }
 
 func (p moduleProgram) checkBySummarize(ctx context.Context, result moduleResult) (err error) {
