@@ -46,7 +46,7 @@ def from_cells(given: list[Any]) -> Any:
     if kinds and all(issubclass(kind, dict) for kind in kinds) and (keys := {key: None for cell in cells for key in cell or ()}):
         members = [from_cells([cell.get(key) if cell else None for cell in cells]) for key in keys]
         return pa.StructArray.from_arrays(members, [heading(key) for key in keys], mask=pa.array([cell is None for cell in cells]))
-    if kinds and all(issubclass(kind, numbers.Integral) and kind is not bool for kind in kinds):
+    if kinds and bool not in kinds and all(issubclass(kind, numbers.Integral) for kind in kinds):
         for kind in [pa.int64(), pa.uint64()]:
             with suppress(*CONVERSION_ERRORS):
                 return writable([cell if cell is None else int(cell) for cell in cells], kind)

@@ -78,6 +78,7 @@ class Call(ExitStack):
         self.stdin: IO[bytes] | int = subprocess.DEVNULL
         self.stdout = self.enter_context(tempfile.TemporaryFile())
         self.inherited: list[int] = []
+        self.cursor: str | None = None
 
     def path_of_documents(self, documents: object) -> str:
         if isinstance(documents, str | os.PathLike):
@@ -117,11 +118,15 @@ class Call(ExitStack):
                 raise BadInput(f"this call returns a table, so it takes no {keyword}=. job.save(path) writes a file of any format, and returns its summary")
         error = self.run(command, arguments, {**flags, "format": "parquet"})
         if error is None:
-            return read_table(self.stdout)
+            return self.rows()
         if isinstance(error, Incomplete | OverCap) and self.stdout.read(1):
-            error.table = read_table(self.stdout)
+            error.table = self.rows()
             error.add_note("The rows are in this exception's attribute `table`.")
         raise error
+
+    def rows(self) -> pa.Table:
+        table = read_table(self.stdout)
+        return table if self.cursor is None else table.replace_schema_metadata({**(table.schema.metadata or {}), b"cursor": self.cursor.encode()})
 
     def run(self, command: str, arguments: Iterable[str], flags: Mapping[str, Flag]) -> Error | None:
         line = [self.program, command, "--json", "--progress", *spell(flags), "--", *arguments]
@@ -152,6 +157,8 @@ class Call(ExitStack):
                 match event_of(line):
                     case {"error": str(message), "exit_code": int(code)}:
                         error = error_for(code, message)
+                    case {"cursor": str(cursor)}:
+                        self.cursor = cursor
                     case {"progress": str(text)}:
                         if self.shows_progress:
                             display.progress(text)
@@ -164,8 +171,8 @@ class Call(ExitStack):
                         display.note(text)
         finally:
             display.clear()
-        if process.wait() == 0:
-            return None
+        if process.wait() == 0:  # It is also 0 in a process that ignores SIGCHLD.
+            return error
         if process.returncode in (INTERRUPTED, -signal.SIGINT) and threading.current_thread() is not threading.main_thread():
             raise KeyboardInterrupt
         return error or Failed(f"{self.program} ended with code {process.returncode}. {stray}".rstrip())

@@ -3,6 +3,7 @@
 import datetime
 import decimal
 import random
+import signal
 import uuid
 
 import capline
@@ -93,3 +94,12 @@ def test_a_table_that_was_made_from_results_is_read(tmp_path):
     pq.write_table(rows.select(["id"]).append_column("text", [["a", "b", "c"]]), tmp_path / "a.parquet")
     pq.write_table(pa.table(documents("second", 3, first=3)), tmp_path / "b.parquet")
     assert len(quiet.run_locally(tmp_path)) == 6
+
+
+def test_an_error_is_raised_in_a_process_that_ignores_its_children():
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        with pytest.raises(capline.BadInput, match="duplicate"):
+            quiet.run_locally({"id": [1, 1], "text": ["a", "b"]})
+    finally:
+        signal.signal(signal.SIGCHLD, before)

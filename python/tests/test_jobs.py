@@ -138,6 +138,8 @@ def test_an_interrupt_ends_the_program_and_leaves_the_job_and_no_file(logged_in,
     assert capline.job("long").status().state == "held"
     with pytest.raises(capline.TimeLimit):
         capline.job("long").wait(0)
+    cursor = capline.job("long").results(since="start").schema.metadata[b"cursor"].decode()
+    assert len(capline.job("long").results(since=cursor)) == 0
 
 
 def test_a_terminals_interrupt_ends_a_call_in_a_thread(logged_in):

@@ -28,12 +28,15 @@ var containers = []container{
 }
 
 // checkIsOneDocument refuses a container.
-func checkIsOneDocument(name string, content []byte) error {
+func checkIsOneDocument(name string, content []byte, options Options) error {
 	extension := strings.ToLower(path.Ext(name))
 	for _, c := range containers {
 		if slices.Contains(c.extensions, extension) || c.holds != nil && c.holds(extension, content) {
 			return fmt.Errorf("%q is %s, and would get one label for all that is in it: %s, or take every file as one document with --whole-files", name, cmp.Or(dataFormatOf(content), c.kind), c.advice)
 		}
+	}
+	if tablePart.MatchString(path.Base(name)) || options.TextColumn+options.PathColumn+options.IDColumn != "" && isTableWith(options, extension, content) {
+		return fmt.Errorf("%q is a table or a part of one, and would get one label for all its rows: pass it by itself, or a folder with only its parts, or take every file as one document with --whole-files", name)
 	}
 	return nil
 }
@@ -66,9 +69,16 @@ func isLoadFile(extension string, content []byte) bool {
 	if bytes.Contains(first, []byte("þ\x14þ")) || bytes.Contains(first, []byte("\xfe\x14\xfe")) {
 		return true
 	}
-	if !slices.Contains([]string{".dat", ".csv", ".tsv", ".psv", ".tab"}, extension) {
+	return isTableWith(Options{}, extension, content) || slices.Contains(tableExtensions, extension) && isTableOfTexts(content)
+}
+
+var tableExtensions = []string{".dat", ".csv", ".tsv", ".psv", ".tab"}
+
+// isTableWith reports whether a file has the columns that some options look for.
+func isTableWith(options Options, extension string, content []byte) bool {
+	if !slices.Contains(tableExtensions, extension) {
 		return false
 	}
-	_, err := findTable(newLineReader(bytes.NewReader(content), 0), Options{})
-	return err == nil || isTableOfTexts(content)
+	_, err := findTable(newLineReader(bytes.NewReader(content), 0), options)
+	return err == nil
 }

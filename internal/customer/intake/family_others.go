@@ -163,7 +163,31 @@ func (s *scanner) checkOthers(byID []uint32) error {
 		return nil
 	}
 	s.checkFilesWithoutFamilies()
-	return nil
+	return s.checkFamiliesAreNotCounted(byID)
+}
+
+// checkFamiliesAreNotCounted is for a document with no family whose ID is a family's number. That makes it the parent only if
+// families take their numbers from their parents, and not from a counter of their own, as one that has another's member shows.
+func (s *scanner) checkFamiliesAreNotCounted(byID []uint32) error {
+	loose, hasLoose, areCounted := uint32(0), false, false
+	for row := range s.names.length {
+		if !*s.in.namesFamily.at(row) {
+			continue
+		}
+		if named, found := s.rowOf(byID, s.family(row)); found && !*s.in.namesFamily.at(named) {
+			loose, hasLoose = named, true
+		} else if found && s.family(named) != s.family(row) {
+			areCounted = true
+		}
+	}
+	if !hasLoose || !areCounted || s.byParent {
+		return nil
+	}
+	r, err := s.in.recordOf(s.reader, loose)
+	if err == nil && isNumber(r.name()) {
+		s.askAboutOther(r.offset, s.in.Columns.Family[0], "seems to count families by itself, and this document has none but would join the one with its number: put a letter before each family's number")
+	}
+	return err
 }
 
 // checkFilesWithoutFamilies is for files of JSON Lines or Parquet, which have no header to be judged by. One with no family
@@ -185,7 +209,7 @@ func (s *scanner) checkFilesWithoutFamilies() {
 
 func (s *scanner) askAboutOther(offset int64, column, finding string) {
 	if s.familiesMatter() {
-		s.ask(offset, "column %q %s, pass --no-families, or pass --family-key %q if it says nothing of families", column, finding, s.in.Columns.ID[0])
+		s.ask(offset, "column %q %s, pass --no-families, or pass --family-key %q to read it so all the same", column, finding, s.in.Columns.ID[0])
 	} else {
 		s.in.Unasked = withNames(s.in.Unasked, []string{column})
 	}

@@ -50,3 +50,10 @@ func TestOneFamilyColumnDoesNotVouchForRowsThatHaveAnother(t *testing.T) {
 		"with nulls omitted": {files: parts(`,"family":"E","by":"Ann"`, `,"by":"Bob"`), want: "A1=a A2=a / B1=a / B2=a"},
 	})
 }
+
+func TestALooseDocumentJoinsNoFamilyThatOnlyHasItsNumber(t *testing.T) {
+	expectReadingsInGroups(t, map[string]reading{
+		"two counters":     {files: load("id,FamilyID,text\n1,1,a\n2,1,b\n3,,c\n4,2,d\n5,2,e\n6,3,f\n7,3,g\n"), refusal: "line 4: column \"FamilyID\" seems to count"},
+		"parents' numbers": {files: load("id,FamilyID,text\n1,,a\n2,1,b\n3,,c\n4,3,d\n"), want: "1=a 2=b / 3=c 4=d"},
+	})
+}

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
+
+	"capline/internal/customer/intake/parquetrows"
 	"capline/internal/proto/spec"
 )
 
@@ -58,4 +61,36 @@ func TestAShardIsReadWhateverKeyItsTextIsNamedUnder(t *testing.T) {
 			t.Errorf("under %s, %d documents were read, and %q left out", key, in.Documents, in.Own)
 		}
 	}
+}
+
+func TestWhatCouldBeResultsOrDocumentsIsNeitherSentNorDropped(t *testing.T) {
+	const shard = `{"id":"1","text":"a"}` + "\n" + `{"id":"2","text":"b"}`
+	type result struct {
+		ID      string `parquet:"id"`
+		Label   string `parquet:"label"`
+		Problem string `parquet:"problem"`
+		Text    string `parquet:"text"`
+	}
+	for name, content := range map[string]string{
+		"rows.jsonl":   rowsOf(`{"id":"R%d","label":"a","problem":"","text":"A"}`, 0, 2),
+		"long.jsonl":   rowsOf(`{"id":"R%d","label":"a","problem":"","text":"`+strings.Repeat("A", ownHead)+`"}`, 0, 2),
+		"given.csv":    "id\n1\n2\n",
+		"rows.parquet": parquetOf([]result{{"R", "a", "", "A"}}, parquet.KeyValueMetadata(parquetrows.ResultsKey, "1")),
+	} {
+		expectError(t, write(t, "", files{"mail.jsonl": shard, name: content}), eachAlone, `--is-document "`+name)
+	}
+	settled := write(t, "", files{"mail.jsonl": shard, "rows.jsonl": rowsOf(`{"id":"R%d","label":"a","problem":"","text":"A"}`, 0, 2)})
+	if in := scan(t, settled, Options{Each: true, Documents: []string{"rows.jsonl"}}); in.Documents != 4 {
+		t.Errorf("the flag gave %d documents", in.Documents)
+	}
+	nullsFirst := rowsOf(`{"id":"N%d","label":"a"}`, 0, ownHead/10) + `{"id":"3","label":"a","text":"c"}`
+	expectError(t, write(t, "", files{"part-0.jsonl": shard, "part-1.jsonl": nullsFirst}), eachAlone, "part-1.jsonl line 1")
+}
+
+func TestThePartsOfATableAreNeverOneDocumentEach(t *testing.T) {
+	named := Options{IDColumn: "sku", TextColumn: "title"}
+	expectError(t, write(t, "", files{"year=2023/part-00000-c000.csv": "sku,title\n1,Mug\n"}), Options{}, "a part of one")
+	expectError(t, write(t, "", files{"2023.csv": "sku,title\n1,Mug\n"}), named, "is a table")
+	const emptyBzip2 = "BZh9\x17rE8P\x90\x00\x00\x00\x00"
+	expectGroups(t, scan(t, write(t, "", files{"part-0.json.bz2": emptyBzip2, "part-1.json": rowsOf(`{"sku":%d,"title":"Mug"}`, 1, 3)}), named), "1=Mug 2=Mug")
 }

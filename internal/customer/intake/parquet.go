@@ -71,21 +71,6 @@ func (s *source) isParquetPart(name string) (is bool) {
 	return is
 }
 
-func (s *source) isOwnParquet(name string) (is bool) {
-	_ = s.readListed(name, func(content *io.SectionReader) error { // An error recurs when its rows are read.
-		file, err := parquetrows.Open(content, content.Size(), nil)
-		if err != nil || !file.DescendsFromResults() || len(file.Columns()) == 0 {
-			return err
-		}
-		// Only Capline's own file vouches that its further columns are a function's fields, and no texts.
-		keys := file.Columns()
-		fields, mayBe := s.fieldsOfResults(keys[0], keys[1:])
-		is = mayBe && (len(fields) == 0 || !file.WasRewritten())
-		return nil
-	})
-	return is
-}
-
 // checkPartsAreAlone refuses Parquet beside other files. Those may be the log of a table whose parts include deleted rows.
 func (s *source) checkPartsAreAlone() error {
 	part, other := "", s.firstListed

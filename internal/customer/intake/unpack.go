@@ -20,7 +20,7 @@ func unpack(file io.ReaderAt) (unpacked io.ReadCloser, wasPacked bool, err error
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
 		unpacked, err = gzip.NewReader(packed)
 		return unpacked, true, err
-	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasPrefix(magic[min(4, len(magic)):], []byte("1AY&SY")):
+	case bytes.HasPrefix(magic, []byte("BZh")) && hasMagic("1AY&SY", "\x17rE8P\x90")("", magic[min(4, len(magic)):]): // a block, or the end of an empty stream
 		return io.NopCloser(bzip2.NewReader(packed)), true, nil
 	case new(zstd.Header).Decode(magic) == nil: // That takes a skippable frame too, with which pzstd starts.
 		decoder, err := zstd.NewReader(packed)
