@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -245,13 +246,15 @@ func (k keepsake) checkOneBudget() {
 	colleague.ok("login", customer.ok(advised(t, refusal, "login --share")...))
 	colleague.refusesAgain("already has all of these documents", folderOf(t, texts), "--cap", "50%")
 
-	// New texts under the old IDs are all sent, or else refused if the release kept only IDs or exact bytes.
-	// One happens to hold all of the old text of its ID, which only the lists of c84e5ac can tell. It then runs locally.
-	local := map[string]int{"c84e5ac.zip": 1}[k.release]
-	grown := []string{"submit", folderOf(t, numbered(1000, keptGroups+10)), "--cap", "10%", "--docs-per-group", "1", "--only-new"}
-	if k.release != "73d01d6.zip" && k.release != "c84e5ac.zip" {
+	// New texts under the old IDs are all sent, or else refused if the release's lists cannot tell them from edited ones.
+	fresh := make([]string, keptGroups+10)
+	for i := range fresh {
+		fresh[i] = fmt.Sprintf("%s %x", marker, sha256.Sum256([]byte{byte(i)}))
+	}
+	grown := []string{"submit", folderOf(t, fresh), "--cap", "10%", "--docs-per-group", "1", "--only-new"}
+	if k.release != "c84e5ac.zip" {
 		colleague.exits(6, "60 of these 70 documents have the IDs of earlier ones", grown...)
-	} else if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10-local || added.Local != local {
+	} else if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10 {
 		t.Errorf("new texts under old IDs gave %+v", added)
 	} else {
 		colleague.ok("cancel", added.ID.String())

@@ -48,8 +48,18 @@ func (a *app) connectToJob(ctx context.Context, arg string, roles ...profile.Rol
 	if err != nil {
 		return nil, client.JobID{}, err
 	}
-	id, err := matchJob(jobs, arg)
+	id, err := matchJob(a.withAlias(jobs, arg), arg)
 	return c, id, err
+}
+
+// withAlias gives a name to the jobs whose folders have it.
+func (a *app) withAlias(jobs []client.JobStatus, name string) []client.JobStatus {
+	for i, j := range jobs {
+		if local, err := a.openJob(j.ID); err == nil && local.HasAlias(name) {
+			jobs[i].Name = name
+		}
+	}
+	return jobs
 }
 
 const jobHelp = "JOB is a job's ID, the first 4 or more digits of it, or its name."

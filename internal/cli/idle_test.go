@@ -147,15 +147,15 @@ func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
 		firm, args := cluster.another(i), append(keepingLarge, batchOf(t, 10, 100, "F", 50))
 		firm.submitWith(release, args...)
 		colleague := firm.colleague()
-		colleague.submitWith(next, append(keepingLarge, underOtherIDs(t, batchOf(t, 1000, 100, "", 0)))...) // It has the job's own list from here on.
-		if job := firm.submitWith(next, args...); c.deleted {                                               // That is the changelog's upgrade step.
+		other := colleague.submitWith(next, append(keepingLarge, underOtherIDs(t, batchOf(t, 1000, 100, "", 0)))...) // It has the job's own list from here on.
+		if job := firm.submitWith(next, args...); c.deleted {                                                        // That is the changelog's upgrade step.
 			firm.run(exitOK, "delete", job, "--yes")
 		}
 		batch := batchOf(t, c.from, 400, "", 0)
 		if c.from == 0 {
 			batch = underOtherIDs(t, batch)
 		}
-		if next := colleague.submit(append(keepingLarge, batch)...); next.Local != c.local || next.Documents != c.sent {
+		if next := colleague.submit(append(keepingLarge, batch, "--other-matter", other)...); next.Local != c.local || next.Documents != c.sent {
 			t.Errorf("%+v: %d were kept and %d sent", c, next.Local, next.Documents)
 		}
 	}
@@ -196,7 +196,7 @@ func TestAFolderThatDoesNotTellWhatWasKeptStopsANewJob(t *testing.T) {
 		if c.old {
 			id = firm.submitWith(release, args...)
 		} else {
-			id = firm.submit(args...).ID.String()
+			id = firm.submitWith(clustertest.Release(t, "c84e5ac"), args...) // Later lists need no folder.
 		}
 		path, next := filepath.Join(firm.home, "jobs", id, c.file), append(keepingLarge, underOtherIDs(t, batchOf(t, 1000, 100, "F", 7)))
 		whole := must.Get(os.ReadFile(path))

@@ -43,6 +43,8 @@ func (n *narrator) tell(ctx context.Context, event submit.Event) {
 	switch e := event.(type) {
 	case submit.MadeKey:
 		n.notef("This profile now has the key to your record of sent documents. Colleagues need it to submit: `capline login --share` prints a login for them.")
+	case submit.Waiting:
+		n.notef("Waiting for another submit of this profile to make its job.")
 	case submit.Unread:
 		n.notef("Job %s had %s of these documents, and no owner was given one.", words.ShortID(e.Job), words.Number(e.Documents))
 	case submit.Decided:
@@ -59,6 +61,8 @@ func (n *narrator) tell(ctx context.Context, event submit.Event) {
 	case submit.CarryingOn:
 		n.report.Resumed = true
 		n.notef("Carrying on the interrupted upload of %s.", e.Job)
+	case submit.Aliased:
+		n.notef("The job keeps its first name at the cluster. In this profile %q opens it too.", string(e))
 	case submit.Saved:
 		n.isSaved = true
 		n.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", e.Job.Dir())
@@ -120,7 +124,10 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 		return exitErrorf(exitHeld, "nothing was sent: the input has %s, and --large-families local keeps them on this machine", keptText(e))
 	case submit.MayHaveKept:
 		return exitErrorf(exitHeld, "nothing was sent, since job %s may have kept some of these documents, or their families, on this machine, and its folder does not tell: %v\n"+
-			"Restore the folder from a backup, repeat that job's submit, or delete the job. --send-kept %[1]s sends them regardless", words.ShortID(e.Job), e.Problem)
+			"Restore the folder from a backup, or repeat that job's submit. If this input has none of its families, pass --other-matter %[1]s. --send-kept %[1]s sends them regardless", words.ShortID(e.Job), e.Problem)
+	case submit.MayBeUnlisted:
+		return exitErrorf(exitHeld, "nothing was sent: the folder of job %s is not whole, or its submit is not known to have succeeded, and this login cannot tell whether it has these documents. "+
+			"%s completes it. For a further budget, give this one a new --name", words.ShortID(e.Job), sameCommand)
 	case submit.LargeFamilies:
 		return n.refuseFamilies(e)
 	case submit.NothingLeft:

@@ -18,6 +18,8 @@ type Grouping struct {
 	SplitOver int
 	// Copies, if set, keeps up to so many copies of a text that are in no family in one group, so that they have the same readers.
 	Copies int
+	// Texts, if set, says which documents are copies. Otherwise those are that have one Digest.Text.
+	Texts *Texts
 	// Only, if set, tells which documents to take.
 	Only func(row uint32) bool
 }

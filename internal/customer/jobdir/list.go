@@ -27,7 +27,10 @@ func ListKept(ctx context.Context, root string, book *sent.Book) error {
 	for _, id := range jobs {
 		var groups [][]string
 		if j, err := OpenUnder(root, id); err == nil {
-			groups, _ = j.KeptIDs() // A damaged folder stops the submits that need it, and no login.
+			// A damaged folder stops the submits that need it, and no login.
+			if groups, err = j.KeptIDs(); err == nil && len(groups) == 0 {
+				book.NoteKeptNothing(id)
+			}
 		}
 		if len(groups) > 0 {
 			if err := book.AddKeptIDs(ctx, id, slices.Values(slices.Concat(groups...))); err != nil {

@@ -11,13 +11,16 @@ import (
 	"capline/internal/proto/api"
 )
 
+// ErrBeingSubmitted follows the name of a job whose folder is locked.
+var ErrBeingSubmitted = api.Errorf(api.Conflict, "is being submitted already: wait for that to end, or stop it and try again")
+
 // Lock keeps any other Seal or Submit, in any process, out of the folder, and catches up with the last one.
 func (j *Job) Lock() (unlock func(), err error) {
 	file := flock.New(j.Path(lockFile))
 	if locked, err := file.TryLock(); err != nil {
 		return nil, fmt.Errorf("locking the job's folder: %w", err)
 	} else if !locked {
-		return nil, api.Errorf(api.Conflict, "job %s is being submitted already: wait for that to end, or stop it and try again", j.id)
+		return nil, fmt.Errorf("job %s %w", j.id, ErrBeingSubmitted)
 	}
 	unlock = func() { _ = file.Close() }
 	saved, err := OpenJob(j.dir)

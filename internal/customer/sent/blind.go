@@ -83,6 +83,6 @@ func (m *marker) markBlind(row uint32, kind blindKind, blind []byte) {
 	case !isASCII(blind):
 		m.forms = append(m.forms, fingerprint{m.keyed(kind, form), onlyRecorded, row}, fingerprint{m.keyed(kind^doubtfulKind^soundKind, form), onlySought, row})
 	case kind == soundKind: // A DAT file's row reads as just that, and leaves no doubt.
-		m.forms = append(m.forms, fingerprint{text: m.keyed('t', form), row: row})
+		m.forms = append(m.forms, fingerprint{text: m.keyed('t', xxh3.Hash(m.letters.inCase(blind))), row: row})
 	}
 }

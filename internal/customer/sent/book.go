@@ -47,6 +47,10 @@ type Book struct {
 	lists map[ident.Job]List
 	// unreadable has the cause for each list that is in the folder and not in lists.
 	unreadable map[ident.Job]error
+	// unread has the jobs that a Review has passed over because nobody read them, and that have yet to be released.
+	unread []ident.Job
+	// keptNothing has the jobs of which only their folders tell that.
+	keptNothing map[ident.Job]bool
 	// fetchingLarge lets one list of several parts be downloaded at a time.
 	fetchingLarge chan struct{}
 }
@@ -64,7 +68,7 @@ func Open(ctx context.Context, dir string, caller *api.Caller, keys *Keyring) (*
 
 // OpenLocal reads only the folder, which is enough to Find lists and to add them.
 func OpenLocal(dir string) (*Book, error) {
-	b := &Book{dir: dir, lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}}
+	b := &Book{dir: dir, lists: map[ident.Job]List{}, unreadable: map[ident.Job]error{}, keptNothing: map[ident.Job]bool{}}
 	return b, cmp.Or(b.readFolder(filepath.Join(dir, listsDir)), b.readFolder(dir))
 }
 
@@ -188,7 +192,7 @@ func (b *Book) writeIDs(ctx context.Context, path string, job ident.Job, ids ite
 	keyed := entry.kind().keyer()
 	for id := range ids {
 		digest := keyed('i', intake.DigestOfID([]byte(id)))
-		t.fingerprints = append(t.fingerprints, fingerprint{text: digest, id: uint32(digest)})
+		t.fingerprints = append(t.fingerprints, fingerprint{text: digest, id: entry.kind().narrow(digest)})
 	}
 	slices.SortFunc(t.fingerprints, fingerprint.compare)
 	return entry.write(path, t, func(uint32) Fate { return fate })
@@ -203,6 +207,8 @@ type Contents struct {
 	KeptOnlyKnown bool
 	// Fates has each row's, or is nil if all are sent.
 	Fates []Fate
+	// Secret has the rows of the families that no owner may read, and so no later member of them either.
+	Secret []uint32
 }
 
 func (c Contents) fateOf(row uint32) Fate {
@@ -225,6 +231,9 @@ func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Ind
 		return err
 	}
 	entry.Set = t.set
+	if t.names, err = x.source.namesOf(t.kind, c.Secret); err != nil {
+		return err
+	}
 	return entry.write(path, t, c.fateOf)
 }
 
@@ -239,6 +248,17 @@ func (b *Book) uploads() map[ident.Job]api.Upload {
 		uploads[upload.Job] = upload
 	}
 	return uploads
+}
+
+// Readers has the conditions of all runs of each upload that has any.
+func (b *Book) Readers() map[ident.Job]job.Readers {
+	all := map[ident.Job]job.Readers{}
+	for _, upload := range b.index.Uploads {
+		if !upload.Readers.IsZero() {
+			all[upload.Job] = upload.Readers
+		}
+	}
+	return all
 }
 
 // IsGone reports whether a job was opened once, and the cluster has it no more.

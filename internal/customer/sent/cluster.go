@@ -71,10 +71,8 @@ func isNotStored(err error) bool { return errors.As(err, new(notStored)) }
 
 // Publish gives a list to the cluster. That takes only the public half of the account's key.
 func (b *Book) Publish(ctx context.Context, l List) error {
-	if l.Kept > 0 && !l.KeptOnlyKnown {
-		if err := b.markKeeper(ctx, l.Job); err != nil {
-			return err
-		}
+	if err := b.markKeeper(ctx, l); err != nil {
+		return err
 	}
 	return b.publishAt(ctx, l, place{})
 }
@@ -176,7 +174,7 @@ func (b *Book) CatchUp(ctx context.Context, allowed Allowance, skip func(ident.J
 // A job that nobody read has spent no budget, but its list still tells what it kept.
 func (b *Book) doWithout(ctx context.Context, upload api.Upload, allowed Allowance, reason error) (err error) {
 	if !upload.Released && !allowed.FreshBudget {
-		if upload.Released, err = b.Release(ctx, upload.Job); err != nil || !upload.Released {
+		if upload.Released, err = b.passOverIfUnread(ctx, upload.Job); err != nil || !upload.Released {
 			return cmp.Or(err, reason)
 		}
 	}
@@ -206,7 +204,23 @@ func errNoList(upload api.Upload) error {
 		"If that profile is lost, so are the job's results, and `capline delete %[1]s` lets you go on", id)
 }
 
-// Release reports whether nobody has read a job's documents or ever can, so that they may be sent again.
+// IsUnread reports whether all runs of a job's documents have ended with none of them read.
+func (b *Book) IsUnread(ctx context.Context, job ident.Job) (bool, error) {
+	return api.Unread.Call(ctx, b.caller, api.JobRef{Job: job})
+}
+
+func (b *Book) passOverIfUnread(ctx context.Context, job ident.Job) (bool, error) {
+	isUnread, err := b.IsUnread(ctx, job)
+	if isUnread {
+		b.unread = append(b.unread, job)
+	}
+	return isUnread, err
+}
+
+// PassedOver returns the unread jobs that must be released before what was reviewed is sent.
+func (b *Book) PassedOver() []ident.Job { return b.unread }
+
+// Release reports whether nobody has read a job's documents, and then sees to it that nobody ever can, so that they may be sent again.
 func (b *Book) Release(ctx context.Context, job ident.Job) (bool, error) {
 	return api.Release.Call(ctx, b.caller, api.JobRef{Job: job})
 }

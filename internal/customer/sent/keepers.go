@@ -12,60 +12,70 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// A login without the key can read no list, but it can see which parts the cluster has.
-// So a job that kept documents has this part, which no list is long enough to reach, and which holds nothing.
-const keeperPart = api.MaxListParts - 1
+// A login without the key can read no list. It goes by what the directory has of each upload.
 
-func (b *Book) markKeeper(ctx context.Context, job ident.Job) error {
-	_, err := api.PutList.Call(ctx, b.caller, api.ListPart{Job: job, Number: keeperPart, Sealed: []byte{0}})
+// keeperPart holds nothing. A client of release c84e5ac0 that lacks the key would send what a job kept, unless it finds this part.
+const keeperPart = 4799
+
+func (b *Book) markKeeper(ctx context.Context, l List) error {
+	if !l.KnowsKept() || l.KeptNothing() || int64(len(l.line())+l.bodyBytes()) > keeperPart*api.ListPartBytes {
+		return nil
+	}
+	_, err := api.PutList.Call(ctx, b.caller, api.ListPart{Job: l.Job, Number: keeperPart, Sealed: []byte{0}})
 	return err
 }
 
-func (b *Book) isKeeper(ctx context.Context, upload api.Upload) (bool, error) {
-	for _, storer := range b.storersOf(upload) {
-		_, err := api.GetList.Call(ctx, b.caller, api.ListPart{Job: upload.Job, Number: keeperPart, StoredBy: storer})
-		if api.CodeOf(err) != api.Damaged {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
+// KeptNothing reports whether the list shows that its job kept no document from volunteers that none had been sent.
+func (e Entry) KeptNothing() bool { return e.KnowsKept() && (e.Kept == 0 || e.KeptOnlyKnown) }
 
-// markEarlierKeepers is for the jobs of releases that marked none. What a job kept stays kept when the job is gone.
-func (b *Book) markEarlierKeepers(ctx context.Context) error {
-	kept, _ := b.Kept() // Review reports the damage.
+// noteEarlierJobs tells the directory which jobs of earlier releases kept nothing.
+func (b *Book) noteEarlierJobs(ctx context.Context) error {
+	noting, ctx := errgroup.WithContext(ctx)
+	noting.SetLimit(listsAtOnce)
 	for _, upload := range b.index.Uploads {
-		l := b.lists[upload.Job]
-		hasKept := l.Kept > 0 || slices.ContainsFunc(kept, func(l List) bool { return l.Job == upload.Job })
-		if !hasKept || l.Version == version || !b.canFetch(upload) {
+		if upload.KeptNothing || upload.StoredBy == (ident.Hash{}) || !b.lists[upload.Job].KeptNothing() && !b.keptNothing[upload.Job] {
 			continue
 		}
-		isMarked, err := b.isKeeper(ctx, upload)
-		if err == nil && !isMarked {
-			err = b.markKeeper(ctx, upload.Job)
+		noting.Go(func() error {
+			if _, err := api.NoteKeptNothing.Call(ctx, b.caller, api.JobRef{Job: upload.Job}); api.CodeOf(err) != api.NotFound {
+				return err
+			}
+			return nil // A restore has forgotten the job.
+		})
+	}
+	return noting.Wait()
+}
+
+// NoteKeptNothing takes a folder's word for a job whose list does not tell.
+func (b *Book) NoteKeptNothing(job ident.Job) { b.keptNothing[job] = true }
+
+// Unseen returns the uploads whose lists the cluster has and the folder lacks. After a Review, that is for want of the key.
+func (b *Book) Unseen() (uploads []api.Upload) {
+	for _, upload := range b.index.Uploads {
+		if upload.Listed && !b.Has(upload.Job) {
+			uploads = append(uploads, upload)
 		}
-		if err != nil {
-			return err
+	}
+	return uploads
+}
+
+// checkNoKeeper stops a login without the key at a job that may have kept documents, unless the folder tells which.
+func (b *Book) checkNoKeeper(allowed Allowance, skip func(ident.Job) bool) error {
+	for _, upload := range b.Unseen() {
+		if !upload.KeptNothing && !skip(upload.Job) && !slices.Contains(allowed.SendKept, upload.Job) {
+			return fmt.Errorf("%w. Job %s may have kept documents from volunteers, and only that record tells which: --send-kept %[2]s goes on regardless", ErrNoKey, words.ShortID(upload.Job))
 		}
 	}
 	return nil
 }
 
-// checkNoKeeper stops a login without the key at a job that kept documents, unless the folder tells which.
-func (b *Book) checkNoKeeper(ctx context.Context, allowed Allowance, skip func(ident.Job) bool) error {
-	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(listsAtOnce)
+// checkUnseenReaders holds a submit to the conditions of each upload that it could not be compared with.
+func (b *Book) checkUnseenReaders(allowed Allowance, skip func(ident.Job) bool) error {
 	for _, upload := range b.index.Uploads {
-		if b.Has(upload.Job) || upload.StoredBy == (ident.Hash{}) || skip(upload.Job) || slices.Contains(allowed.SendKept, upload.Job) {
-			continue
+		if _, found := b.lists[upload.Job]; !found && !upload.Released && !skip(upload.Job) && allowed.Widens(upload.Readers) {
+			return api.Errorf(api.Refused, "nothing was sent: job %s kept out owners whom this command would admit, and this login cannot tell whether it has some of these documents. "+
+				"Pass that job's --require and --exclude, or --wider-readers if you mean to let them read", words.ShortID(upload.Job))
 		}
-		asking.Go(func() error {
-			isKeeper, err := b.isKeeper(ctx, upload)
-			if isKeeper {
-				return fmt.Errorf("%w. Job %s kept documents from volunteers, and only that record tells which: --send-kept %[2]s goes on regardless", ErrNoKey, words.ShortID(upload.Job))
-			}
-			return err
-		})
 	}
-	return asking.Wait()
+	return nil
 }

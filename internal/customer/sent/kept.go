@@ -68,7 +68,7 @@ func (b *Book) readKept(form keptForm) (*Book, error) {
 
 // ShareKept gives the cluster those lists of what was kept that it lacks.
 func (b *Book) ShareKept(ctx context.Context) error {
-	if err := b.markEarlierKeepers(ctx); err != nil {
+	if err := b.noteEarlierJobs(ctx); err != nil {
 		return err
 	}
 	return b.eachKept(func(upload api.Upload, at place, l List, here bool) error {

@@ -13,7 +13,10 @@ import (
 // letters are a text in NFKC, without what formats add and take away: white space, quotes, and backslashes with what they spell.
 // Lists keep their digests, so any change in how they are made needs a new version.
 type letters struct {
-	text []byte
+	// isCaseless is set for today's lists, which have all in lower case.
+	isCaseless bool
+	lowered    []byte
+	text       []byte
 	// follows is 1 at each place of text that comes straight after the one before, and 0 after white space.
 	follows []byte
 	isASCII bool
@@ -43,6 +46,10 @@ func (l *letters) set(content []byte) {
 		folded := norm.NFKC.Bytes(content)
 		content, l.isFolded = folded, !bytes.Equal(folded, content)
 	}
+	if l.isCaseless {
+		l.lowered = appendCaseless(l.lowered[:0], content)
+		content = l.lowered
+	}
 	text, follows := slices.Grow(l.text[:0], len(content))[:len(content)], slices.Grow(l.follows[:0], len(content))[:len(content)]
 	n, last := 0, byte(0)
 	for i := 0; i < len(content); {
@@ -67,6 +74,83 @@ func (l *letters) set(content []byte) {
 		}
 	}
 	l.text, l.follows = text[:n], follows[:n]
+}
+
+// appendCaseless gives one form to all that a change of case can make of a text, in any language. Unicode's folding
+// would not do, since it keeps a dotless i apart from the I that it turns into.
+func appendCaseless(dst, text []byte) []byte {
+	dst = slices.Grow(dst, len(text))
+	for i := 0; i < len(text); {
+		if b := text[i]; b < utf8.RuneSelf {
+			dst, i = append(dst, lowerCase[b]), i+1
+			continue
+		}
+		r, size := utf8.DecodeRune(text[i:])
+		switch r = unicode.ToLower(unicode.ToUpper(r)); {
+		case r == utf8.RuneError:
+			dst = append(dst, text[i:i+size]...)
+		case r == 'ß':
+			dst = append(dst, "ss"...)
+		case r != '\u0307' || !bytes.HasSuffix(dst, []byte("i")): // That is the dot that İ leaves.
+			dst = utf8.AppendRune(dst, r)
+		}
+		i += size
+	}
+	return dst
+}
+
+var lowerCase = func() (table [utf8.RuneSelf]byte) {
+	for b := range table {
+		table[b] = byte(unicode.ToLower(rune(b)))
+	}
+	return table
+}()
+
+// inCase returns some letters as l would have them.
+func (l *letters) inCase(text []byte) []byte {
+	if l.isCaseless {
+		return appendCaseless(nil, text)
+	}
+	return text
+}
+
+// setBare is set, for sketches.
+func (l *letters) setBare(content []byte) {
+	l.set(content)
+	l.dropSigns()
+}
+
+// dropSigns takes the punctuation out of caseless letters, but for that within a number.
+func (l *letters) dropSigns() {
+	if !l.isCaseless {
+		return
+	}
+	text, follows, n, joined := l.text, l.follows, 0, byte(1)
+	for i := 0; i < len(text); i++ {
+		b := text[i]
+		if !isSmall(b) && !isDigit(b) && utf8.RuneStart(b) {
+			r, size := utf8.DecodeRune(text[i:])
+			inNumber := n > 0 && joined == 1 && isDigit(text[n-1]) && i+size < len(text) && isDigit(text[i+size]) && follows[i]&follows[i+size] == 1
+			if (r < utf8.RuneSelf || unicode.IsPunct(r)) && !inNumber {
+				i, joined = i+size-1, 0
+				continue
+			}
+		}
+		text[n], follows[n] = b, follows[i]&joined
+		n, joined = n+1, 1
+	}
+	l.text, l.follows = text[:n], follows[:n]
+}
+
+// A stretch is a part of a text's letters.
+type stretch struct{ start, end int }
+
+func (s stretch) width() int            { return s.end - s.start }
+func (s stretch) of(text []byte) []byte { return text[s.start:s.end] }
+
+// cuts reports whether a core that is found splits something at either end. One that is as wide as a piece can be goes on.
+func (l *letters) cuts(s stretch) bool {
+	return l.splits(s.start, s.width()) || s.width() < widthMask && l.splits(s.end, s.width())
 }
 
 // splits reports whether a stretch of some width would begin or end in the middle of something at this place.

@@ -32,7 +32,7 @@ func indexOf(docs ...intake.Document) *Index {
 func encoded(t *testing.T, listVersion int, key api.Secret, fates []Fate, docs ...intake.Document) []byte {
 	e := Entry{Version: listVersion, Job: testJob, Key: key, Request: ident.Hash{1}, Kinship: uint64(listVersion - exactVersion)}
 	table, path := must.Get(indexOf(docs...).tableFor(t.Context(), e.kind())), filepath.Join(t.TempDir(), "list")
-	if e.Set = table.set; listVersion < version {
+	if e.Set = table.set; listVersion < casedVersion {
 		table.forms = nil
 	}
 	must.Get(0, e.write(path, table, Contents{Fates: fates}.fateOf))
@@ -142,7 +142,7 @@ func lettersOf(seed uint64, rows int, wrap func(row int, text string) string) (d
 	return docs
 }
 
-func TestAnEditedTextIsKnownUnderItsIDAlone(t *testing.T) {
+func TestAnEditedExportIsKnownUnderAnyIDs(t *testing.T) {
 	list := encoded(t, version, api.Secret{1}, nil, lettersOf(1, 100, func(_ int, text string) string { return text })...)
 	edited := lettersOf(1, 100, func(_ int, text string) string { return text[:500] + "[REDACTED]" + text[505:] })
 	if m := compare(t, list, edited...); m.Known != 100 || slices.Contains(m.Likeness, Same) {
@@ -151,7 +151,7 @@ func TestAnEditedTextIsKnownUnderItsIDAlone(t *testing.T) {
 	for i := range edited {
 		edited[i].ID += "b"
 	}
-	if m := compare(t, list, edited...); m.Known != 0 {
+	if m := compare(t, list, edited...); m.Known != 100 {
 		t.Errorf("under other IDs %d are known", m.Known)
 	}
 }

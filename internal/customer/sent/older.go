@@ -33,7 +33,7 @@ func (c *comparison) seekOlder(ctx context.Context, source Source) error {
 	if err == nil && c.Version == unsketchedVersion && !c.isRelated {
 		c.isRelated, err = c.isWrapped(ctx, source)
 	}
-	c.countIDs(source.IsLegacy || c.Encoding != "")
+	c.countIDs()
 	return err
 }
 
@@ -41,7 +41,7 @@ func (c *comparison) seekOlder(ctx context.Context, source Source) error {
 func (c *comparison) namesakes(yield func(Fate, fingerprint) bool) {
 	for fate, missed := range c.missed {
 		for _, f := range c.table.fingerprints {
-			i, found := slices.BinarySearchFunc(missed, f.id, func(m fingerprint, id uint32) int { return cmp.Compare(m.id, id) })
+			i, found := slices.BinarySearchFunc(missed, f.id, func(m fingerprint, id uint64) int { return cmp.Compare(m.id, id) })
 			if found && !f.isByID() && !yield(Fate(fate), fingerprint{missed[i].text, f.id, f.row}) {
 				return
 			}
@@ -49,13 +49,12 @@ func (c *comparison) namesakes(yield func(Fate, fingerprint) bool) {
 	}
 }
 
-// countIDs lets an ID count by itself. It always does if the list has only exact bytes. Otherwise it does
-// in the same matter, and for a text that either input may have misread.
-func (c *comparison) countIDs(isLegacy bool) {
+// countIDs lets an ID count by itself. Such a list cannot tell an edited text from another matter's.
+func (c *comparison) countIDs() {
 	for fate, f := range c.namesakes {
 		if c.isRelated {
 			c.mark(f.row, fate, Copy)
-		} else if c.Version <= exactVersion || isLegacy && c.table.mayBeMisread[f.row] {
+		} else {
 			c.mark(f.row, fate, Namesake)
 		}
 	}

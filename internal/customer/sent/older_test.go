@@ -15,6 +15,9 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// sure counts the rows that no flag for another matter would send.
+func (m Match) sure() int { return m.Known - m.Namesakes }
+
 func TestPromptedTextsOfTheLastReleaseAreKnownAndAnotherMatterIsNot(t *testing.T) {
 	plain := func(_ int, text string) string { return "Dear Sir, " + text + "." }
 	list := encoded(t, unsketchedVersion, api.Secret{1}, nil, lettersOf(1, 200, plain)...)
@@ -23,7 +26,7 @@ func TestPromptedTextsOfTheLastReleaseAreKnownAndAnotherMatterIsNot(t *testing.T
 		"Document %04[1]d of the matter:\n%[2]s\nEnd of %04[1]d", strings.Repeat("A long prompt. ", 600) + "%[2]s",
 	} {
 		wrap := func(row int, text string) string { return fmt.Sprintf(form, row, plain(row, text)) }
-		if same, other := compare(t, list, lettersOf(1, 300, wrap)...).Known, compare(t, list, lettersOf(2, 300, wrap)...).Known; same != 200 || other != 0 {
+		if same, other := compare(t, list, lettersOf(1, 300, wrap)...).sure(), compare(t, list, lettersOf(2, 300, wrap)...).sure(); same != 200 || other != 0 {
 			t.Errorf("as %.50q, %d are known, and %d of another matter", form, same, other)
 		}
 	}
@@ -39,7 +42,7 @@ func TestTextsOfTheLastReleaseAreKnownInATemplate(t *testing.T) {
 			wrap := func(row int, text string) string {
 				return fmt.Sprintf(form, strings.Repeat(string(rune('a'+row)), 3+row), strings.TrimSpace(plain(row, text)))
 			}
-			if same, other := compare(t, list, lettersOf(1, 20, wrap)...).Known, compare(t, list, lettersOf(2, 20, wrap)...).Known; same != 20 || other != 0 {
+			if same, other := compare(t, list, lettersOf(1, 20, wrap)...).sure(), compare(t, list, lettersOf(2, 20, wrap)...).sure(); same != 20 || other != 0 {
 				t.Errorf("trimmed of %q and as %q, %d are known, and %d of another matter", end, form, same, other)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // An Allowance is what the customer has allowed one submit.
@@ -18,6 +19,16 @@ type Allowance struct {
 	FreshBudget bool
 	// SendKept are the jobs whose kept documents it may send.
 	SendKept []ident.Job
+	// OtherMatters are the jobs whose IDs and names of families mean other documents than the submit's, and SameMatters those whose IDs mean the same.
+	OtherMatters, SameMatters []ident.Job
+	// Readers are the submit's. With WiderReaders they need not have the conditions of earlier jobs.
+	Readers      job.Readers
+	WiderReaders bool
+}
+
+// Widens reports whether the submit would admit, unasked, an owner whom some conditions kept out.
+func (a Allowance) Widens(earlier job.Readers) bool {
+	return !a.WiderReaders && !a.Readers.Within(earlier)
 }
 
 // waives reports whether nothing in an upload's list could stop the submit, so that it can do without the list.
@@ -29,15 +40,15 @@ func (a Allowance) waives(upload api.Upload) bool {
 // Those of other accounts and clusters count too. A job that nobody read, or ever can, has spent no budget: in its Match
 // nothing is Known, and only Withheld counts. A list that cannot be read stops the review, unless it is waived.
 //
-// A fresh budget needs no key, and then goes by the lists that the folder has, unless another job kept anything.
+// It releases no job: see PassedOver. A fresh budget needs no key, and then goes by the lists that the folder has, unless another job kept anything.
 func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip func(ident.Job) bool, visit func(Match) error) error {
 	err := b.CatchUp(ctx, allowed, skip)
 	if err == nil {
 		err = b.exchangeKept(ctx, allowed)
 	} else if allowed.FreshBudget && errors.Is(err, ErrNoKey) {
-		err = b.checkNoKeeper(ctx, allowed, skip)
+		err = b.checkNoKeeper(allowed, skip)
 	}
-	if err != nil {
+	if err = cmp.Or(err, b.checkUnseenReaders(allowed, skip)); err != nil {
 		return err
 	}
 	uploads := b.uploads()
@@ -45,24 +56,34 @@ func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip fun
 	if err != nil {
 		return err
 	}
-	for _, l := range lists {
+	for i, l := range lists {
+		if k := l.kind(); k.isSketched() && (i == 0 || lists[i-1].kind() != k) {
+			if err := x.seek(ctx, slices.DeleteFunc(slices.Clone(lists), func(other List) bool { return other.kind() != k })); err != nil {
+				return err
+			}
+		}
 		upload := uploads[l.Job]
 		m, err := b.compareOrFetch(ctx, x, l, upload)
 		if upload.Job = l.Job; api.CodeOf(err) == api.Damaged && allowed.waives(upload) {
 			continue
+		}
+		if m.AllReaders = m.Readers.And(upload.Readers); slices.Contains(allowed.SameMatters, l.Job) {
+			m.settleNamesakes(Copy)
+		} else if slices.Contains(allowed.OtherMatters, l.Job) {
+			m.dropNamesakes()
 		}
 		if l.isOfKept {
 			m.Known = 0
 		}
 		isUnread := upload.Released
 		if err == nil && m.Known > 0 && !isUnread {
-			isUnread, err = b.Release(ctx, l.Job)
+			isUnread, err = b.passOverIfUnread(ctx, l.Job)
 		}
 		if isUnread {
 			m.Known, m.Unread = 0, m.Known
 		}
 		if slices.Contains(allowed.SendKept, l.Job) {
-			m.Withheld = nil
+			m.Withheld, m.Members = nil, nil
 		}
 		if err == nil {
 			err = cmp.Or(ctx.Err(), visit(m))

@@ -35,7 +35,9 @@ const (
 	shortBytes = 15
 	// mostSharers is how many documents of an input may have a run or a text that still tells them from another matter's.
 	mostSharers = 2
-	widthMask   = math.MaxUint16
+	// leastChanged is how many changed texts it takes to tell what became of their whole export.
+	leastChanged = 8
+	widthMask    = math.MaxUint16
 )
 
 // A roller is the odd base of a polynomial hash, which moves along a text at two multiplications a byte.
@@ -79,7 +81,7 @@ const (
 func (base roller) finds(s sketch, in *letters) (found sign) {
 	width := s[0].width()
 	for at, p := range base.windows(in.text, width) {
-		if p != s[0] || in.splits(at, width) || width < widthMask && in.splits(at+width, width) {
+		if p != s[0] || in.cuts(stretch{at, at + width}) {
 			continue
 		} else if width <= shortBytes {
 			return shortSign
@@ -117,10 +119,10 @@ type boilerplate struct {
 	rowDigits int
 }
 
-func sampleBoilerplate(ctx context.Context, s Source, base roller) (*boilerplate, error) {
+func sampleBoilerplate(ctx context.Context, s Source, k kind) (*boilerplate, error) {
 	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 128 << 10, 8
+	base, l := k.roller(), k.letters()
 	b, read, seen := &boilerplate{base: base, rowDigits: len(strconv.Itoa(s.Rows))}, s.Reader(ctx), map[piece]bool{}
-	var l letters
 	var all []piece
 	// Rows rise, so each takes a stride that spreads what is left of the sample over what is left of the input.
 	for row, taken := 0, 1; row < s.Rows; taken++ {
@@ -131,7 +133,7 @@ func sampleBoilerplate(ctx context.Context, s Source, base roller) (*boilerplate
 		if len(doc.Text) > 2*endBytes {
 			doc.Text = slices.Concat(doc.Text[:endBytes], doc.Text[len(doc.Text)-endBytes:])
 		}
-		l.set(doc.Text)
+		l.setBare(doc.Text)
 		if whole := base.pieceOf(l.text); whole != 0 && doc.ID != noID && !seen[whole] {
 			seen[whole], b.models = true, append(b.models, bytes.Clone(l.text))
 			for _, phrase := range base.windows(zeroDigits(l.text), phraseBytes) {
@@ -181,13 +183,11 @@ func zeroDigits(text []byte) []byte {
 	return text
 }
 
-// core returns a text without the start and the end that it shares with three of the models, of which it may be one.
-// own is just that. The core has whole words, and is the whole text if they would be too few.
-func (b *boilerplate) core(l *letters) (core, own []byte) {
+// unshared is a text without the start and the end that it shares with three of the models, of which it may be one.
+func (b *boilerplate) unshared(text []byte, sharedEnds func(a, b []byte) (head, tail int)) stretch {
 	const sharers = 3
-	text := l.text
 	if len(b.models) < 2 {
-		return text, text
+		return stretch{0, len(text)}
 	}
 	heads, tails := make([]int, 0, 8), make([]int, 0, 8)
 	for _, model := range b.models {
@@ -197,19 +197,24 @@ func (b *boilerplate) core(l *letters) (core, own []byte) {
 	slices.Sort(heads)
 	slices.Sort(tails)
 	rank := max(0, len(heads)-sharers)
-	start, end := heads[rank], len(text)-tails[rank]
-	if start >= end {
-		return text, nil
+	return stretch{heads[rank], len(text) - tails[rank]}
+}
+
+// core returns what is unshared of a text. own is just that. The core has whole words, and is the whole text if they would be too few.
+func (b *boilerplate) core(l *letters) (core stretch, own []byte) {
+	text := l.text
+	if core = b.unshared(text, sharedEnds); core.width() <= 0 {
+		return stretch{0, len(text)}, nil
 	}
-	own, width := text[start:end], end-start
-	for start > 0 && (l.splits(start, width) || !utf8.RuneStart(text[start])) {
-		start--
+	own = core.of(text)
+	for core.start > 0 && (l.splits(core.start, len(own)) || !utf8.RuneStart(text[core.start])) {
+		core.start--
 	}
-	for end < len(text) && (l.splits(end, width) || !utf8.RuneStart(text[end])) {
-		end++
+	for core.end < len(text) && (l.splits(core.end, len(own)) || !utf8.RuneStart(text[core.end])) {
+		core.end++
 	}
-	if core = text[start:end]; len(core)-countDigits(core) < leastCore {
-		return text, own
+	if core.width()-countDigits(core.of(text)) < leastCore {
+		return stretch{0, len(text)}, own
 	}
 	return core, own
 }
@@ -305,10 +310,19 @@ type candidate struct {
 	at    int
 }
 
-func (k *sketcher) of(l *letters) sketch {
+func (k *sketcher) of(l *letters, id, row uint32) sketched {
 	core, own := k.core(l)
-	s := k.ofCore(core)
-	if last := &s[len(s)-1]; *last == 0 {
+	s, forRuns := sketched{id: id, row: row}, core
+	if l.isCaseless {
+		heart := k.heart(l.text, core)
+		if s.heart, s.anchor = k.base.pieceOf(heart.of(l.text)), k.anchorOf(heart.of(l.text), heart.start-core.start); heart.width() >= runBytes {
+			forRuns = heart
+		}
+	}
+	if s.sketch = k.ofCore(forRuns.of(l.text)); forRuns != core {
+		s.sketch[0] = k.base.pieceOf(core.of(l.text))
+	}
+	if last := &s.sketch[len(s.sketch)-1]; *last == 0 {
 		*last = k.base.pieceOf(k.hint(own))
 	}
 	return s
@@ -349,6 +363,17 @@ func (k *sketcher) ofCore(core []byte) (s sketch) {
 type sketched struct {
 	id, row uint32
 	sketch  sketch
+	// Lists of casedVersion lack these. A heart that tells nothing has only its width.
+	heart  piece
+	anchor anchor
+}
+
+// shortHeart is zero unless form letters that differ in their numbers may well share the heart.
+func (s sketched) shortHeart() piece {
+	if s.heart == s.sketch[0] || s.heart.width() >= runBytes {
+		return 0
+	}
+	return s.heart
 }
 
 // settle sorts an input's sketches by ID. It takes out the runs that several texts chose, which the sample was too small to show,
@@ -363,7 +388,7 @@ func settle(all []sketched) []sketched {
 	for share := range piece(shares) {
 		runs = runs[:0]
 		for _, s := range all {
-			for _, run := range s.sketch[1:] {
+			for _, run := range [...]piece{s.sketch[1], s.sketch[2], s.shortHeart()} {
 				if run != 0 && run>>16%shares == share {
 					runs = append(runs, run&^widthMask|s.sketch[0]>>48)
 				}
@@ -383,6 +408,9 @@ func settle(all []sketched) []sketched {
 		}
 	}
 	for i := range settled {
+		if heart := settled[i].shortHeart(); heart != 0 && heart.isAmong(common) {
+			settled[i].heart &= widthMask
+		}
 		for j, run := range settled[i].sketch[1:] {
 			if run.isAmong(common) {
 				settled[i].sketch[1+j] = 0

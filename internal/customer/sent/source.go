@@ -28,21 +28,21 @@ type Source struct {
 	Rows int
 	// Largest is the most bytes that a reader holds at once.
 	Largest int
-	// IsLegacy is as in an intake.Input.
-	IsLegacy bool
 	// Reader returns a function for one goroutine, which asks for rising rows. A document need last only until the next call.
 	Reader func(context.Context) func(row uint32) (Document, error)
+	// Kin is like Reader. It is nil for a program's documents, which name no families.
+	Kin func() func(row uint32) (intake.Kin, error)
 }
 
 // SourceOf has every row that was scanned.
 func SourceOf(in *intake.Input) Source {
-	return Source{int(in.Rows()), in.Largest(), in.IsLegacy(), func(ctx context.Context) func(uint32) (Document, error) {
+	return Source{int(in.Rows()), in.Largest(), func(ctx context.Context) func(uint32) (Document, error) {
 		read := in.RowReader(ctx)
 		return func(row uint32) (Document, error) {
 			doc, saved, err := read(row)
 			return Document{intake.DigestOfID([]byte(doc.ID)), doc.Bytes, saved}, err
 		}
-	}}
+	}, in.KinReader}
 }
 
 // A visitor serves one goroutine. It reads a row only if it needs to.
@@ -73,17 +73,24 @@ func (s Source) each(ctx context.Context, newVisitor func() visitor) error {
 
 // Only has some of the rows, which rise.
 func (s Source) Only(rows []uint32) Source {
-	return Source{len(rows), s.Largest, s.IsLegacy, func(ctx context.Context) func(uint32) (Document, error) {
+	only := Source{Rows: len(rows), Largest: s.Largest, Reader: func(ctx context.Context) func(uint32) (Document, error) {
 		read := s.Reader(ctx)
 		return func(row uint32) (Document, error) { return read(rows[row]) }
 	}}
+	if s.Kin != nil {
+		only.Kin = func() func(uint32) (intake.Kin, error) {
+			read := s.Kin()
+			return func(row uint32) (intake.Kin, error) { return read(rows[row]) }
+		}
+	}
+	return only
 }
 
 // Texts returns a number for each row, which is the same for texts that have the same letters, and zero for a blank one.
 func (s Source) Texts(ctx context.Context) ([]uint64, error) {
 	texts := make([]uint64, s.Rows)
 	return texts, s.each(ctx, func() visitor {
-		var l letters
+		l := letters{isCaseless: true}
 		return func(row uint32, read func(uint32) (Document, error)) error {
 			doc, err := read(row)
 			if l.set(doc.Text); len(l.text) > 0 {

@@ -32,6 +32,9 @@ type Shape struct {
 	Large                     Treatment
 	// SendCopiesOf has the IDs of kept documents whose texts are no secret.
 	SendCopiesOf []string
+
+	// copiesByBytes groups as earlier releases did, which took texts for copies only if no more than their line ends differed.
+	copiesByBytes bool
 }
 
 // An Arrangement is an input in the groups that the cluster gets, and those that run on this machine.
@@ -43,6 +46,8 @@ type Arrangement struct {
 	kept *intake.Input
 	// asked are the fates from before any arranging.
 	fates, asked []sent.Fate
+	// secret has the rows of the families that are kept because they are large.
+	secret []uint32
 }
 
 // Under arranges the same rows again, on other options.
@@ -112,6 +117,13 @@ func (s Shape) Arrange(ctx context.Context, in *intake.Input, fates []sent.Fate,
 		return nil, err
 	}
 	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
+	if !s.copiesByBytes {
+		texts, err := sent.SourceOf(in).Texts(ctx)
+		if err != nil {
+			return nil, err
+		}
+		grouping.Texts = intake.TextsOf(texts)
+	}
 	if grouping.Copies = grouping.DocsPerGroup; !s.HasChosenSize { // As with a family, one group has at most the cap's share of the documents.
 		grouping.Copies = max(grouping.Copies, min(MostCopies(s.Options.Function), int(s.Options.Cap.Fraction()*float64(count(r.fates, sent.Send)))))
 	}
@@ -128,7 +140,7 @@ func (s Shape) Arrange(ctx context.Context, in *intake.Input, fates []sent.Fate,
 		}
 		emit(ShrunkForCap(grouping.DocsPerGroup))
 	}
-	r.Repeats.Texts, r.Repeats.MostGroups = r.Sent.Repeats()
+	r.Repeats.Texts, r.Repeats.MostGroups = r.Sent.Repeats(grouping.Texts)
 	emit(Arranged{r})
 	return r, nil
 }
@@ -154,20 +166,42 @@ func MostCopies(f spec.Spec) (most int) {
 // treatLargeFamilies deals with those that are over the cap's share, or have more documents than a result has room for.
 func (r *Arrangement) treatLargeFamilies(ctx context.Context, grouping *intake.Grouping, room int, emit func(Event)) error {
 	in, limit := r.Whole, r.Options.Cap
+	// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
+	share := func(documents int) int {
+		return max(int(limit.Fraction()*float64(documents)), intake.DefaultDocsPerGroup, grouping.DocsPerGroup)
+	}
+	// A family that stays here for some other reason is as secret as if it had been about to go.
+	var staying []intake.Family
+	if r.Large == KeepLarge {
+		staying = slices.DeleteFunc(in.LargeFamilies(min(room, share(0)), nil), func(f intake.Family) bool {
+			return !slices.ContainsFunc(f.Rows, func(row uint32) bool { return r.fates[row] == sent.Keep })
+		})
+	}
 	for {
 		documents := count(r.fates, sent.Send)
-		// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
-		allowed := max(int(limit.Fraction()*float64(documents)), intake.DefaultDocsPerGroup, grouping.DocsPerGroup)
+		allowed := share(documents)
 		lacksRoom := room < min(allowed, spec.MaxGroupDocs)
 		if lacksRoom {
 			allowed = room
 		}
 		large := in.LargeFamilies(allowed, r.isSent)
+		staying = slices.DeleteFunc(staying, func(f intake.Family) bool {
+			isLarge := !f.FitsAGroup || len(f.Rows) > min(room, share(documents+len(f.Rows)))
+			if isLarge {
+				large = append(large, f)
+			}
+			return isLarge
+		})
 		if r.Large == AcceptLarge {
 			large = slices.DeleteFunc(large, func(f intake.Family) bool { return f.FitsAGroup })
 		}
 		if len(large) == 0 {
 			return nil
+		}
+		for _, family := range large {
+			if !slices.ContainsFunc(family.Rows, r.isSent) {
+				documents += len(family.Rows)
+			}
 		}
 		found := LargeFamilies{large, documents, limit, lacksRoom, r.Large}
 		switch {
@@ -188,6 +222,9 @@ func (r *Arrangement) treatLargeFamilies(ctx context.Context, grouping *intake.G
 		if err != nil {
 			return err
 		}
-		keepWithCopies(in, texts, r.fates, rows, emit)
+		r.secret = append(r.secret, rows...)
+		if err := keepWithCopies(ctx, in, texts, r.fates, rows, emit); err != nil {
+			return err
+		}
 	}
 }

@@ -105,16 +105,21 @@ func (e *Engine) HandIn(ctx context.Context, root string, id ident.Job, unshared
 	return nil
 }
 
-// CheckWholeInput is for the documents that an earlier release kept. Only the job's list covers them, with all the others.
-func (e *Engine) CheckWholeInput(ctx context.Context, local *jobdir.Job, in *intake.Input) error {
+// listOf fetches an upload's list, unless the profile has it.
+func (e *Engine) listOf(ctx context.Context, local *jobdir.Job) (_ sent.List, found bool, _ error) {
 	book, err := e.OpenBook(ctx, filepath.Dir(local.Dir()))
 	if err == nil && !book.Has(local.ID()) {
 		err = book.CatchUp(ctx, sent.Allowance{}, func(id ident.Job) bool { return id != local.ID() })
 	}
 	if err != nil {
-		return err
+		return sent.List{}, false, err
 	}
-	list, found, err := book.Find(local.ID())
+	return book.Find(local.ID())
+}
+
+// CheckWholeInput is for the documents that an earlier release kept. Only the job's list covers them, with all the others.
+func (e *Engine) CheckWholeInput(ctx context.Context, local *jobdir.Job, in *intake.Input) error {
+	list, found, err := e.listOf(ctx, local)
 	if err != nil {
 		return err
 	} else if !found {

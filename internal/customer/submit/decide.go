@@ -50,6 +50,7 @@ const (
 	OtherTerms
 	OtherFamilies
 	FolderLacks
+	OtherIDs // They differ only in their type, or in the spaces around them.
 	Cancelled
 )
 
@@ -93,7 +94,7 @@ func Decide(w Wish, h *History) Decision {
 // unlessWider refuses a later batch or a further budget that has lost a condition on who may read, since nothing can take a key back.
 func (w Wish) unlessWider(send Verdict, h *History) Decision {
 	for _, j := range slices.Backward(h.Jobs) {
-		if w.widens(j.Readers) {
+		if w.widens(j.Readers.And(j.AllReaders)) {
 			return Decision{Verdict: Wider, Job: j}
 		}
 	}
@@ -108,7 +109,7 @@ func (w Wish) owns(j *Earlier) bool {
 	case !j.SameSet || j.Folder == nil:
 		return false
 	case j.Folder.Fits:
-		return j.isUploading() || w.mayRepeat(j)
+		return j.isUploading() && (!w.FreshBudget || w.mayMean(j)) || w.mayRepeat(j)
 	}
 	// Another order of the input, or another release, does not give the job's groups back.
 	return w.mayRepeat(j) && w.hasTermsOf(j) && w.hasFamiliesOf(j)
@@ -117,8 +118,10 @@ func (w Wish) owns(j *Earlier) bool {
 // mayRepeat reports whether a job awaits a command such as this, or must be mended by one. Another name asks for another job.
 func (w Wish) mayRepeat(j *Earlier) bool {
 	return w.FreshBudget && j.Folder != nil && j.Status != nil &&
-		(j.Folder.Awaited || j.Folder.NeedsFreshRepeat) && (w.Name == "" || w.Name == j.Status.Name)
+		(j.Folder.Awaited || j.Folder.NeedsFreshRepeat) && w.mayMean(j)
 }
+
+func (w Wish) mayMean(j *Earlier) bool { return w.Name == "" || w.Name == j.Status.Name }
 
 // hasTermsOf lets the answer on families count only if it changes the groups.
 func (w Wish) hasTermsOf(j *Earlier) bool {
@@ -187,6 +190,8 @@ func (w Wish) judge(j *Earlier, h *History) Verdict {
 		return FolderLacks
 	case j.Status.State == job.Cancelled:
 		return Cancelled
+	case j.Folder.HasOtherIDs:
+		return OtherIDs
 	}
 	return Exists
 }

@@ -35,7 +35,7 @@ func anyCase(dice *rand.Rand) (Wish, *History) {
 			j.Status.Terms.Groups = 1
 		}
 		if !oneIn(4) {
-			j.Folder = &Folder{Weight: float64(dice.IntN(2)), Awaited: oneIn(3), NeedsFreshRepeat: oneIn(6), Fits: oneIn(2)}
+			j.Folder = &Folder{Weight: float64(dice.IntN(2)), Awaited: oneIn(3), NeedsFreshRepeat: oneIn(6), Fits: oneIn(2), HasOtherIDs: oneIn(6)}
 		}
 		if oneIn(4) {
 			j.Lack = errors.New("it lacks a file")

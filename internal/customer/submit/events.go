@@ -47,6 +47,10 @@ type (
 		Job     ident.Job
 		Problem error
 	}
+	// MayBeUnlisted causes a Refusal: the command may be meant to complete a Job whose list it cannot read, and does not give that job.
+	MayBeUnlisted struct{ Job ident.Job }
+	// Waiting tells that another submit of the profile is looking at the record.
+	Waiting struct{}
 )
 
 // How the documents are arranged.
@@ -90,6 +94,8 @@ type (
 	Mended struct{ Job ident.Job }
 	// CarryingOn tells that an interrupted submit made the job.
 	CarryingOn struct{ Job *jobdir.Job }
+	// Aliased is a name that now opens a job which has another.
+	Aliased string
 	// Saved tells that from here on the same request carries on with this job.
 	Saved struct{ Job *jobdir.Job }
 	// RunningHere counts the kept groups that have been run so far, RanHere all of them, and FailedHere the documents that got no label.

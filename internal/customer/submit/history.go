@@ -31,6 +31,8 @@ type Folder struct {
 	NeedsFreshRepeat bool
 	// Fits tells that this input and this request give the job's very groups and terms.
 	Fits bool
+	// HasOtherIDs tells that the job's rows would not have the IDs as this input gives them.
+	HasOtherIDs bool
 
 	job *jobdir.Job
 }
@@ -45,20 +47,20 @@ type History struct {
 	Likeness []sent.Likeness
 	Jobs     []*Earlier
 	// withheld has the rows that a job kept from volunteers.
-	withheld map[ident.Job][]uint32
+	withheld map[ident.Job]keeping
 }
 
-// review compares an input with every list that skip does not take, and shows each match to visit.
+// review compares an input with every list that skip does not take, and shows each match to visit, which may add to it.
 // It leaves out of Jobs one that has ended with nothing read, since that has spent no budget.
-func review(ctx context.Context, book *sent.Book, index *sent.Index, allowed sent.Allowance, skip func(ident.Job) bool, visit func(sent.Match)) (*History, error) {
-	h := &History{Likeness: make([]sent.Likeness, index.Rows()), withheld: map[ident.Job][]uint32{}}
+func review(ctx context.Context, book *sent.Book, index *sent.Index, allowed sent.Allowance, skip func(ident.Job) bool, visit func(*sent.Match)) (*History, error) {
+	h := &History{Likeness: make([]sent.Likeness, index.Rows()), withheld: map[ident.Job]keeping{}}
 	err := book.Review(ctx, index, allowed, skip, func(m sent.Match) error {
-		visit(m)
+		visit(&m)
 		h.add(m)
 		return nil
 	})
 	for _, job := range h.Jobs {
-		for _, row := range h.withheld[job.Job] {
+		for _, row := range h.withheld[job.Job].copies {
 			if job.SameSet && h.Likeness[row] == sent.New { // An older job has what it kept in a list of its own.
 				h.Likeness[row], job.Known = sent.Kept, job.Known+1
 			}
@@ -69,8 +71,8 @@ func review(ctx context.Context, book *sent.Book, index *sent.Index, allowed sen
 }
 
 func (h *History) add(m sent.Match) {
-	if len(m.Withheld) > 0 {
-		h.withheld[m.Job] = append(h.withheld[m.Job], m.Withheld...)
+	if k := h.withheld[m.Job]; len(m.Withheld)+len(m.Members) > 0 {
+		h.withheld[m.Job] = keeping{append(k.copies, m.Withheld...), append(k.members, m.Members...), m.KeptOnlyKnown}
 	}
 	if m.Known == 0 {
 		return

@@ -1,79 +1,92 @@
 package submit
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
-	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/worker/function"
 )
 
-// noteKeptFamilies is for a later batch that has only new members of one. Just the job's folder has their names.
-func (s *submission) noteKeptFamilies(list sent.List) error {
-	if list.KnowsKept() && (list.Kept == 0 || list.Documents == 0 || len(s.scanned.Columns.Family) == 0) {
-		return nil
+// A keeping has the rows that one earlier job kept from volunteers.
+type keeping struct {
+	// copies have the text of a kept document, and members name a kept family.
+	copies, members []uint32
+	// isOfKnown tells that the job kept them only because they had been sent before.
+	isOfKnown bool
+}
+
+// errNoNames is the Problem of a MayHaveKept.
+var errNoNames = errors.New("an earlier capline left their names only in that folder, which this profile lacks")
+
+// membersByFolder is for a list of an earlier release, which does not name the families that its job kept.
+func (s *submission) membersByFolder(ctx context.Context, list sent.List) ([]uint32, error) {
+	// A program's job has no request, and no families.
+	if list.KnowsFamilies() || list.KeptNothing() || list.KnowsKept() && (list.Request == ident.Hash{} || !s.scanned.HasFamilyColumn) {
+		return nil, nil
 	}
 	local, err := s.folderOf(list.Job)
-	if local == nil {
-		return err
+	if local == nil && err == nil && list.KnowsKept() {
+		return nil, errNoNames
+	} else if local == nil {
+		return nil, err
 	}
 	groups, err := local.KeptIDs()
 	if len(groups) == 0 {
-		return err
+		return nil, err
 	}
 	names, err := local.CheckedOrigin(true)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	program, err := local.Program(ctx)
+	if err != nil {
+		return nil, err
 	}
 	// Others are kept for a known text. Their names are no more than numbers that another matter has too.
 	large := max(int(uint64(list.Documents)*uint64(local.Terms().Cap)/uint64(local.Terms().Groups)), intake.DefaultDocsPerGroup)
-	members, isLarge := map[string]int{}, map[string]bool{}
-	for _, ids := range groups {
-		// Only a family that no group can hold is in several.
+	large = min(large, function.MostDocuments(program))
+	members, lastGroup, isInSeveral := map[string][]string{}, map[string]int{}, map[string]bool{}
+	for group, ids := range groups {
 		for _, id := range ids {
-			if name := names.FamilyOf(id); name != "" && members[name] > 0 {
-				isLarge[name] = true
-			}
-		}
-		for _, id := range ids {
-			name := names.FamilyOf(id)
-			if members[name]++; name != "" && members[name] > large {
-				isLarge[name] = true
+			if name := names.FamilyOf(id); name != "" {
+				isInSeveral[name] = isInSeveral[name] || len(members[name]) > 0 && lastGroup[name] != group
+				members[name], lastGroup[name] = append(members[name], id), group
 			}
 		}
 	}
-	for name := range isLarge {
-		s.keptFamilies[name] = append(s.keptFamilies[name], list.Job)
+	families, isMember := map[uint64]bool{}, map[uint64]bool{}
+	for name, ids := range members {
+		if len(ids) > large || isInSeveral[name] { // Only a family that no group can hold is in several.
+			families[intake.KinName(name)] = true
+			for _, id := range ids {
+				isMember[intake.KinName(id)] = true
+			}
+		}
 	}
-	return nil
+	return sent.SourceOf(s.scanned).MembersOf(ctx, families, isMember)
 }
 
-// withhold keeps on this machine what was kept before, and the new members of those families.
-func (s *submission) withhold(ctx context.Context, withheld map[ident.Job][]uint32, fates []sent.Fate) error {
-	if s.doubt != nil || len(withheld)+len(s.keptFamilies) == 0 {
-		return s.doubt
+// withhold keeps on this machine what was kept before, and the new members of those families. It returns the families' rows.
+func (s *submission) withhold(ctx context.Context, withheld map[ident.Job]keeping, fates []sent.Fate, emit func(Event)) (secret []uint32, _ error) {
+	if len(withheld) == 0 {
+		return nil, nil
 	}
 	texts, err := secretTexts(ctx, s.scanned, s.SendCopiesOf)
 	if err != nil {
-		return err
-	}
-	for job, rows := range withheld {
-		withheld[job] = slices.DeleteFunc(rows, func(row uint32) bool { return texts[row] == 0 })
-	}
-	if len(s.keptFamilies) > 0 {
-		err = s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
-			for _, job := range s.keptFamilies[string(name)] {
-				withheld[job] = append(withheld[job], rows...)
-			}
-			return nil
-		})
+		return nil, err
 	}
 	var kept []uint32
 	var jobs []ident.Job
-	for job, rows := range withheld {
+	families := s.scanned.LargeFamilies(1, nil)
+	for _, job := range slices.SortedFunc(maps.Keys(withheld), func(a, b ident.Job) int { return bytes.Compare(a[:], b[:]) }) {
+		rows, ofFamilies := withheld[job].reach(families, texts)
+		secret = append(secret, ofFamilies...)
 		if rows = slices.DeleteFunc(rows, func(row uint32) bool { return fates[row] != sent.Send }); len(rows) > 0 {
 			kept, jobs = append(kept, rows...), append(jobs, job)
 		}
@@ -83,74 +96,41 @@ func (s *submission) withhold(ctx context.Context, withheld map[ident.Job][]uint
 		found := KeptBefore{len(kept), jobs}
 		// These choices may be meant for the kept documents, or for others.
 		if s.Large != KeepLarge && (s.Large != RefuseLarge || s.Options.FreshBudget) {
-			return &Refusal{found}
+			return nil, &Refusal{found}
 		}
-		s.emit(found)
+		emit(found)
 	}
-	keepWithCopies(s.scanned, texts, fates, kept, s.emit)
-	return err
+	// What is left out is on record already, under these very IDs.
+	secret = slices.DeleteFunc(secret, func(row uint32) bool { return fates[row] == sent.Leave })
+	return secret, keepWithCopies(ctx, s.scanned, texts, fates, slices.Concat(kept, secret), emit)
 }
 
-// secretTexts returns each row's text as a number. That is zero for a blank one, and for those whose copies the customer lets go.
-func secretTexts(ctx context.Context, in *intake.Input, sendCopiesOf []string) ([]uint64, error) {
-	texts, err := sent.SourceOf(in).Texts(ctx)
-	if err != nil {
-		return nil, err
+// reach returns the rows that may not be sent, with all of their families. secret has those families that are one which the job kept,
+// perhaps under another name. The others only share a text with it.
+func (k keeping) reach(families []intake.Family, texts []uint64) (rows, secret []uint32) {
+	rows, secret = slices.DeleteFunc(slices.Clone(k.copies), func(row uint32) bool { return texts[row] == 0 }), slices.Clone(k.members)
+	if k.isOfKnown {
+		return rows, nil
 	}
-	isLetGo := map[uint64]bool{}
-	for _, id := range sendCopiesOf {
-		row, wanted := uint32(0), intake.DigestOfID([]byte(id))
-		for row < in.Rows() && in.Digest(row).ID != wanted {
-			row++
-		}
-		if row == in.Rows() {
-			return nil, api.Errorf(api.Invalid, "the input has no document %q for --send-copies-of", id)
-		}
-		isLetGo[texts[row]] = true
-	}
-	for row, text := range texts {
-		if isLetGo[text] {
-			texts[row] = 0
-		}
-	}
-	return texts, nil
-}
-
-// keepWithCopies keeps on this machine the rows of families that no owner may read, and so also every other
-// document that has one of their secretTexts, with its own family.
-func keepWithCopies(in *intake.Input, texts []uint64, fates []sent.Fate, rows []uint32, emit func(Event)) {
-	keep := func(row uint32) (changed int) {
-		if fates[row] != sent.Send {
-			return 0
-		}
-		fates[row] = sent.Keep
-		return 1
-	}
-	var originals []uint32
-	copies := map[uint64]int{}
+	isCopy, isMember := make([]bool, len(texts)), make([]bool, len(texts))
 	for _, row := range rows {
-		keep(row)
-		if _, isSeen := copies[texts[row]]; !isSeen && texts[row] != 0 {
-			copies[texts[row]], originals = 0, append(originals, row)
-		}
+		isCopy[row] = true
 	}
-	others, isCopy := 0, map[uint32]bool{}
-	for row := range in.Rows() {
-		if _, isKept := copies[texts[row]]; isKept && fates[row] == sent.Send {
-			others, isCopy[row] = others+keep(row), true
-			copies[texts[row]]++
-		}
+	for _, row := range k.members {
+		isMember[row] = true
 	}
-	if others == 0 {
-		return
-	}
-	for _, family := range in.LargeFamilies(1, nil) {
-		if slices.ContainsFunc(family.Rows, func(row uint32) bool { return isCopy[row] }) {
-			for _, row := range family.Rows {
-				others += keep(row)
+	for _, family := range families {
+		copies, isNamed := 0, false
+		for _, row := range family.Rows {
+			if isNamed = isNamed || isMember[row]; isCopy[row] {
+				copies++
 			}
 		}
+		if isNamed || copies > intake.DefaultDocsPerGroup {
+			secret = append(secret, family.Rows...)
+		} else if copies > 0 {
+			rows = append(rows, family.Rows...)
+		}
 	}
-	slices.SortStableFunc(originals, func(a, b uint32) int { return cmp.Compare(copies[texts[b]], copies[texts[a]]) })
-	emit(KeptCopies{others, originals, func(row uint32) int { return copies[texts[row]] }})
+	return append(rows, secret...), secret
 }

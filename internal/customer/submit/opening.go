@@ -15,6 +15,7 @@ import (
 	"capline/internal/customer/upload"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // An AlreadySent is the error of a Submit whose documents, or some of them, the customer has sent before. Its code is Refused.
@@ -44,18 +45,44 @@ type opening struct {
 	index     *sent.Index
 	// clear has the jobs that share no document with it, or that nobody can ever read.
 	clear map[ident.Job]bool
+	// seen is nil for a program's job.
+	seen *surveyed
+	// unread has the jobs that are clear only once they are released.
+	unread []ident.Job
+	// readers has each upload's conditions as they were at the last look.
+	readers map[ident.Job]job.Readers
+}
+
+// surveyed is what a command's survey has settled for its job's opening.
+type surveyed struct {
+	clear, unread []ident.Job
+	readers       map[ident.Job]job.Readers
+}
+
+// A listing is what the directory is told of a new upload.
+type listing struct {
+	compared              *api.Compared
+	keptNothing, repeated bool
 }
 
 // openUpload opens a job if none of its documents has been sent. It calls offer when that looks to be so.
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.Source, clear []ident.Job, manifest ident.Hash, offer func() error) (api.JobStatus, error) {
-	k := &opening{Engine: e, job: j, documents: documents, index: sent.NewIndex(documents), clear: map[ident.Job]bool{j.ID(): true}}
-	for _, id := range clear {
-		k.clear[id] = true
+func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.Source, seen *surveyed, manifest ident.Hash, offer func() error) (api.JobStatus, error) {
+	k := &opening{Engine: e, job: j, documents: documents, index: sent.NewIndex(documents), clear: map[ident.Job]bool{j.ID(): true}, seen: seen}
+	if seen != nil {
+		for _, id := range seen.clear {
+			k.clear[id] = true
+		}
+		k.unread, k.readers = slices.Clone(seen.unread), seen.readers
 	}
 	defer e.beingOpened.Delete(j.ID())
+	word := &listing{repeated: j.Offered()}
+	offerAgain := func() error {
+		word.repeated = true
+		return offer()
+	}
 	for offered := false; ; offered = true {
 		list, compared, err := k.check(ctx)
 		if err == nil && !offered {
@@ -66,10 +93,14 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 				err = k.book.Publish(ctx, list)
 			}
 		}
+		if err == nil {
+			err = k.release(ctx)
+		}
 		if err != nil {
 			return api.JobStatus{}, err
 		}
-		status, err := e.openOffered(ctx, j, manifest, k.besideOthers(ctx, compared), offer)
+		word.compared, word.keptNothing = k.besideOthers(ctx, compared), list.KeptNothing()
+		status, err := e.openOffered(ctx, j, manifest, word, offerAgain)
 		if err == nil {
 			err = k.book.Add(list)
 		}
@@ -79,8 +110,20 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 	}
 }
 
-func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared, offer func() error) (api.JobStatus, error) {
-	return offeringAgain(func() (api.JobStatus, error) { return e.open(ctx, j, manifest, compared) }, offer)
+// release comes last, since it ends those jobs' reruns for good.
+func (k *opening) release(ctx context.Context) error {
+	for ; len(k.unread) > 0; k.unread = k.unread[1:] {
+		if released, err := k.book.Release(ctx, k.unread[0]); err != nil {
+			return err
+		} else if !released {
+			return api.Errorf(api.Refused, "these documents were not sent, since job %s has some of them, and may have been run again", words.ShortID(k.unread[0]))
+		}
+	}
+	return nil
+}
+
+func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, word *listing, offer func() error) (api.JobStatus, error) {
+	return offeringAgain(func() (api.JobStatus, error) { return e.open(ctx, j, manifest, word) }, offer)
 }
 
 // offeringAgain repeats the offer if the store has lost some of that. It asks once more even if that fails,
@@ -113,9 +156,13 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	if k.book.IsGone(k.job.ID()) {
 		return list, nil, errors.Join(jobdir.ErrOfferedBefore, k.job.Settle())
 	}
-	if !k.job.Record().FreshBudget {
-		compared = &api.Compared{Version: k.book.Version()}
+	compared, readers := &api.Compared{Version: k.book.Version()}, k.book.Readers()
+	for id, now := range readers {
+		if now != k.readers[id] && id != k.job.ID() && k.allowance().Widens(now) {
+			k.clear[id] = false
+		}
 	}
+	k.readers = readers
 	err = k.compare(ctx)
 	if err == nil {
 		list, err = k.job.ListWithKept(ctx, k.book, k.index, k.documents)
@@ -126,15 +173,28 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	return list, compared, err
 }
 
+func (k *opening) allowance() sent.Allowance {
+	r := k.job.Record()
+	return sent.Allowance{FreshBudget: r.FreshBudget, SendKept: r.SendKept, Readers: r.Terms.Readers, WiderReaders: r.WiderReaders}
+}
+
+// sendsAnyAgain is false for a command, whose fresh budget is for what it found to have been sent. A job that has opened since may be its twin.
+func (k *opening) sendsAnyAgain() bool { return k.job.FreshBudget() && k.seen == nil }
+
+// isHarmless reports whether a list could not stop the job, whatever documents it has.
+func (k *opening) isHarmless(l sent.List) bool {
+	return k.sendsAnyAgain() && l.KnowsKept() && l.Kept == 0 && !k.allowance().Widens(l.Readers.And(k.readers[l.Job]))
+}
+
 func (k *opening) compare(ctx context.Context) error {
-	allowed := sent.Allowance{FreshBudget: k.job.Record().FreshBudget, SendKept: k.job.Record().SendKept}
-	w := Wish{FreshBudget: allowed.FreshBudget, Readers: k.job.Terms().Readers, WiderReaders: k.job.Record().WiderReaders}
+	allowed := k.allowance()
+	w := Wish{FreshBudget: k.sendsAnyAgain(), Readers: allowed.Readers, WiderReaders: allowed.WiderReaders}
 	isClear := func(id ident.Job) bool {
 		l, found, _ := k.book.Find(id) // Review reports the damage.
-		return k.clear[id] || allowed.FreshBudget && found && l.KnowsKept() && l.Kept == 0 && !w.widens(l.Readers)
+		return k.clear[id] || found && k.isHarmless(l)
 	}
 	// A job that is not clear ends the opening here.
-	h, err := review(ctx, k.book, k.index, allowed, isClear, func(m sent.Match) { k.clear[m.Job] = true })
+	h, err := review(ctx, k.book, k.index, allowed, isClear, func(m *sent.Match) { k.clear[m.Job] = true })
 	if err != nil {
 		return err
 	}
@@ -148,21 +208,20 @@ func (k *opening) compare(ctx context.Context) error {
 		return &AlreadySent{known}
 	}
 	for id := range h.withheld {
-		return api.Errorf(api.Refused, "these documents were not sent, since job %s kept some of them from volunteers: JobOptions.SendKept sends them", id)
+		return api.Errorf(api.Refused, "these documents were not sent, since job %s kept some of them from volunteers: --send-kept, or JobOptions.SendKept, sends them", id)
 	}
 	return nil
 }
 
 // besideOthers compares the job with the others that its client is opening, so that they need not open one at a time.
 func (k *opening) besideOthers(ctx context.Context, compared *api.Compared) *api.Compared {
-	if compared == nil {
-		return nil
-	}
 	for _, other := range k.beingOpened.Range {
-		if list := other.(sent.List); !k.clear[list.Job] {
+		if list := other.(sent.List); k.isHarmless(list) {
+			k.clear[list.Job] = true
+		} else if !k.clear[list.Job] {
 			// If that fails, the other has just opened, and the cluster will have this one compared again.
 			m, err := k.index.Compare(ctx, list)
-			k.clear[list.Job] = err == nil && m.Known == 0
+			k.clear[list.Job] = err == nil && m.Known+len(m.Members) == 0
 		}
 	}
 	listed := k.book.Listed()

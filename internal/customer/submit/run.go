@@ -24,6 +24,8 @@ type Request struct {
 	OnlyNew bool
 	// SendKept chooses, among all jobs that have lists, those whose kept documents may be sent.
 	SendKept func(jobs []ident.Job) ([]ident.Job, error)
+	// OtherMatters likewise chooses those whose IDs and names of families mean other documents, and SameMatters those whose IDs mean these.
+	OtherMatters, SameMatters func(jobs []ident.Job) ([]ident.Job, error)
 }
 
 // An Outcome is the job that has a submit's documents. Even a Refusal may come with one.
@@ -49,10 +51,8 @@ type submission struct {
 	index   *sent.Index
 	// compared has the jobs whose lists the survey has been through.
 	compared []ident.Job
-	// keptFamilies has the names of the large families that earlier jobs kept. doubt says why it may lack some,
-	// and stops only a new job, since a repeat may be what mends the folder.
-	keptFamilies map[string][]ident.Job
-	doubt        error
+	// doubt says why the families that an earlier job kept are not known. It stops only a new job, since a repeat may be what mends the folder.
+	doubt error
 
 	arranged *Arrangement
 	outcome  Outcome
@@ -68,7 +68,7 @@ func (e *Engine) Run(ctx context.Context, scanned *intake.Input, request Request
 		debug.SetGCPercent(3)
 		debug.FreeOSMemory()
 	}
-	s := &submission{Request: request, engine: e, emit: emit, scanned: scanned, keptFamilies: map[string][]ident.Job{}}
+	s := &submission{Request: request, engine: e, emit: emit, scanned: scanned}
 	if err := s.prepare(ctx); err != nil || s.outcome.Existing {
 		return s.outcome, err
 	}
@@ -89,6 +89,11 @@ func (s *submission) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	endTurn, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer endTurn()
 	if s.book, err = s.engine.OpenBook(ctx, s.Root); err != nil {
 		return err
 	}
@@ -103,11 +108,28 @@ func (s *submission) prepare(ctx context.Context) error {
 		s.emit(d)
 		return s.begin(ctx, w, d)
 	case CarryOn:
-		s.outcome.Job, s.outcome.Unsent = d.Job.Folder.job, h.Count(sent.New)
-		s.emit(CarryingOn{s.outcome.Job})
-		return s.adopt(ctx)
+		s.outcome.Unsent = h.Count(sent.New)
+		return s.carryOn(ctx, d.Job)
 	}
 	return s.sendNothing(ctx, d)
+}
+
+func (s *submission) carryOn(ctx context.Context, j *Earlier) error {
+	s.outcome.Job = j.Folder.job
+	s.emit(CarryingOn{s.outcome.Job})
+	if err := s.adopt(ctx); err != nil {
+		return err
+	}
+	return s.giveName()
+}
+
+// giveName lets the name that was asked for open a job that exists.
+func (s *submission) giveName() error {
+	if name := s.Options.Name; name != "" && name != s.outcome.Job.Name() {
+		s.emit(Aliased(name))
+		return s.outcome.Job.AddAlias(name)
+	}
+	return nil
 }
 
 // sendNothing names the job that has all of the documents, if the cluster has one.
@@ -126,8 +148,9 @@ func (s *submission) sendNothing(ctx context.Context, d Decided) error {
 	if d.Verdict != Exists {
 		return &Refusal{d}
 	}
-	if s.emit(d); s.outcome.Job == nil || s.outcome.Status.State.Ended() {
-		return nil
+	s.emit(d)
+	if err := s.giveName(); err != nil || s.outcome.Status.State.Ended() {
+		return err
 	}
 	return s.engine.mend(ctx, s.outcome.Job)
 }
@@ -138,16 +161,26 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	if d.Verdict == SendNew {
 		fates = d.fatesOfNew()
 	}
-	if err := s.withhold(ctx, d.withheld, fates); err != nil {
+	if s.doubt != nil {
+		return s.doubt
+	}
+	secret, err := s.withhold(ctx, d.withheld, fates, s.emit)
+	if err != nil {
 		return err
 	}
 	if s.arranged, err = s.Arrange(ctx, s.scanned, fates, s.emit); err != nil {
 		return err
 	}
+	if j, err := s.findUnlisted(ctx, w); err != nil {
+		return err
+	} else if j != nil {
+		return s.completeUnlisted(ctx, j, d.History)
+	}
 	if err := s.adopt(ctx); err != nil {
 		return err
 	}
-	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: d.keepsOnlyKnown(fates), Fates: fates})
+	secret = append(secret, s.arranged.secret...)
+	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret})
 	return err
 }
 
@@ -183,8 +216,8 @@ func (s *submission) findOrMakeJob(ctx context.Context, in jobdir.Input) (*jobdi
 		} else if local == nil {
 			return jobdir.NewJob(s.Root, in, s.Options)
 		}
-		released, err := s.book.Release(ctx, local.ID())
-		if released {
+		isUnread, err := s.book.IsUnread(ctx, local.ID())
+		if isUnread {
 			err = local.Retire()
 		} else if err == nil {
 			s.emit(CarryingOn{local})
@@ -239,9 +272,8 @@ func (s *submission) upload(ctx context.Context, local *jobdir.Job) (err error) 
 		s.scanned.Settle()
 		debug.SetGCPercent(40)
 	})
-	in := s.arranged.input(ctx)
-	in.Scanned.Clear = s.compared
-	s.outcome.Status, err = s.engine.Submit(ctx, local, in, func(p jobdir.Progress) {
+	seen := &surveyed{s.compared, s.book.PassedOver(), s.book.Readers()}
+	s.outcome.Status, err = s.engine.submitAfter(ctx, seen, local, s.arranged.input(ctx), func(p jobdir.Progress) {
 		opened()
 		s.emit(p)
 	})

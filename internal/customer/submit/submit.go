@@ -2,7 +2,6 @@
 package submit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +39,11 @@ func (e *Engine) Pass(ctx context.Context) (ident.Hash, error) {
 
 // Submit opens a job unless it is open, and then seals and uploads what the store lacks. The public client documents it.
 func (e *Engine) Submit(ctx context.Context, j *jobdir.Job, in jobdir.Input, progress func(jobdir.Progress)) (api.JobStatus, error) {
+	return e.submitAfter(ctx, nil, j, in, progress)
+}
+
+// submitAfter takes what a command's survey has seen, or nil.
+func (e *Engine) submitAfter(ctx context.Context, seen *surveyed, j *jobdir.Job, in jobdir.Input, progress func(jobdir.Progress)) (api.JobStatus, error) {
 	unlock, err := j.Lock()
 	if err != nil {
 		return api.JobStatus{}, err
@@ -66,7 +70,7 @@ func (e *Engine) Submit(ctx context.Context, j *jobdir.Job, in jobdir.Input, pro
 	if isOpen && (status.Stored == j.Record().Terms.Groups || status.State.Ended() || !j.IsShuffled()) {
 		err = j.RestoreParts(ctx, in, prepared)
 	} else {
-		status, err = e.send(ctx, j, in, prepared, status, progress)
+		status, err = e.send(ctx, seen, j, in, prepared, status, progress)
 	}
 	if _, lost := errors.AsType[*AlreadySent](err); lost && j.Offered() { // Another job opened first.
 		return status, errors.Join(err, j.Update(func(course *jobdir.Course) { course.Settled = true }))
@@ -91,8 +95,11 @@ func (e *Engine) turnedAway(ctx context.Context, j *jobdir.Job, refusal error) e
 }
 
 // open is safe to repeat.
-func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, compared *api.Compared) (api.JobStatus, error) {
-	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Compared: compared, Params: j.Record().Params}
+func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, word *listing) (api.JobStatus, error) {
+	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Params: j.Record().Params}
+	if word != nil {
+		request.Compared, request.KeptNothing, request.Repeated = word.compared, word.keptNothing, word.repeated
+	}
 	if j.Input() != j {
 		request.Input = j.Input().Record().Secret
 	}
@@ -122,7 +129,7 @@ func (e *Engine) prepare(ctx context.Context, j *jobdir.Job) (api.Prepared, erro
 }
 
 // send opens the job, unless status is its own already, and brings the rest of its packs into the store.
-func (e *Engine) send(ctx context.Context, j *jobdir.Job, in jobdir.Input, prepared api.Prepared, status api.JobStatus, progress func(jobdir.Progress)) (api.JobStatus, error) {
+func (e *Engine) send(ctx context.Context, seen *surveyed, j *jobdir.Job, in jobdir.Input, prepared api.Prepared, status api.JobStatus, progress func(jobdir.Progress)) (api.JobStatus, error) {
 	k, err := j.StartPacking(ctx, in, prepared)
 	if err != nil {
 		return status, err
@@ -143,10 +150,10 @@ func (e *Engine) send(ctx context.Context, j *jobdir.Job, in jobdir.Input, prepa
 		}
 		var documents sent.Source
 		if documents, err = k.Sent(in); err == nil {
-			err = jobdir.CheckParams(ctx, j.Record().Params, in, documents)
+			err = j.GuardParams(ctx, in, documents)
 		}
 		if err == nil {
-			status, err = e.openUpload(ctx, j, documents, cmp.Or(in.Scanned, new(jobdir.Scanned)).Clear, hash, func() error { return e.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+			status, err = e.openUpload(ctx, j, documents, seen, hash, func() error { return e.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.RenewTicket(ctx)
@@ -202,7 +209,7 @@ func (e *Engine) checkFunction(ctx context.Context, input *jobdir.Job, run jobdi
 	if err != nil {
 		return err
 	}
-	if err := input.CheckParams(run.Params); err != nil {
+	if err := e.checkParams(ctx, input, run.Params); err != nil {
 		return err
 	}
 	trial, err := input.Try(ctx, program, nil, e.tried)

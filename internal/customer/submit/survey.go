@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
 	"capline/internal/customer/jobdir"
@@ -31,16 +32,23 @@ func (s *submission) wish() (w Wish, err error) {
 
 // survey gathers all that Decide goes by.
 func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
-	allowed := sent.Allowance{FreshBudget: w.FreshBudget}
+	allowed := sent.Allowance{FreshBudget: w.FreshBudget, Readers: w.Readers, WiderReaders: w.WiderReaders}
 	var err error
 	if allowed.SendKept, err = s.SendKept(s.book.Jobs()); err != nil {
 		return nil, err
 	}
+	if allowed.OtherMatters, err = s.OtherMatters(s.book.Jobs()); err != nil {
+		return nil, err
+	}
+	if allowed.SameMatters, err = s.SameMatters(s.book.Jobs()); err != nil {
+		return nil, err
+	}
 	s.compared = slices.Clone(allowed.SendKept)
-	h, err := review(ctx, s.book, s.index, allowed, func(ident.Job) bool { return false }, func(m sent.Match) {
+	h, err := review(ctx, s.book, s.index, allowed, func(ident.Job) bool { return false }, func(m *sent.Match) {
 		s.compared = append(s.compared, m.Job)
-		if !slices.Contains(allowed.SendKept, m.Job) {
-			if err := s.noteKeptFamilies(m.List); err != nil && s.doubt == nil {
+		if !slices.Contains(allowed.SendKept, m.Job) && !slices.Contains(allowed.OtherMatters, m.Job) {
+			members, err := s.membersByFolder(ctx, m.List)
+			if m.Members = append(m.Members, members...); err != nil && s.doubt == nil {
 				s.doubt = &Refusal{MayHaveKept{m.Job, err}}
 			}
 		}
@@ -65,7 +73,7 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 		if !j.SameSet || j.Folder == nil {
 			continue
 		}
-		if err := s.examine(ctx, w, j); err != nil || w.owns(j) {
+		if err := s.examine(ctx, w, h, j); err != nil || w.owns(j) {
 			return h, err
 		}
 	}
@@ -104,20 +112,23 @@ func (s *submission) askStatus(ctx context.Context, j *Earlier) error {
 
 // examine finds whether this command has yet to complete a job that was given just these documents.
 // It mends the folder of one that takes no more of an upload.
-func (s *submission) examine(ctx context.Context, w Wish, j *Earlier) error {
+func (s *submission) examine(ctx context.Context, w Wish, h *History, j *Earlier) (err error) {
 	if err := s.askStatus(ctx, j); err != nil || j.Status == nil {
 		return err
 	}
 	local := j.Folder.job
-	if j.Lack = results.CheckFolder(ctx, local); j.Lack == nil {
-		_, j.Lack = local.CheckedOrigin(false)
+	if j.Lack = lackOf(ctx, local); j.Lack == nil && local.HasRoll() {
+		isAlike, err := spellsIDsAs(s.scanned, local)
+		if j.Folder.HasOtherIDs = !isAlike; !isAlike {
+			return err
+		}
 	}
 	j.Folder.NeedsFreshRepeat = local.FreshBudget() && j.Lack != nil
 	isUnfinished := j.isUploading() || w.mayRepeat(j) || !w.FreshBudget && (j.Lack != nil || !local.Settled())
 	if !isUnfinished && (j.Request != w.Flipped || j.Kinship != 0) {
 		return nil
 	}
-	arranged, err := s.arrangeAs(ctx, j)
+	arranged, err := s.arrangeAs(ctx, h, j)
 	if arranged == nil {
 		return err
 	}
@@ -128,6 +139,14 @@ func (s *submission) examine(ctx context.Context, w Wish, j *Earlier) error {
 		return s.mend(ctx, arranged, j)
 	}
 	return nil
+}
+
+func lackOf(ctx context.Context, local *jobdir.Job) error {
+	if err := results.CheckFolder(ctx, local); err != nil {
+		return err
+	}
+	_, err := local.CheckedOrigin(false)
+	return err
 }
 
 func (s *submission) mend(ctx context.Context, arranged *Arrangement, j *Earlier) error {
@@ -149,30 +168,60 @@ func (s *submission) mend(ctx context.Context, arranged *Arrangement, j *Earlier
 }
 
 // arrangeAs returns the input as a job had it, or nil if this input and this request do not give that job.
-// It goes by the job's own list, since other jobs may have come and gone.
-func (s *submission) arrangeAs(ctx context.Context, j *Earlier) (*Arrangement, error) {
+// It goes by the job's own list, since other jobs may have come and gone. If there is more to upload,
+// what is kept follows from this request, so that it sends no row that it would not have sent itself.
+func (s *submission) arrangeAs(ctx context.Context, h *History, j *Earlier) (*Arrangement, error) {
 	own, err := s.index.Compare(ctx, j.List)
 	if err != nil {
 		return nil, err
 	}
 	fates := slices.Repeat([]sent.Fate{sent.Leave}, s.scanned.Documents)
 	for row, like := range own.Likeness {
-		switch like {
-		case sent.Same:
+		switch {
+		case like == sent.Same, like == sent.Kept && j.isUploading() && !s.OnlyNew:
 			fates[row] = sent.Send
-		case sent.Kept:
+		case like == sent.Kept:
 			fates[row] = sent.Keep
 		}
 	}
-	arranged, err := s.Arrange(ctx, s.scanned, fates, Ignore)
-	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+	if j.isUploading() {
+		before := maps.Clone(h.withheld)
+		maps.DeleteFunc(before, func(id ident.Job, _ keeping) bool { return s.book.Age(id) >= s.book.Age(j.Job) })
+		_, err = s.withhold(ctx, before, fates, Ignore)
+	}
+	var arranged *Arrangement
+	if err == nil {
+		arranged, err = s.Arrange(ctx, s.scanned, fates, Ignore)
+	}
+	if err != nil {
+		return nil, unlessRefusal(err)
+	}
+	return s.fitTo(ctx, arranged, j.Folder.job)
+}
+
+// fitTo returns an arrangement's rows in a job's very groups, or nil if they and this request do not give that job.
+func (s *submission) fitTo(ctx context.Context, r *Arrangement, local *jobdir.Job) (*Arrangement, error) {
+	terms, err := s.Options.Terms(r.Sent.Groups)
+	switch {
+	case err != nil:
+		return nil, err
+	case local.IsFor(r.input(ctx), terms, s.Options):
+		return r, nil
+	case r.copiesByBytes:
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	terms, err := s.Options.Terms(arranged.Sent.Groups)
-	if err != nil || !j.Folder.job.IsFor(arranged.input(ctx), terms, s.Options) {
-		return nil, err
+	earlier := r.Shape
+	earlier.copiesByBytes = true
+	r, err = earlier.Arrange(ctx, r.Whole, slices.Clone(r.asked), Ignore)
+	if err != nil {
+		return nil, unlessRefusal(err)
 	}
-	return arranged, nil
+	return s.fitTo(ctx, r, local)
+}
+
+func unlessRefusal(err error) error {
+	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		return nil
+	}
+	return err
 }

@@ -57,3 +57,22 @@ func TestARestoreDropsOnlyTheListsThatItIsToldAreUnlisted(t *testing.T) {
 		t.Errorf("the lists are %v", s.Lists)
 	}
 }
+
+func TestTheRegisterSaysThatAJobKeptNothingOnlyOnItsCustomersWord(t *testing.T) {
+	s, said := founded(t, 0), listing(2, nil)
+	said.Bind.KeptNothing = true
+	for _, c := range []Command{listing(1, nil), said, binding(3, 100), {List: &AddList{Job: ident.Job{3}, KeptNothing: true}}} {
+		do(t, s, c)
+	}
+	facts := s.listFacts(0)
+	s.Lists = nil
+	s.indexLists()
+	for _, fact := range facts {
+		s.inheritList(fact.List)
+	}
+	for id, want := range map[byte]bool{1: false, 2: true, 3: true} {
+		if l, found := s.ListOf(ident.Job{id}); !found || l.KeptNothing != want {
+			t.Errorf("job %d has %+v", id, l)
+		}
+	}
+}

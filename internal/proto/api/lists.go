@@ -28,7 +28,7 @@ const (
 	// ListPartBytes is the size of each part but the last, before it is sealed.
 	ListPartBytes = 1 << 20
 	// MaxListParts has room for the most documents that an input may have.
-	MaxListParts = 4800
+	MaxListParts = 6600
 )
 
 // Overtaken answers a submit whose documents have yet to be compared with a list that is new.

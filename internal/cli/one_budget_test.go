@@ -1,0 +1,229 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/base/words"
+	"capline/internal/lab/clustertest"
+)
+
+// A cue acts when a command first says something, and holds the command up meanwhile.
+type cue struct {
+	at  string
+	act func()
+}
+
+func (c *cue) Write(said []byte) (int, error) {
+	if act := c.act; act != nil && strings.Contains(string(said), c.at) {
+		c.act = nil
+		act()
+	}
+	return len(said), nil
+}
+
+// submitAround does something between a submit's look at the record and its job's opening.
+func (c idleCustomer) submitAround(meanwhile func(), args ...string) (code int) {
+	return Run(c.t.Context(), slices.Concat([]string{"submit", "--home", c.home}, args), strings.NewReader(""), io.Discard, &cue{"The job's secret is in", meanwhile})
+}
+
+func (c idleCustomer) refuses(advice string, args ...string) {
+	c.t.Helper()
+	if said := c.run(exitHeld, append([]string{"submit"}, args...)...); !strings.Contains(said, advice) {
+		c.t.Errorf("it says %s", said)
+	}
+}
+
+func edited(t *testing.T, path string, oldAndNew ...string) string {
+	again := filepath.Join(t.TempDir(), filepath.Base(path))
+	noError(t, os.WriteFile(again, []byte(strings.NewReplacer(oldAndNew...).Replace(string(must.Get(os.ReadFile(path))))), 0o600))
+	return again
+}
+
+// eachFirm runs stories side by side on one cluster.
+func eachFirm(t *testing.T, stories map[string]func(*testing.T, idleCustomer)) {
+	t.Parallel()
+	cluster := newIdleCustomer(t)
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			story(t, idleCustomer{t: t, operator: cluster.operator}.another(strings.ReplaceAll(name, " ", "-")))
+		})
+	}
+}
+
+func TestNoSecondBudgetIsSpent(t *testing.T) {
+	eachFirm(t, map[string]func(*testing.T, idleCustomer){
+		"by twin commands": func(t *testing.T, firm idleCustomer) {
+			args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}
+			colleague := firm.colleague()
+			if code := firm.submitAround(func() { colleague.submit(args...) }, args...); code != exitHeld || firm.countJobs() != 1 {
+				t.Errorf("exit code %d, and %d jobs", code, firm.countJobs())
+			}
+		},
+		"by twins in one profile": func(t *testing.T, firm idleCustomer) {
+			args := []string{"submit", batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget", "--wait=1ms", "--home", firm.home}
+			waits, ended := make(chan struct{}), make(chan struct{})
+			Run(t.Context(), args, strings.NewReader(""), io.Discard, &cue{"The cap is", func() {
+				go func() {
+					defer close(ended)
+					Run(t.Context(), args, strings.NewReader(""), io.Discard, &cue{"Waiting for another", func() { close(waits) }})
+				}()
+				select {
+				case <-waits:
+				case <-ended:
+					t.Error("the second did not wait while the first made its folder")
+				}
+			}})
+			if <-ended; firm.countJobs() != 1 {
+				t.Errorf("there are %d jobs", firm.countJobs())
+			}
+		},
+		"on a copied folder": func(t *testing.T, firm idleCustomer) {
+			args, laptop, desktop := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}, firm.keyless(), firm.keyless()
+			job := laptop.submit(args...)
+			copied := filepath.Join(desktop.home, "jobs", job.ID.String())
+			noError(t, os.CopyFS(copied, os.DirFS(job.Folder)))
+			noError(t, os.RemoveAll(filepath.Join(copied, "parts")))
+			desktop.refuses("a new --name", append([]string{batchOf(t, 0, 99, "", 0)}, args[1:]...)...)
+			if again := desktop.submit(args...); again.ID != job.ID || len(must.Get(os.ReadDir(filepath.Join(copied, "parts")))) == 0 {
+				t.Errorf("after %s came %s", job.ID, again.ID)
+			}
+		},
+		"on an older export": func(t *testing.T, firm idleCustomer) {
+			input := batchOf(t, 0, 100, "", 0)
+			id := firm.submitWith(clustertest.Release(t, "73d01d6"), input, "--cap", "40%")
+			other := []string{edited(t, input, "note", "nota"), "--cap", "40%"}
+			firm.refuses("--other-matter "+id[:10], other...)
+			if grown := firm.submit(edited(t, batchOf(t, 0, 150, "", 0), "note", "memo"), "--cap", "40%", "--only-new", "--same-matter", id); grown.Local != 100 {
+				t.Errorf("%d were kept", grown.Local)
+			}
+			firm.submit(append(other, "--other-matter", id)...)
+			firm.refuses("already", edited(t, input, `"D`, `"N`), "--cap", "40%", "--other-matter", id)
+		},
+	})
+}
+
+func TestAKeptFamilyStaysKept(t *testing.T) {
+	expectKept := func(t *testing.T, firm idleCustomer, input string, want int) {
+		t.Helper()
+		if job := firm.submit(append(keepingLarge, input)...); job.Local != want {
+			t.Errorf("%d were kept, want %d", job.Local, want)
+		}
+	}
+	eachFirm(t, map[string]func(*testing.T, idleCustomer){
+		"by its number": func(t *testing.T, firm idleCustomer) {
+			expectKept(t, firm, batchOf(t, 0, 100, "17.0", 50), 50)
+			expectKept(t, firm.colleague(), batchOf(t, 1000, 100, "17", 3), 3)
+			expectKept(t, firm, edited(t, batchOf(t, 2000, 100, "", 0), `"D17"`, `"17"`), 1)
+		},
+		"by any parent": func(t *testing.T, firm idleCustomer) {
+			expectKept(t, firm, edited(t, batchOf(t, 0, 100, "D0", 50), `"family"`, `"parent_id"`), 50)
+			expectKept(t, firm, batchOf(t, 2000, 100, "", 0), 0)
+			expectKept(t, firm, edited(t, batchOf(t, 1000, 100, "D31", 3), `"id":"D9","family":""`, `"id":"N9","parent_id":"N8"`, `"family"`, `"parent_id"`, `"id":"D`, `"id":"N`), 3)
+		},
+		"with a known text": func(t *testing.T, firm idleCustomer) {
+			expectKept(t, firm, batchOf(t, 0, 100, "", 0), 0)
+			expectKept(t, firm, edited(t, batchOf(t, 99, 200, "BOARD", 100), `"note 250"`, `"note 120"`), 101)
+		},
+		"with a stamped copy": func(t *testing.T, firm idleCustomer) {
+			const minutes = `"The board resolved to settle the patent suit before the merger is announced`
+			expectKept(t, firm, edited(t, batchOf(t, 0, 200, "BOARD", 100), `"note 5"`, minutes+`"`, `"note 150"`, minutes+` PRD150"`), 101)
+		},
+		"under another name": func(t *testing.T, firm idleCustomer) {
+			expectKept(t, firm, batchOf(t, 100, 2200, "BOARD", 2100), 2100)
+			firm.colleague().refuses("--send-kept", batchOf(t, 70, 2400, "OTHER", 2130), "--cap", "40%", "--only-new", "--large-families", "split")
+		},
+		"from a job that opens later": func(t *testing.T, firm idleCustomer) {
+			input := batchOf(t, 0, 100, "BOARD", 50)
+			keep := func() { expectKept(t, firm, input, 50) }
+			if code := firm.colleague().submitAround(keep, batchOf(t, 1000, 100, "BOARD", 3), "--cap", "40%", "--fresh-budget"); code != exitHeld {
+				t.Errorf("exit code %d", code)
+			}
+		},
+		"if an older list lacks its name": func(t *testing.T, firm idleCustomer) {
+			id := firm.submitWith(clustertest.Release(t, "c84e5ac"), append(keepingLarge, batchOf(t, 0, 100, "17.0", 50))...)
+			colleague := firm.colleague()
+			colleague.refuses("--other-matter", append(keepingLarge, batchOf(t, 1000, 100, "17", 3))...)
+			expectKept(t, firm, batchOf(t, 1000, 100, "17", 3), 3)
+			colleague.submit(append(keepingLarge, batchOf(t, 2000, 100, "", 0), "--other-matter", id)...)
+		},
+		"if nothing says that none is": func(t *testing.T, firm idleCustomer) {
+			keyless := firm.keyless()
+			id := firm.submitWith(clustertest.Release(t, "c84e5ac"), batchOf(t, 0, 100, "", 0), "--cap", "40%")
+			keyless.checkStopsAtKeeper(id, batchOf(t, 0, 100, "", 0))
+			firm.run(exitOK, "login", "--share")
+			keyless.submit(batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget")
+		},
+	})
+}
+
+func TestTermsFollowTheDocuments(t *testing.T) {
+	t.Parallel()
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
+	must.Get(firm.operator.Invite(t.Context(), client.Owner, "rival"))
+	id := firm.submit(input, "--cap", "40%").ID.String()
+	narrow := func() {
+		firm.run(exitOK, "cancel", id)
+		firm.run(exitOK, "rerun", id, "--exclude", "rival")
+	}
+	fresh := []string{input, "--cap", "40%", "--fresh-budget"}
+	if code := firm.submitAround(narrow, fresh...); code != exitHeld {
+		t.Errorf("exit code %d", code)
+	}
+	firm.refuses("--wider-readers", fresh...)
+	firm.keyless().refuses("--wider-readers", fresh...)
+	firm.submit(append(fresh, "--exclude", "rival")...)
+}
+
+func TestASubmitThatIsRefusedChangesNothing(t *testing.T) {
+	eachFirm(t, map[string]func(*testing.T, idleCustomer){
+		"a cancelled job": func(t *testing.T, firm idleCustomer) {
+			id := firm.submit(batchOf(t, 0, 100, "", 0), "--cap", "40%").ID.String()
+			firm.run(exitOK, "cancel", id)
+			firm.refuses("--large-families", batchOf(t, 99, 100, "BOARD", 60), "--cap", "40%")
+			firm.run(exitOK, "rerun", id)
+		},
+		"a job that is rerun meanwhile": func(t *testing.T, firm idleCustomer) {
+			args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%"}
+			id := firm.submit(args...).ID.String()
+			firm.run(exitOK, "cancel", id)
+			if code := firm.submitAround(func() { firm.run(exitOK, "rerun", id) }, args...); code != exitHeld {
+				t.Errorf("exit code %d", code)
+			}
+		},
+		"other IDs or another name": func(t *testing.T, firm idleCustomer) {
+			input := edited(t, batchOf(t, 0, 100, "", 0), `"id":"D`, `"id":"1`)
+			id := firm.submit(input, "--cap", "40%").ID
+			firm.refuses("another type", edited(t, input, `"id":"`, `"id":" `), "--cap", "40%")
+			firm.refuses("another type", edited(t, input, `"id":"`, `"id":`, `","family`, `,"family`), "--cap", "40%")
+			firm.refuses(words.ShortID(id), input, "--cap", "40%", "--name", "matter-17")
+			if firm.submit(input, "--cap", "40%").ID != id {
+				t.Error("the repeat gave another job")
+			}
+		},
+	})
+}
+
+func TestAnUploadIsCarriedOnOnlyByACommandThatWouldSendItsRows(t *testing.T) {
+	t.Parallel()
+	firm, args := newIdleCustomer(t), sharingAText(t, 21)
+	flagged := slices.Concat([]string{"submit", "--send-copies-of", "D5"}, args)
+	// With a file in the place of its parts, the job opens and can upload nothing.
+	var parts string
+	firm.submitAround(func() {
+		parts = filepath.Join(must.Get(filepath.Glob(filepath.Join(firm.home, "jobs", "*")))[0], "parts")
+		noError(t, os.WriteFile(parts, nil, 0o600))
+	}, flagged[1:]...)
+	noError(t, os.Remove(parts))
+	firm.refuses("its upload has not ended", args...)
+	if firm.run(exitOK, flagged...); firm.countJobs() != 1 {
+		t.Errorf("there are %d jobs", firm.countJobs())
+	}
+}

@@ -1,0 +1,142 @@
+package sent
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// A clue is how well a row shows that it has a listed text, under whatever ID.
+type clue uint8
+
+const (
+	noClue clue = iota
+	// trace is one run of two, which a quotation or a signature may share, or a few words in a short row.
+	trace
+	// faintClue may be chance in one row, and is none in most of an export.
+	faintClue
+	// sureClue counts unless the text is in many different rows, as a disclaimer is that was once a document.
+	sureClue
+	// wholeClue is a text that the row has nothing of its own beside, or that is too long for boilerplate.
+	wholeClue
+	// bareClue is one that the row has at most a short stamp beside.
+	bareClue
+)
+
+// A find is a clue to a text, by its heart, in a row. Rows that are copies of each other have one bearer.
+type find struct {
+	text        piece
+	bearer, row uint32
+	clue        clue
+}
+
+func textOf(core, heart piece) piece { return cmp.Or(heart&^widthMask, core) }
+
+// findings are those for the texts of one list and one fate. They leave out the rows that have the exact letters of one that was sent.
+type findings struct {
+	all   []find
+	exact *rowSet
+}
+
+// finds yields what the last look has shown.
+func (r *rowSearch) finds(row uint32) iter.Seq2[*findings, find] {
+	return func(yield func(*findings, find) bool) {
+		var core stretch
+		var bearer uint32
+		text, common := r.letters.text, r.table.common
+		for number, s := range r.seen {
+			w := &r.wanted[number]
+			if w.into.exact.has(row) {
+				continue
+			} else if core.end == 0 {
+				core, _ = common.core(&r.letters)
+				bearer = uint32(common.base.pieceOf(core.of(text)) >> 32)
+			}
+			if w.parts[anchorPart] == 0 && !s.has(corePart) { // A run stands in for the anchor.
+				for at, p := range common.base.windows(text, w.parts[corePart].width()) {
+					if p == w.parts[corePart] {
+						r.note(number, corePart, stretch{at, at + p.width()})
+					}
+				}
+			}
+			if c := r.judge(w, r.seen[number], core); c != noClue && !yield(w.into, find{textOf(w.parts[corePart], w.parts[heartPart]), bearer, row, c}) {
+				return
+			}
+		}
+	}
+}
+
+func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
+	const longestBoilerplate = 1500
+	width := s.width()
+	if width == 0 {
+		listed := w.parts[corePart].width()
+		switch {
+		case s.has(firstRunPart) && s.has(secondRunPart) && 4*max(listed-core.width(), core.width()-listed) <= listed:
+			return sureClue
+		case s.has(firstRunPart) && (s.has(secondRunPart) || w.parts[secondRunPart] == 0 && listed < 4*runBytes):
+			return faintClue
+		}
+		return trace
+	}
+	text, common := r.letters.text, r.table.common
+	beside := common.countOwn(text[:s.start], runBytes) + common.countOwn(text[s.end:], runBytes)
+	isTelling := s.has(corePart) && width > shortBytes || width >= runBytes
+	switch {
+	case isTelling && beside <= shortBytes && len(text)-width <= runBytes:
+		return bareClue
+	case isTelling && beside <= shortBytes, width > longestBoilerplate:
+		return wholeClue
+	case width >= runBytes, beside <= width && (isTelling || width >= phraseBytes):
+		return sureClue
+	case beside <= width, width >= phraseBytes:
+		return faintClue
+	case beside < runBytes:
+		return trace
+	}
+	return noClue
+}
+
+// countOwn counts the letters that are no digits and in no common phrase, until there are enough.
+func (b *boilerplate) countOwn(text []byte, enough int) (own int) {
+	for covered, at := 0, 0; at < len(text) && own < enough; at++ {
+		if b.startsCommon(text[at:]) {
+			covered = at + phraseBytes
+		}
+		if at >= covered && !isDigit(text[at]) {
+			own++
+		}
+	}
+	return own
+}
+
+// weigh returns the finds that count, going by what all rows show: whatever wrapped many texts of an export has
+// wrapped the others too. most is how many texts there can be in common, and isNew tells which rows nothing else has explained.
+func (f *findings) weigh(most int, isNew func(row uint32) bool) []find {
+	slices.SortFunc(f.all, func(a, b find) int { return cmp.Or(cmp.Compare(a.text, b.text), cmp.Compare(a.bearer, b.bearer)) })
+	counted := f.all[:0]
+	var texts [bareClue + 1]int
+	for rest := f.all; len(rest) > 0; {
+		n, bearers, best := 1, 1, noClue
+		for ; n < len(rest) && rest[n].text == rest[0].text; n++ {
+			if rest[n].bearer != rest[n-1].bearer {
+				bearers++
+			}
+		}
+		for _, one := range rest[:n] {
+			if one.clue < wholeClue && bearers > mostSharers {
+				continue
+			}
+			if counted = append(counted, one); isNew(one.row) {
+				best = max(best, one.clue)
+			}
+		}
+		texts[best]++
+		rest = rest[n:]
+	}
+	sure := texts[sureClue] + texts[wholeClue] + texts[bareClue]
+	if all := sure + texts[faintClue]; sure >= leastChanged || all >= leastChanged && 4*all > most {
+		return counted
+	}
+	return slices.DeleteFunc(counted, func(one find) bool { return one.clue < sureClue })
+}

@@ -1,0 +1,57 @@
+package sent
+
+import (
+	"context"
+	"slices"
+)
+
+// Holders returns the rows that have the text of one of some others, with that other. It goes by the rule that a later batch is held to.
+func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uint32, error) {
+	found, rowOf, err := s.seekOwn(ctx, originals)
+	holders := map[uint32]uint32{}
+	for _, f := range found.weigh(len(originals), func(uint32) bool { return true }) {
+		holders[f.row] = rowOf[f.text]
+	}
+	return holders, err
+}
+
+// Restamped returns the rows that are one of some others, but for a short stamp.
+func (s Source) Restamped(ctx context.Context, originals []uint32) (rows []uint32, _ error) {
+	found, _, err := s.seekOwn(ctx, originals)
+	for _, f := range found.all {
+		if f.clue == bareClue {
+			rows = append(rows, f.row)
+		}
+	}
+	return rows, err
+}
+
+// seekOwn seeks some rows' texts in all the other rows.
+func (s Source) seekOwn(ctx context.Context, originals []uint32) (found *findings, rowOf map[piece]uint32, _ error) {
+	k, found, rowOf := kind{version: version}, &findings{exact: new(rowSet)}, map[piece]uint32{}
+	if len(originals) == 0 {
+		return found, nil, nil
+	}
+	common, err := sampleBoilerplate(ctx, s, k)
+	if err != nil {
+		return found, nil, err
+	}
+	search, read, l, sketcher := &search{table: &table{kind: k, common: common}, source: s}, s.Reader(ctx), k.letters(), sketcher{boilerplate: common}
+	var sketches []sketched
+	for _, row := range slices.Sorted(slices.Values(originals)) {
+		doc, err := read(row)
+		if err != nil {
+			return found, nil, err
+		}
+		l.setBare(doc.Text)
+		sketches = append(sketches, sketcher.of(&l, row, row))
+		found.exact.add(row, s.Rows)
+	}
+	for _, one := range settle(sketches) {
+		rowOf[textOf(one.sketch[0], one.heart)] = one.row
+		if err := search.want(ctx, one, found); err != nil {
+			return found, nil, err
+		}
+	}
+	return found, rowOf, search.run(ctx)
+}
