@@ -41,7 +41,7 @@ type stallWatch struct {
 // unseen returns for how long a request may move unseen, and a function that learns from the silence with which it ended.
 func (w *stallWatch) unseen(r *http.Request) (time.Duration, func(silence time.Duration, failed bool)) {
 	guess, doublings := time.Duration(min(max(r.ContentLength, 0), socketBytes))*time.Second/usualRate, &w.sending
-	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+	if isAssembly(r) {
 		if r.Context().Value(onePart{}) != nil {
 			return usualAssembly, func(time.Duration, bool) {}
 		}
@@ -60,6 +60,10 @@ func (w *stallWatch) unseen(r *http.Request) (time.Duration, func(silence time.D
 	}
 }
 
+func isAssembly(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
+}
+
 func (w *stallWatch) RoundTrip(r *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	unseen, learn := w.unseen(r)
@@ -75,7 +79,11 @@ func (w *stallWatch) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, orStalled(ctx, err)
 	}
 	headway.Note(ctx)
-	answer.Body = headway.Reader(ctx, &awaitedBody{answer.Body, ctx, cancel})
+	body := &awaitedBody{ReadCloser: answer.Body, ctx: ctx, cancel: cancel}
+	if isAssembly(r) { // A store may send its status first, and then work on in silence.
+		body.unseen, body.learn = unseen, learn
+	}
+	answer.Body = headway.Reader(ctx, body)
 	return answer, nil
 }
 
@@ -138,12 +146,20 @@ type awaitedBody struct {
 	io.ReadCloser
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// These are zero unless the store may still be working.
+	unseen time.Duration
+	learn  func(silence time.Duration, failed bool)
 }
 
 func (b *awaitedBody) Read(p []byte) (int, error) {
-	defer time.AfterFunc(stallAfter, func() { b.cancel(errStalled) }).Stop()
+	asking := &question{ctx: b.ctx, stall: b.cancel, unseen: b.unseen, moved: time.Now()}
+	asking.judge()
 	n, err := b.ReadCloser.Read(p)
-	return n, orStalled(b.ctx, err)
+	err = orStalled(b.ctx, err)
+	if silence := asking.end(); b.learn != nil && errors.Is(err, errStalled) {
+		b.learn(silence, true)
+	}
+	return n, err
 }
 
 func (b *awaitedBody) Close() error {

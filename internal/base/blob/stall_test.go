@@ -114,3 +114,17 @@ func TestTheLargestObjectFitsInThePartsThatS3Allows(t *testing.T) {
 		t.Errorf("they hold %d GiB", sum>>30)
 	}
 }
+
+func TestAStoreThatSendsItsStatusFirstStillHasTimeToJoinTheParts(t *testing.T) {
+	for pause, want := range map[time.Duration]error{45 * time.Second: nil, time.Hour: errStalled} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := headway.Within(t.Context(), 2*stallAfter)
+			defer cancel()
+			request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/?uploadId=1", nil)
+			answer, _ := (&stallWatch{next: &dawdler{pauses: []time.Duration{pause, pause}}}).RoundTrip(request)
+			if _, err := io.ReadAll(answer.Body); !errors.Is(err, want) {
+				t.Errorf("after pauses of %v: %v", pause, err)
+			}
+		})
+	}
+}

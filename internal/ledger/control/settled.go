@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
 	"capline/internal/kernel"
 	"capline/internal/ledger/escrow"
 	"capline/internal/proto/api"
@@ -61,6 +62,9 @@ func settledAfter(j *kernel.Job, at api.Position) (page []byte, reached api.Posi
 	return page, at, true
 }
 
+// extentsAtOnce keeps one reader's calls from taking all of the store's connections.
+const extentsAtOnce = 8
+
 // segments needs no shard: segments never change, all in a job's folder are sealed to its customer, and the reader has their digests.
 func (c *caller) segments(ctx context.Context, request api.SegmentsRequest) (api.SegmentBytes, error) {
 	var total int64
@@ -75,6 +79,7 @@ func (c *caller) segments(ctx context.Context, request api.SegmentsRequest) (api
 	}
 	read := make([]byte, total)
 	var reads errgroup.Group
+	reads.SetLimit(extentsAtOnce)
 	rest := read
 	for _, extent := range request.Extents {
 		into := rest[:extent.Length]
@@ -103,7 +108,7 @@ func (c *caller) readExtent(ctx context.Context, key string, into []byte, offset
 		c.Escrow.Doubt(ctx, key)
 	}
 	err := c.Blobs.ReadAt(ctx, key, into, int64(offset))
-	if escrow.IsLost(err) || errors.Is(err, blob.ErrRange) {
+	if headway.Note(ctx); escrow.IsLost(err) || errors.Is(err, blob.ErrRange) {
 		return api.Errorf(api.Damaged, "some of the job's results are missing or cut short: the operator must put %s back in the blob store from a copy", key)
 	}
 	return err

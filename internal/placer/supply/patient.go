@@ -3,12 +3,9 @@ package supply
 import (
 	"context"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"capline/internal/base/headway"
-	"capline/internal/base/sleep"
 	"capline/internal/proto/pack"
 )
 
@@ -81,18 +78,10 @@ func (p *Patient) tell() {
 // atStore returns the context for a request's work at the store, whose headway the sender hears of.
 // Nothing may be written to the sender until done has returned.
 func (p *Patient) atStore() (_ context.Context, done func()) {
-	var moved atomic.Bool
-	ctx, cancel := headway.Within(headway.Listen(p.request.Context(), func() { moved.Store(true) }), storeTimeout)
-	var telling sync.WaitGroup
-	telling.Go(func() {
-		for sleep.For(ctx, headwayEvery) {
-			if moved.Swap(false) {
-				p.tell()
-			}
-		}
-	})
+	ctx, stopTelling := headway.Report(p.request.Context(), headwayEvery, p.tell)
+	ctx, cancel := headway.Within(ctx, storeTimeout)
 	return ctx, func() {
 		cancel()
-		telling.Wait()
+		stopTelling()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http/httptrace"
 	"net/textproto"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ const (
 	headwayBytes = 64 << 10
 	// A call is taken to leave at usualUplink bytes a second. A placer that says that it is still arriving is believed down to slowestUplink.
 	usualUplink, slowestUplink = 32 << 10, 4 << 10
+	// A placer that says that the store is still giving a page of results is believed for longestRead. No headway keeps a call going beyond longestCall.
+	longestRead, longestCall = 30 * time.Minute, time.Hour
 )
 
 // timeToSend is allowed for, since the system's buffers may take a whole call at once and hide its headway.
@@ -25,16 +28,38 @@ var errNoHeadway = errors.New("no answer came in time")
 
 // A headway ends a request whose reply has not grown by headwayBytes within a timeout.
 type headway struct {
-	timeout time.Duration
-	alarm   *time.Timer
-	cancel  context.CancelCauseFunc
+	timeout  time.Duration
+	alarm    *time.Timer
+	cancel   context.CancelCauseFunc
+	transfer *transfer
 }
 
-func watchHeadway(ctx context.Context, sending, timeout time.Duration) (context.Context, *headway) {
+// A transfer is what a call's attempts share. Reads of large results share one between them too, as they do the line and the store.
+type transfer struct {
+	movedAt    atomic.Pointer[time.Time]
+	readsStore atomic.Bool
+}
+
+func (t *transfer) move() { t.movedAt.Store(new(time.Now())) }
+
+// stillFor is how long a call has made no headway.
+func (t *transfer) stillFor(start time.Time) time.Duration {
+	if moved := t.movedAt.Load(); moved != nil && moved.After(start) && time.Since(start) < longestCall {
+		return time.Since(*moved)
+	}
+	return time.Since(start)
+}
+
+func watchHeadway(ctx context.Context, t *transfer, sending, timeout time.Duration) (context.Context, *headway) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	began, h := time.Now(), &headway{timeout, time.AfterFunc(sending+timeout, func() { cancel(errNoHeadway) }), cancel}
+	began, h := time.Now(), &headway{timeout, time.AfterFunc(sending+timeout, func() { cancel(errNoHeadway) }), cancel, t}
+	var interims atomic.Int64
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		if took := time.Since(began); took > sending && took < sending*(usualUplink/slowestUplink) {
+		// The first interim answer only acknowledges the call.
+		if took := time.Since(began); interims.Add(1) > 1 && t.readsStore.Load() && took < longestRead {
+			h.alarm.Reset(timeout)
+			t.move()
+		} else if took > sending && took < sending*(usualUplink/slowestUplink) {
 			h.alarm.Reset(timeout)
 		}
 		return nil
@@ -59,6 +84,7 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 	if b.moved += n; b.moved >= headwayBytes {
 		b.moved = 0
 		b.alarm.Reset(b.timeout)
+		b.transfer.move()
 	}
 	return n, err
 }

@@ -43,7 +43,7 @@ func (lastWord) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestAnAnswerToHangingUpStillCountsAsNoHeadway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caller := NewCallerWith(testToken("127.0.0.1:1"), &http.Client{Transport: lastWord{}})
-		if _, err := caller.post(t.Context(), caller.route.next(), nil, true, firstTimeout); !errors.Is(err, errNoHeadway) {
+		if _, err := caller.post(t.Context(), caller.route.next(), new(transfer), nil, true, firstTimeout); !errors.Is(err, errNoHeadway) {
 			t.Errorf("it gave %v", err)
 		}
 	})
@@ -76,7 +76,7 @@ func TestAReplyThatMakesHeadwayOutlastsItsTimeout(t *testing.T) {
 			}
 		})
 		caller := NewCallerWith(testToken(addrOf(slow)), slow.Client())
-		if _, err := caller.post(t.Context(), caller.route.next(), nil, true, timeout); !errors.Is(err, want) {
+		if _, err := caller.post(t.Context(), caller.route.next(), new(transfer), nil, true, timeout); !errors.Is(err, want) {
 			t.Errorf("in pieces of %d bytes it gave %v", piece, err)
 		}
 	}
@@ -90,7 +90,7 @@ func TestALongCallHasTimeToBeSent(t *testing.T) {
 		_, _ = io.Copy(io.Discard, r.Body)
 	})
 	caller := NewCallerWith(testToken(addrOf(slow)), slow.Client())
-	if _, err := caller.post(t.Context(), caller.route.next(), make([]byte, 1<<20), true, timeout); err != nil {
+	if _, err := caller.post(t.Context(), caller.route.next(), new(transfer), make([]byte, 1<<20), true, timeout); err != nil {
 		t.Error(err)
 	}
 }
@@ -98,7 +98,7 @@ func TestALongCallHasTimeToBeSent(t *testing.T) {
 func TestACallGoesOnWhileItsPlacerSaysThatItArrivesButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const bytes = 1 << 20
-		ctx, watch := watchHeadway(t.Context(), timeToSend(make([]byte, bytes)), firstTimeout)
+		ctx, watch := watchHeadway(t.Context(), new(transfer), timeToSend(make([]byte, bytes)), firstTimeout)
 		defer watch.stop()
 		seconds := 0
 		for ; ctx.Err() == nil && seconds < 1000; seconds++ {
