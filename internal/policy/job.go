@@ -38,9 +38,10 @@ type liveJob struct {
 	refusedUntil, flowingUntil Moment
 	// shunnedUntil is set whenever a machine whose owner has read some of the job leaves it out of a bid. It is only for the status.
 	shunnedUntil Moment
-	// resultsWait is the ledger's own word, and waiting counts the awaited attempts by what they wait for.
-	resultsWait job.ResultsWait
-	waiting     [waitKinds]int
+	// resultsWait is the ledger's own word, since resultsWaitAt, and waiting counts the awaited attempts by what they wait for.
+	resultsWait   job.ResultsWait
+	resultsWaitAt Moment
+	waiting       [waitKinds]int
 	// over is set once the policy has seen the job end.
 	over bool
 }

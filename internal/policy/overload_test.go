@@ -88,22 +88,30 @@ func TestAJobWhoseBidsAreNotOfferedGoesOnSlowlyAndBlamesNobody(t *testing.T) {
 	}
 }
 
-// The delay lasts to the end. Otherwise copies would overtake the first attempts, which earns more copies with or without elections.
+// Where the delay does not last to the end, copies overtake the first attempts.
 func TestElectionsRenewNoBudgetForCopies(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for run := range uint64(24) {
+		seed, lasts := run%12, run < 12
 		f, _ := newCrowd(t, seed, 300)
 		f.step = 100 * time.Millisecond
 		j := f.submit(terms(2000, 400))
 		f.runUntil(time.Hour, func() bool { return j.FreshLeft() < 1000 })
 		f.inputDelay, f.coy = 100*time.Second, true
+		tenure := 20 * time.Second
+		if lasts && seed%2 == 0 {
+			tenure = 30 * time.Second
+		}
 		for range 4 {
-			f.runFor(time.Duration(30-10*(seed%2)) * time.Second)
+			f.runFor(tenure)
 			f.failOver()
+		}
+		if !lasts {
+			f.inputDelay = 0
 		}
 		f.ends(j, 10*time.Minute)
 		if f.readsPerGroup(j) > 4.04 {
-			t.Errorf("seed %d: %.3f reads a group", seed, f.readsPerGroup(j))
+			t.Errorf("run %d: %.3f reads a group", run, f.readsPerGroup(j))
 		}
 	}
 }

@@ -110,7 +110,8 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 // copy has a task dealt again.
 func (w *watch) copy(r *run, m *machine, h *holding, kind evidence) {
 	task := r.tasks.state(h.task)
-	if kind == abandoned {
+	// This leader cannot know how long the input of an earlier one's deals waited, so to overtake those shows nothing.
+	if kind == abandoned && h.dealtAt != 0 {
 		task.farCopies++
 	}
 	if !w.isAway(m, h) {

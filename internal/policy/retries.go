@@ -124,6 +124,7 @@ func (r *retries) review(id ident.Task) {
 	if cards > 0 {
 		cards -= r.recallNeeded(id, &s, cards)
 		cards -= r.recallExpected(id, &s, cards)
+		cards -= r.recallFailed(id, &s, cards)
 	}
 	if state.doubled && r.unmanned(id, &s) >= 0 && s.Readers+cards+farOff < r.mostReaders() && r.newReaders(id, &s, cards+1) > cards {
 		cards++
@@ -218,6 +219,26 @@ func (r *retries) recallExpected(id ident.Task, s *kernel.Standing, lacking int)
 			h := m.find(r.job, id)
 			return h != nil && r.fleet.now < h.expectedUntil && h.dealtAt >= r.waivedAt
 		})
+	})
+}
+
+// recallFailed has owners who failed a group try again, which is free, where new readers would leave too few with room to combine it.
+// It returns how many it has called.
+func (r *retries) recallFailed(id ident.Task, s *kernel.Standing, lacking int) int {
+	f, failures := r.fleet, int(r.tasks.state(id).failures)
+	if failures == 0 || failures > r.mostTries() || id.IsCombine() || r.job.combineReads() == 0 {
+		return 0
+	}
+	short := lacking + s.Fresh + r.job.combineReads()
+	for _, e := range r.job.pool().reachable {
+		if r.couldTake(e, id) {
+			if short--; short <= 0 {
+				return 0
+			}
+		}
+	}
+	return r.recallSome(id, min(lacking, short), func(e ident.Enrollment) bool {
+		return f.isThere(e) && f.anyMachine(e, func(m *machine) bool { return f.isReady(m, r.job) && m.find(r.job, id) == nil })
 	})
 }
 

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
 )
 
 // A run is a job that has not ended, with the state of each rule for it.
@@ -67,7 +66,7 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 
 // isWilling reports whether the job's own state lets it give out tasks.
 func (r *run) isWilling() bool {
-	return r.admitted && !r.withheld && !r.over && r.resultsWait == job.ResultsMove && r.Dealing() && !r.budget.hopeless && !r.retries.failing()
+	return r.admitted && !r.withheld && !r.over && !r.isClogged() && r.Dealing() && !r.budget.hopeless && !r.retries.failing()
 }
 
 // freshOnOffer is none while tasks wait in line to be retried, since the function may be broken.

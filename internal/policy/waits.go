@@ -97,10 +97,10 @@ func (h *holding) isInUsualWait(now Moment) bool {
 	return h.waiting != notWaiting && h.saidDueAt == 0 && now-h.dealtAt-h.seenWait < copyGain*seconds(h.job.timeOut.Value)+exchange.StillEvery
 }
 
-// NoteResults tells whether the ledger keeps a job's large results waiting. Meanwhile none of it is dealt, and that wait makes no attempt late.
+// NoteResults tells whether the ledger keeps a job's large results waiting. That wait makes no attempt late.
 func (p *Policy) NoteResults(id ident.Job, wait job.ResultsWait) {
 	if r := p.runOf(id); r != nil && r.resultsWait != wait {
-		r.resultsWait, p.surveyAt = wait, p.fleet.now
+		r.resultsWait, r.resultsWaitAt, p.surveyAt = wait, p.fleet.now, p.fleet.now
 		p.market.epoch++
 	}
 }
@@ -108,4 +108,9 @@ func (p *Policy) NoteResults(id ident.Job, wait job.ResultsWait) {
 // isSending reports whether an attempt's result is on its way. Its machine has reported on it, and so may say that it has no work.
 func (h *holding) isSending(now Moment) bool {
 	return h.waiting == sending && now-h.toldAt <= LostAfter
+}
+
+// isClogged reports whether a job's results have waited at the ledger for so long that no more of it should be dealt.
+func (r *run) isClogged() bool {
+	return r.resultsWait != job.ResultsMove && r.fleet.now-r.resultsWaitAt >= silentAfter
 }

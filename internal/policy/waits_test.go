@@ -91,17 +91,17 @@ func TestResultsThatTheLedgerKeepsWaitingAreNeverLost(t *testing.T) {
 	t.Parallel()
 	for wait, reason := range map[job.ResultsWait]string{job.WaitForStore: "blob store", job.WaitForDisk: "disk"} {
 		f, j := tightJob(t)
-		f.runUntil(time.Minute, func() bool { return j.FreshLeft() < 20 })
+		f.takes(10*time.Second, 10*time.Second)
 		release := f.keepResults(0)
 		f.p.NoteResults(j.Order().ID, wait)
-		f.runFor(time.Second)
+		f.runFor(30 * time.Second)
 		left := j.FreshLeft()
 		if f.waitsFor(j, 90*time.Minute, reason); j.FreshLeft() != left || left == 0 {
 			t.Errorf("its cards went from %d to %d", left, j.FreshLeft())
 		}
 		release()
 		f.p.NoteResults(j.Order().ID, job.ResultsMove)
-		f.endsClean(j, time.Minute)
+		f.endsClean(j, 3*time.Minute)
 	}
 }
 
