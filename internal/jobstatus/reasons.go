@@ -126,9 +126,9 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
 	case p.ResultsWait == job.WaitForStore:
-		return "finished results wait to be stored, so no more is dealt: the blob store is slow or refuses them, or the ledgers have no room for their copies. The log of the shard's leader has any error"
+		return "finished results wait to be stored: the blob store is slow or refuses them, or the ledgers have no room for their copies. The log of the shard's leader has any error"
 	case p.ResultsWait == job.WaitForDisk:
-		return "the disk of the ledger that leads the job's shard cannot take its large results, so no more is dealt: that ledger's log names the folder"
+		return "the disk of the ledger that leads the job's shard cannot take its large results: that ledger's log names the folder"
 	case p.NeedData > 0 && !p.NoInput && !p.NoKey:
 		return fmt.Sprintf("volunteers with room for the function's data are fetching it: %d owners have it, and dealing starts at %d", p.HaveData, p.NeedData)
 	case p.SinceGrant < stillAfter:

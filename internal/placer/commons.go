@@ -66,6 +66,24 @@ func (c *commons[Party]) take(own *claim[Party], party Party, n int) bool {
 	return true
 }
 
+func (c *commons[Party]) total() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.used
+}
+
+// shares returns what a party holds, and the most that any does.
+func (c *commons[Party]) shares(party Party) (own, most int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for other, held := range c.parties {
+		if most = max(most, held.bytes); other == party {
+			own = held.bytes
+		}
+	}
+	return own, most
+}
+
 // loser returns the oldest claim of the party that holds most, if that is unfair, or else the oldest of all, if that is overdue.
 func (c *commons[Party]) loser() *claim[Party] {
 	var most *holdings[Party]

@@ -211,7 +211,8 @@ func (ls *linkSet) run(l *link, conn *tls.Conn, opened func()) (linked bool, err
 		_ = conn.NetConn().Close()
 		l.sender.Close()
 	})
-	for frames := wire.NewReader(conn, wire.LinkBuffer, wire.MaxReplyFrame); ; linked = true {
+	heard := func() { l.heard.Store(int64(p.now())) }
+	for frames := wire.NewReader(wire.Hearing(conn, heard), wire.LinkBuffer, wire.MaxReplyFrame); ; linked = true {
 		batch, err := frames.Next()
 		if err == nil {
 			err = ls.receive(l, batch)

@@ -19,7 +19,7 @@ const (
 	// leastProgress is the bytes a second below which a reader counts as stalled while memory is tight.
 	leastProgress = 8 << 10
 	// mostBacklog is a backlog that an honest machine cannot cause: it asks again only after it has read.
-	mostBacklog = 48 << 20
+	mostBacklog = wire.MaxReplyFrame + 48<<20
 )
 
 var errSlowReader = errors.New("the machine does not read what it is sent")
@@ -35,6 +35,8 @@ type socket struct {
 	// handshaking is set while it has one of the door's turns.
 	handshaking atomic.Bool
 	backlogs    *capacity
+	// received counts the bytes that have come, under TLS, of which one record can take seconds.
+	received atomic.Int64
 
 	mu sync.Mutex
 	// polled is nil until unblock, and then the same as Conn.
@@ -53,6 +55,12 @@ func (s *socket) unblock(poller *poll.Poller) {
 	wire.SilenceKeepAlive(s.accepted)
 	s.polled = poller.Adopt(s.accepted)
 	s.Conn, s.accepted = s.polled, nil
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	s.received.Add(int64(n))
+	return n, err
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -22,6 +22,8 @@ type window struct {
 	// line and greetings hold the requests that wait, oldest first. passed counts those of line that have gone ahead of the first greeting.
 	line, greetings list.List
 	passed          int
+	// bulky holds the large letters, which also wait while the link is full. So they drain at its speed, and others pass them.
+	bulky list.List
 }
 
 // A slot is a request's standing in its window. It is out, in a line, or neither.
@@ -31,7 +33,9 @@ type slot struct {
 }
 
 func (w *window) lineOf(r *request) *list.List {
-	if r.greeting {
+	if r.cost() > 0 {
+		return &w.bulky
+	} else if r.greeting {
 		return &w.greetings
 	}
 	return &w.line
@@ -39,7 +43,7 @@ func (w *window) lineOf(r *request) *list.List {
 
 // enter reports whether a request may go at once. Otherwise it is put in line.
 func (w *window) enter(r *request, size int) bool {
-	if w.leave(r); w.out >= size || w.line.Len()+w.greetings.Len() > 0 {
+	if w.leave(r); w.out >= size || r.cost() > 0 || w.line.Len()+w.greetings.Len() > 0 {
 		r.inLine = w.lineOf(r).PushBack(r)
 		return false
 	}
@@ -63,11 +67,15 @@ func (w *window) leave(r *request) {
 }
 
 // next returns a request that may go now, or nil.
-func (w *window) next(size int) *request {
-	first := w.line.Front()
-	switch {
-	case w.out >= size:
+func (w *window) next(size int, to *link) *request {
+	first, bulky := w.line.Front(), w.bulky.Front()
+	if w.out >= size {
 		return nil
+	}
+	if bulky != nil && (first == nil || bulky.Value.(*request).id < first.Value.(*request).id) && !to.sender.IsFull() {
+		first = bulky
+	}
+	switch {
 	case w.greetings.Len() == 0:
 	case first == nil || w.passed >= lettersPerGreeting:
 		first, w.passed = w.greetings.Front(), 0

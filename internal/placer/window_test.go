@@ -214,3 +214,19 @@ func TestLettersForTheShardsOfAShrunkenClusterAreKept(t *testing.T) {
 		t.Errorf("while only shard 1 has a leader: %v", err)
 	}
 }
+
+func TestLargeLettersWaitWhileTheLinkIsFullAndSmallOnesPassThem(t *testing.T) {
+	l := newSlowLeader(t)
+	l.board.placer.pending.limit = pendingBytes
+	large := wire.Letter{Shard: 1, Sealed: make([]byte, 1<<20)}
+	for machine := range ident.Machine(100) {
+		s := &session{placer: l.board.placer, hello: wire.Hello{Machine: machine + 1}}
+		if err := l.board.submit(s, &wire.Request{Letters: []wire.Letter{large}}, l.now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	small := l.write(1000, 1, wire.Letter{})[0]
+	if w := &l.board.routes[1].window; w.out != 5 || !small.open[0].out {
+		t.Errorf("a link that takes nothing has %d requests, the small one too: %t", w.out, small.open[0].out)
+	}
+}

@@ -40,6 +40,13 @@ const KindUpgrade Kind = 21
 // KindSpan is one more that a placer sends.
 const KindSpan = KindUpgrade + 1
 
+// KindMoving has no body. A placer sends it every MovingEvery while it is reading a long request of the machine's, or while
+// that or the machine's input waits its turn there. The machine cannot see either, since buffers take all that it writes.
+const KindMoving Kind = 128
+
+// MovingEvery is well within the silence after which a machine doubts its placer.
+const MovingEvery = time.Second
+
 // Optional reports whether a machine or a placer that does not know a kind skips its frames. Later releases add only such kinds.
 func (k Kind) Optional() bool { return 128 <= k && k < 192 }
 

@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// sendBacklog is how many unwritten bytes make a Sender refuse more.
-	sendBacklog = 64 << 20
+	// A Sender with fullBacklog unwritten bytes is full. What was under way by then may add much, so it refuses more only at sendBacklog.
+	fullBacklog, sendBacklog = 4 << 20, 2 * MaxReplyFrame
 	// keptBuffer is the largest buffer that a Sender keeps after a burst.
 	keptBuffer = 1 << 20
-	// sendTimeout is how long a peer may take over one write before its link is closed.
-	sendTimeout = 10 * time.Second
+	// A link is closed if its peer does not take sendPiece bytes within sendTimeout.
+	sendPiece, sendTimeout = 32 << 10, 10 * time.Second
 )
 
 // A Sender writes frames to a link for many goroutines, and never blocks them.
@@ -31,6 +31,8 @@ type Sender struct {
 	queued         sync.Cond
 	buf            []byte
 	corked, closed bool
+	// writing is what is left of the batch that is being written.
+	writing int
 	// gap is the least time from the start of one write, at wroteAt, to the next.
 	gap     time.Duration
 	wroteAt time.Time
@@ -59,6 +61,13 @@ func (s *Sender) Send(frames []byte) bool {
 		}
 	}
 	return !s.closed
+}
+
+// IsFull reports whether those who can wait should send nothing large for now.
+func (s *Sender) IsFull() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.closed && len(s.buf)+s.writing >= fullBacklog
 }
 
 // Cork stops Send from waking the writer until Uncork, so that frames leave together.
@@ -106,7 +115,7 @@ func (s *Sender) run() {
 		if batch = s.swap(batch); batch == nil {
 			return
 		}
-		if _, err := s.conn.Write(batch); err != nil {
+		if err := s.write(batch); err != nil {
 			s.Close()
 			return
 		}
@@ -114,6 +123,27 @@ func (s *Sender) run() {
 			batch = nil
 		}
 	}
+}
+
+func (s *Sender) write(batch []byte) error {
+	for s.allowTimeFor(len(batch)) {
+		n, err := s.conn.Write(batch[:min(len(batch), sendPiece)])
+		if batch = batch[n:]; err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// allowTimeFor reports whether there is another piece to write, of so many bytes that are left.
+func (s *Sender) allowTimeFor(left int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writing = left; left == 0 || s.closed {
+		return false
+	}
+	_ = s.conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // the write reports a closed connection
+	return true
 }
 
 // swap waits for frames and trades them for an empty buffer. It returns nil once the Sender is closed.
@@ -132,8 +162,7 @@ func (s *Sender) swap(spare []byte) []byte {
 		return nil
 	}
 	s.wroteAt = time.Now()
-	_ = s.conn.SetWriteDeadline(s.wroteAt.Add(sendTimeout)) // the write reports a closed connection
 	batch := s.buf
-	s.buf = spare[:0]
+	s.buf, s.writing = spare[:0], len(batch)
 	return batch
 }

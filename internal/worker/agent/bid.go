@@ -28,7 +28,7 @@ type need struct {
 func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && !a.runner.Unfit() }
 
 func (a *Agent) need(now moment) need {
-	if !a.willing() || a.tally[deferred] > 0 || a.uplink.isBacklogged() || len(a.shunned) > exchange.MaxShunned {
+	if !a.willing() || a.tally[deferred] > 0 || a.isBacklogged() || len(a.shunned) > exchange.MaxShunned {
 		return need{}
 	}
 	held := a.held()

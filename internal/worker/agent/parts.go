@@ -12,6 +12,7 @@ import (
 // assemble gives an agent its loop, its fetcher and its runner.
 func (a *Agent) assemble() {
 	c := &a.config
+	a.uplink.letter = firstLetter
 	a.loop.Born, a.loop.Log, a.loop.Advance, a.loop.Haste = time.Now(), a.log, a.advance, c.haste
 	a.fetcher = fetcher.New(&a.loop, machine{a}, fetcher.Config{
 		Store: c.Data, Memory: c.Memory, Rate: c.DownloadRate, Forget: c.Loader.Forget, FirstRest: c.dataRest,

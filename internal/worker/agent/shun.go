@@ -18,7 +18,8 @@ const lastPlacePatience, refusedPlacePatience = 10 * time.Second, 30 * time.Seco
 // reviewShunned brings the list up to date, and with it the bid.
 func (a *Agent) reviewShunned() {
 	shunned := a.runner.AppendResting(a.unreadableJobs())
-	if waiting := a.runner.PutOff(exchange.MaxShunned - 1 - len(shunned)); len(waiting) > 0 {
+	waiting := a.stalledJobs()
+	if waiting = append(waiting, a.runner.PutOff(exchange.MaxShunned-1-len(shunned)-len(waiting))...); len(waiting) > 0 {
 		shunned = slices.Concat(shunned, []ident.Job{{}}, waiting)
 	}
 	if !slices.Equal(shunned, a.shunned) {

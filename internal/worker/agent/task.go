@@ -63,6 +63,8 @@ type task struct {
 	report  exchange.Report
 	// uploaded is how much the ledger has of the report's records.
 	uploaded int
+	// stalled is set if the ledger has them all or took no more, so that the wait is not the line's.
+	stalled bool
 }
 
 // move is the only way in which a task's stage changes, so that the tallies and the runner agree with it.
@@ -94,7 +96,7 @@ func (a *Agent) settle(t *task, report exchange.Report, now moment) {
 	t.report = report
 	a.move(t, finished)
 	wait := a.resultsWait()
-	if report.Failure.Untried() || a.uplink.waiting > a.uplink.slots*slotBytes/2 {
+	if report.Failure.Untried() || a.uplink.waiting > a.uplink.letter/2 {
 		wait = 0
 	} else if t.Urgency() > 0 {
 		wait = a.urgentWait()

@@ -1,0 +1,36 @@
+package depot
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+func TestADiskThatCanNeverTakeAnUploadIsNamedWhileThatLasts(t *testing.T) {
+	withRig(t, 2, func(t *testing.T, r *rig) {
+		r.spool.most = 10
+		r.send(1, exchange.NewStub(nil, []byte("records")), exchange.Chunk{Bytes: []byte("rec")})
+		if r.Wait() != job.WaitForDisk || r.DiskFailure() == nil {
+			t.Errorf("the job waits for %v", r.Wait())
+		}
+		if time.Sleep(stuckAfter); r.Wait() != job.ResultsMove || r.DiskFailure() != nil {
+			t.Errorf("the job still waits for %v", r.Wait())
+		}
+	})
+}
+
+func TestJobsWhoseResultsWaitLeaveMemoryForAnother(t *testing.T) {
+	withRig(t, 2, func(t *testing.T, r *rig) {
+		for range 8 {
+			for stuck := r.Depot.Intake(t.Context(), ident.Job{2}, r); stuck.takeMemory(exchange.MaxResultBytes); {
+			}
+		}
+		r.sendWhole(1, "records")
+		if r.sendWhole(2, "records"); len(r.blobs()) != 1 {
+			t.Error("its result was not stored")
+		}
+	})
+}
