@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"capline/internal/ledger"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/layout"
 )
 
 // A slowClaim is a store that lets something happen before it takes a host's first claim.
@@ -207,8 +209,16 @@ func TestAMoveWhoseHostDiedBeforeItToldAnybodyCanBeMadeAgain(t *testing.T) {
 	check(t, next.Start())
 	r.await("the second host to stop", func() bool { return next.Failure() != nil })
 	r.Ledgers = r.Ledgers[:3]
-	last := r.join("replace", "2")
-	check(t, last.Start())
+	last, third := r.join("replace", "2"), r.join("replace", "3")
+	check(t, errors.Join(last.Start(), third.Start()))
+	r.await("the last host to catch up", func() bool {
+		health := r.Health(t.Context())
+		return !slices.ContainsFunc(health.Layout.Groups, func(g layout.Group) bool {
+			second, _ := health.Replica(2, g.ID)
+			return !second.Cleared
+		})
+	})
+	third.Kill() // So the quorum needs the last host.
 	r.checkServes(r.CustomerToken, last)
 }
 

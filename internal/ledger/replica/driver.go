@@ -64,13 +64,13 @@ func (g *Group[T]) leadsForAnother() bool {
 	return g.IsLeader() && preferred != 0 && preferred != g.host.config.Node
 }
 
-func (g *Group[T]) tick(count int64, standing wire.Standing) (storeAils bool) {
+func (g *Group[T]) tick(count int64, standing wire.Standing) (storeAils, stalled bool) {
 	g.locked(func() {
 		g.replica.SetStanding(standing)
 		g.replica.Tick(count)
-		storeAils = g.replica.StoreAils()
+		storeAils, stalled = g.replica.StoreAils(), g.replica.Stalled()
 	})
-	return storeAils
+	return storeAils, stalled
 }
 
 func (g *Group[T]) receive(m *wire.Message) { g.locked(func() { g.replica.Receive(m) }) }

@@ -65,6 +65,7 @@ type Host struct {
 
 	snapshotTurn atomic.Bool
 	pace         pace
+	stalled      atomic.Bool
 	trial        trial
 	// moves has the Move of each node that has had one.
 	moves sync.Map
@@ -79,7 +80,7 @@ type Host struct {
 
 // hosted is a Group of any outcome type.
 type hosted interface {
-	tick(count int64, standing wire.Standing) (storeAils bool)
+	tick(count int64, standing wire.Standing) (storeAils, stalled bool)
 	leadsForAnother() bool
 	writeOverdue() bool
 	diskWait() time.Duration
@@ -140,6 +141,9 @@ func (h *Host) tickGroups() {
 		} else if h.config.Handicap != nil {
 			handicap = max(handicap, h.config.Handicap())
 		}
+		if h.Stalled() {
+			handicap = max(handicap, wire.Ailing)
+		}
 		standing := wire.Standing{Handicap: handicap, StoreAils: storeAils}
 		for _, g := range groups {
 			if g.leadsForAnother() {
@@ -147,12 +151,17 @@ func (h *Host) tickGroups() {
 			}
 		}
 		storeAils = false
+		anyStalled := false
 		for _, g := range groups {
-			ails := g.tick(count, standing)
-			storeAils = storeAils || ails
+			ails, stalled := g.tick(count, standing)
+			storeAils, anyStalled = storeAils || ails, anyStalled || stalled
 		}
+		h.stalled.Store(anyStalled)
 	}
 }
+
+// Stalled reports whether this node has given up a lead because its entries did not arrive, and has yet to show that they do.
+func (h *Host) Stalled() bool { return h.stalled.Load() }
 
 func (h *Host) openGroups() []hosted {
 	h.mu.RLock()

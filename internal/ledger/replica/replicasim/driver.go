@@ -36,6 +36,9 @@ func (in *instance[T]) Send(to replica.Member, m *wire.Message) {
 	if s.options.Bug == OldDiskVotes && m.Report != nil && m.Report.Ask && !m.Fit {
 		in.echo(to, m)
 	}
+	if loses := s.Conditions.LosesBulk; loses != nil && m.Bulk() && loses(in.node.id, to.Node) {
+		return
+	}
 	s.transmit(in.node.id, to.Node, deliver)
 	if s.chance(s.Conditions.Duplicates) {
 		s.transmit(in.node.id, to.Node, deliver)

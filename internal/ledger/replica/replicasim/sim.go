@@ -58,6 +58,8 @@ type Conditions struct {
 	// A read or write of a mark takes up to Store, and StoreFailures is the share that fail.
 	Store         time.Duration
 	StoreFailures float64
+	// LosesBulk, if set, picks the paths on which only small messages arrive.
+	LosesBulk func(from, to replica.NodeID) bool
 }
 
 // Calm is a healthy local network.

@@ -110,7 +110,11 @@ type Status struct {
 	// LogBytes and SnapshotBytes are sizes on disk.
 	LogBytes, SnapshotBytes int64
 
-	Members []MemberStatus
+	// Lost is true from a start on an empty or damaged disk until the replica has caught up.
+	Lost bool
+	// Members are those of the entry at MembersIndex.
+	MembersIndex uint64
+	Members      []MemberStatus
 }
 
 // MemberStatus describes a member as one replica sees it.
@@ -121,6 +125,8 @@ type MemberStatus struct {
 	// that it is cleared and was heard from lately. Only a leader sets them.
 	Match  uint64
 	Active bool
+	// Lags says that a voter has lacked a committed entry for some seconds. Only a leader sets it.
+	Lags bool
 	// Handicap is what the member last said of itself.
 	Handicap wire.Handicap
 }

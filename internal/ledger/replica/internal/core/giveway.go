@@ -29,6 +29,16 @@ func (r *Replica[T]) SetStanding(standing wire.Standing) {
 	r.succession.Standing = standing
 }
 
+// standing adds what this replica knows, and its node may not have heard yet.
+func (r *Replica[T]) standing() wire.Standing {
+	standing := r.succession.Standing
+	standing.StoreAils = standing.StoreAils || r.StoreAils()
+	if r.Stalled() {
+		standing.Handicap = max(standing.Handicap, wire.Ailing)
+	}
+	return standing
+}
+
 // tickSuccession hands the lead to a better node, if there is one.
 func (r *Replica[T]) tickSuccession() {
 	s, heir, pause := &r.succession, r.succession.preferred, handBackAgainAfter
@@ -54,6 +64,9 @@ func (r *Replica[T]) tickSuccession() {
 // givesWayTo lets a slow leader go only if it is the exception, and the heir has room. Otherwise the leads would pile
 // up on whichever node looked best, and make it the next to be slow.
 func (r *Replica[T]) givesWayTo(heir wire.Standing) bool {
+	if r.succession.Handicap <= wire.Ailing && r.hasWorseStore(heir) {
+		return false
+	}
 	if r.succession.Handicap > wire.Slow {
 		return heir.Handicap < r.succession.Handicap
 	}
@@ -61,12 +74,17 @@ func (r *Replica[T]) givesWayTo(heir wire.Standing) bool {
 	return heir.Handicap == wire.Well && heir.Surplus < mostSurplus && quorum(r.active.Voters, keepsUp)
 }
 
-func (r *Replica[T]) settled(node wire.NodeID) bool {
-	p := r.peer(node)
-	return p.Handicap == wire.Well && r.now-max(p.steadySince, r.election.changedAt) >= settleFor && r.caughtUp(node)
+// hasWorseStore is true of a peer that may take seconds to fence the mark, during which the group has no leader.
+func (r *Replica[T]) hasWorseStore(peer wire.Standing) bool {
+	return peer.StoreAils && !r.standing().StoreAils
 }
 
-// heir returns the voter with the least handicap, and then the least surplus, of those that could take the lead now, or zero.
+func (r *Replica[T]) settled(node wire.NodeID) bool {
+	p := r.peer(node)
+	return p.Handicap == wire.Well && !r.hasWorseStore(p.Standing) && r.now-max(p.steadySince, r.election.changedAt) >= settleFor && r.caughtUp(node)
+}
+
+// heir returns the voter with the least handicap, then the better store, and then the least surplus, of those that could take the lead now, or zero.
 func (r *Replica[T]) heir() wire.NodeID {
 	voters := r.active.Without(r.config.Node).Voters
 	if len(voters) == 0 {
@@ -78,8 +96,14 @@ func (r *Replica[T]) heir() wire.NodeID {
 	if len(able) == 0 {
 		return 0
 	}
+	ails := func(p *peer) int {
+		if p.StoreAils {
+			return 1
+		}
+		return 0
+	}
 	return slices.MinFunc(able, func(a, b wire.Member) int {
 		p, q := r.peer(a.Node), r.peer(b.Node)
-		return cmp.Or(cmp.Compare(p.Handicap, q.Handicap), cmp.Compare(p.Surplus, q.Surplus))
+		return cmp.Or(cmp.Compare(p.Handicap, q.Handicap), ails(p)-ails(q), cmp.Compare(p.Surplus, q.Surplus))
 	}).Node
 }

@@ -51,6 +51,11 @@ const (
 	settleFor, handBackAgainAfter = second, 10 * second
 	// giveWayAfter is how long a leader has a handicap before it hands over.
 	giveWayAfter, giveWayAgainAfter = 3 * heartbeatEvery, 2 * second
+	// A leader gives up once no quorum has taken any of its entries for stallsAfter. That is longer than a follower takes to
+	// own up to a disk that hangs. It then has a handicap for at least stallStands, and tries a large message now and then.
+	stallsAfter, stallStands, tryBulkEvery = 5 * second, 30 * second, second
+	// lagsAfter is how long a voter may lack a committed entry and still count as current.
+	lagsAfter = 3 * second
 	// keepLogFor lets a follower that was briefly away catch up from the log that a
 	// snapshot has replaced. One that is being fed may extend it to keepLogAtMost.
 	keepLogFor    = 10 * second

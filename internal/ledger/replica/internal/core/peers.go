@@ -31,6 +31,9 @@ type peer struct {
 	reportedAt ticks
 	// acked is the latest of its acknowledgements, and the term in which it gave it.
 	acked wire.Position
+	debt  debt
+	// bulkArrivedAt is when it last answered a padded report.
+	bulkArrivedAt ticks
 	// round is the latest round of the peer's questions that has arrived.
 	round uint64
 	// barrier is the entry that will admit the peer, once committed.
@@ -160,11 +163,9 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 }
 
 func (r *Replica[T]) envelope(toBoot uint64) *wire.Message {
-	standing := r.succession.Standing
-	standing.StoreAils = standing.StoreAils || r.StoreAils()
 	return &wire.Message{
 		Group: r.config.Group, From: r.config.Node, FromBoot: r.boot, ToBoot: toBoot,
-		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Standing: standing,
+		Lineage: r.known.Lineage, MembershipIndex: r.known.Index, Standing: r.standing(),
 		Fit: r.recovery.cleared && !r.retiring && r.storeWorks(unwritableUnfit) &&
 			r.applied >= r.snapshots.current.Index && r.log.WeightAfter(r.applied) < 2*nearBytes,
 	}

@@ -93,20 +93,25 @@ func (r *Replica[T]) pendingVoters() (voters []wire.Member) {
 }
 
 func (r *Replica[T]) sendReport(node wire.NodeID, ask bool) {
-	to, p := r.member(node), r.peer(node)
-	if to.Node == 0 {
-		return
+	if to := r.member(node); to.Node != 0 {
+		m := r.reportFor(node)
+		m.Report.Ask = ask
+		r.driver.Send(to, m)
 	}
+}
+
+func (r *Replica[T]) reportFor(node wire.NodeID) *wire.Message {
+	p := r.peer(node)
 	m := r.envelope(p.boot)
 	m.Report = &wire.Report{
-		Ask: ask, Leads: r.leads(), Fencing: r.fencing(), Lost: r.recovery.lost != "",
+		Leads: r.leads(), Fencing: r.fencing(), Lost: r.recovery.lost != "",
 		Round: r.recovery.round, Answers: p.round,
 		Term: r.hard.Term, Last: r.log.Last(), Known: r.known, Pending: r.pendingVoters(),
 	}
 	if p.barrierCommitted {
 		m.Report.Barrier = p.barrier
 	}
-	r.driver.Send(to, m)
+	return m
 }
 
 func (r *Replica[T]) receiveReport(m *wire.Message) {
@@ -115,6 +120,7 @@ func (r *Replica[T]) receiveReport(m *wire.Message) {
 	r.remember(report.Pending)
 	r.learnMembership(report.Known)
 	p.round = max(p.round, report.Round)
+	r.noteBulk(m)
 	if m.ToBoot == r.boot {
 		first := p.report == nil
 		if p.report, p.reportedAt = report, r.now; first && !r.recovery.cleared {
@@ -195,9 +201,20 @@ func (r *Replica[T]) freshReport(node wire.NodeID) *wire.Report {
 
 // markSuffices reports whether the mark may stand in for voters that are silent or have lost their data.
 // Until it has an entry it cannot: the logs may hold commands that were confirmed before there were marks.
+//
+// The store may have taken the mark back. So a silent voter is done without only by a majority that has kept its data,
+// one of which has each committed entry. A voter that is gone for good answers again once the operator has moved its number.
 func (r *Replica[T]) markSuffices() bool {
-	heard := func(node wire.NodeID) bool { return node == r.config.Node || r.freshReport(node) != nil }
-	return r.marks.seen.Index != 0 && r.now-r.recovery.since >= hearAllFor && quorum(r.known.Voters, heard)
+	kept := func(node wire.NodeID) bool {
+		if node == r.config.Node {
+			return r.recovery.lost == ""
+		}
+		report := r.freshReport(node)
+		return report != nil && !report.Lost
+	}
+	silent := func(m wire.Member) bool { return m.Node != r.config.Node && r.freshReport(m.Node) == nil }
+	return r.marks.seen.Index != 0 && r.now-r.recovery.since >= hearAllFor &&
+		(quorum(r.known.Voters, kept) || !slices.ContainsFunc(r.known.Voters, silent))
 }
 
 // obstacle says why the reports so far cannot admit this replica, if they cannot.
@@ -300,7 +317,7 @@ func (r *Replica[T]) mayVoteFor(request *pb.Message) bool {
 }
 
 func (r *Replica[T]) mayCampaign() bool {
-	return r.recovery.cleared && r.known.IsVoter(r.config.Node) && r.storeWorks(unwritableYields) && r.holdsMark()
+	return r.recovery.cleared && r.known.IsVoter(r.config.Node) && r.storeWorks(unwritableYields) && r.holdsMark() && !r.standsAside()
 }
 
 // namedEntry is a candidate's last entry, the one before those of an append, or the one that is acknowledged.

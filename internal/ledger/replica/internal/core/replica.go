@@ -95,6 +95,7 @@ type Replica[T any] struct {
 	marks      marks
 	election   election
 	succession succession
+	stall      stall
 	writes     writes
 	proposals  proposals[T]
 	reads      reads
@@ -167,6 +168,7 @@ func (r *Replica[T]) Tick(count int64) {
 		r.tickMark()
 		if r.raft != nil {
 			r.tickElection(ticks(count)%heartbeatEvery == 0)
+			r.tickStall()
 			r.tickProposals()
 			r.tickSnapshots()
 		}

@@ -20,6 +20,7 @@ func (r *Replica[T]) Status() Status {
 		SnapshotIndex: r.snapshots.current.Index, LogBytes: r.log.DiskSize(), SnapshotBytes: r.snapshots.current.Size,
 	}
 	s.Role, s.Waiting = r.role()
+	s.Lost, s.MembersIndex = r.recovery.lost != "", r.known.Index
 	s.HoldsMark, s.MarkIndex = r.holdsMark() && r.marks.readErr == nil, r.marks.seen.Index
 	if s.Waiting != "" && r.recovery.lost != "" {
 		s.Waiting += " (" + r.recovery.lost + ")"
@@ -29,7 +30,7 @@ func (r *Replica[T]) Status() Status {
 	}
 	for _, m := range r.known.All() {
 		s.Members = append(s.Members, MemberStatus{
-			Member: m, Learner: !r.known.IsVoter(m.Node), Match: r.match(m.Node), Handicap: r.peer(m.Node).Handicap,
+			Member: m, Learner: !r.known.IsVoter(m.Node), Match: r.match(m.Node), Lags: r.lags(m.Node), Handicap: r.peer(m.Node).Handicap,
 			Active: r.leads() && r.heardLately(m.Node) && (m.Node == r.config.Node || r.peer(m.Node).fit),
 		})
 	}

@@ -36,6 +36,8 @@ type Report struct {
 	Fencing bool
 	// Lost says that the sender's disk was empty or damaged and has not caught up.
 	Lost bool
+	// Padded makes it as large as entries are, and sends it their way. GotPadded is the answer to that.
+	Padded, GotPadded bool
 	// Round is the sender's round of questions, and Answers the latest of the
 	// receiver's that it has seen.
 	Round, Answers uint64
@@ -59,9 +61,14 @@ const (
 	flagReject
 	flagFencing
 	flagStoreAils
+	flagPadded
+	flagGotPadded
 	// standingUnit is the lowest of the handicap's three bits. The surplus is above them.
 	standingUnit
 )
+
+// paddingSize fills the largest packets that a network may have.
+const paddingSize = 32 << 10
 
 func flagIf(set bool, flag uint64) uint64 {
 	if set {
@@ -71,7 +78,9 @@ func flagIf(set bool, flag uint64) uint64 {
 }
 
 // Bulk reports whether m may be large, and so must not delay heartbeats.
-func (m *Message) Bulk() bool { return m.Raft.GetType() == pb.MsgApp }
+func (m *Message) Bulk() bool {
+	return m.Raft.GetType() == pb.MsgApp || m.Report != nil && m.Report.Padded
+}
 
 // Append appends the encoding of m. A snapshot travels apart from its message.
 func (m *Message) Append(b []byte) []byte {
@@ -79,8 +88,13 @@ func (m *Message) Append(b []byte) []byte {
 	flags := flagIf(m.Fit, flagFit) | flagIf(m.StoreAils, flagStoreAils) | (uint64(m.Handicap)+8*uint64(m.Surplus))*standingUnit
 	if r := m.Report; r != nil {
 		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost) | flagIf(r.Fencing, flagFencing)
+		flags |= flagIf(r.Padded, flagPadded) | flagIf(r.GotPadded, flagGotPadded)
 		b = AppendUints(b, flags, r.Round, r.Answers, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
-		return appendMembers(AppendMembership(b, r.Known), r.Pending)
+		b = appendMembers(AppendMembership(b, r.Known), r.Pending)
+		if r.Padded {
+			b = appendBytes(b, make([]byte, paddingSize))
+		}
+		return b
 	}
 	r := m.Raft
 	b = AppendUints(b, flags|flagIf(r.GetReject(), flagReject), uint64(r.GetType()),
@@ -100,8 +114,12 @@ func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
 	if flags&flagReport != 0 {
 		m.Report = &Report{
 			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0, Fencing: flags&flagFencing != 0,
+			Padded: flags&flagPadded != 0, GotPadded: flags&flagGotPadded != 0,
 			Round: d.Uint(), Answers: d.Uint(),
 			Term: d.Uint(), Last: d.Position(), Barrier: d.Position(), Known: d.Membership(), Pending: d.members(),
+		}
+		if m.Report.Padded {
+			d.bytes()
 		}
 	} else {
 		m.Raft = d.raftMessage(from, to, flags&flagReject != 0)
