@@ -1,13 +1,12 @@
 package setup
 
 import (
-	"os"
 	"path/filepath"
 
 	"capline/internal/proto/pki"
 )
 
-const allowedFormat = "capline-allowed-placers/1"
+const allowedFormat = "capline-allowed-placers/2"
 
 type allowedFile struct {
 	Format string `json:"format"`
@@ -18,14 +17,11 @@ func (c LedgerConfig) allowedPath() string { return filepath.Join(c.Data, "allow
 
 // AllowedPlacers returns what RememberAllowed kept. A ledger that has lost it learns it again from its replica or its peers.
 func (c LedgerConfig) AllowedPlacers() pki.AllowList {
-	var file allowedFile
-	if data, err := os.ReadFile(c.allowedPath()); err != nil || decode(data, allowedFormat, &file) != nil {
-		return pki.AllowList{}
-	}
+	file, _ := readKept[allowedFile](c.allowedPath(), allowedFormat)
 	return file.AllowList
 }
 
 // RememberAllowed keeps a list in the data folder.
 func (c LedgerConfig) RememberAllowed(list pki.AllowList) error {
-	return save(c.allowedPath(), allowedFile{allowedFormat, list})
+	return keep(c.allowedPath(), allowedFile{allowedFormat, list})
 }

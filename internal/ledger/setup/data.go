@@ -3,7 +3,6 @@ package setup
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -12,7 +11,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-const noteFormat = "capline-data/2"
+const noteFormat = "capline-data/3"
 
 // A note labels a data folder, and remembers where the node last knew its peers to be.
 // Losing it costs nothing while any ledger in the config still answers.
@@ -35,8 +34,8 @@ func (c LedgerConfig) UploadsDir() string { return filepath.Join(c.Data, "arrivi
 func (c LedgerConfig) notePath() string { return filepath.Join(c.Data, "node.json") }
 
 func (c LedgerConfig) readNote() (n note, ok bool) {
-	data, err := os.ReadFile(c.notePath())
-	return n, err == nil && decode(data, noteFormat, &n) == nil && n.Layout.Validate() == nil
+	n, ok = readKept[note](c.notePath(), noteFormat)
+	return n, ok && n.Layout.Validate() == nil
 }
 
 // CheckData refuses a data folder that belongs to another node, cluster or incarnation.
@@ -60,7 +59,7 @@ func (c LedgerConfig) LatestLayout() layout.Layout {
 
 // Remember keeps a layout in the data folder.
 func (c LedgerConfig) Remember(l layout.Layout) error {
-	return save(c.notePath(), note{Format: noteFormat, Node: c.Node, Incarnation: c.Incarnation, Layout: l})
+	return keep(c.notePath(), note{Format: noteFormat, Node: c.Node, Incarnation: c.Incarnation, Layout: l})
 }
 
 // Members lists who should hold a group, by number, in package replica's terms.

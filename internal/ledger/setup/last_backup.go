@@ -1,11 +1,10 @@
 package setup
 
 import (
-	"os"
 	"path/filepath"
 )
 
-const lastBackupFormat = "capline-last-backup/1"
+const lastBackupFormat = "capline-last-backup/2"
 
 // A lastBackup serves only a metric, so losing it costs a false alarm at most.
 type lastBackup struct {
@@ -17,14 +16,11 @@ func (c LedgerConfig) lastBackupPath() string { return filepath.Join(c.Data, "la
 
 // LastBackup returns what RememberBackup kept, or zero.
 func (c LedgerConfig) LastBackup() int64 {
-	var last lastBackup
-	if data, err := os.ReadFile(c.lastBackupPath()); err != nil || decode(data, lastBackupFormat, &last) != nil {
-		return 0
-	}
+	last, _ := readKept[lastBackup](c.lastBackupPath(), lastBackupFormat)
 	return last.Taken
 }
 
 // RememberBackup keeps in the data folder when a backup was taken, in Unix seconds.
 func (c LedgerConfig) RememberBackup(taken int64) error {
-	return save(c.lastBackupPath(), lastBackup{lastBackupFormat, taken})
+	return keep(c.lastBackupPath(), lastBackup{lastBackupFormat, taken})
 }

@@ -2,11 +2,10 @@ package setup
 
 import (
 	"net/netip"
-	"os"
 	"path/filepath"
 )
 
-const placersFormat = "capline-placers/1"
+const placersFormat = "capline-placers/2"
 
 // A placerList lets a ledger miss a placer that died before the ledger last started.
 // Losing it costs nothing while another ledger has one.
@@ -19,14 +18,11 @@ func (c LedgerConfig) placersPath() string { return filepath.Join(c.Data, "place
 
 // KnownPlacers returns what RememberPlacers kept.
 func (c LedgerConfig) KnownPlacers() []netip.AddrPort {
-	var list placerList
-	if data, err := os.ReadFile(c.placersPath()); err != nil || decode(data, placersFormat, &list) != nil {
-		return nil
-	}
+	list, _ := readKept[placerList](c.placersPath(), placersFormat)
 	return list.Placers
 }
 
 // RememberPlacers keeps a list of placers in the data folder.
 func (c LedgerConfig) RememberPlacers(placers []netip.AddrPort) error {
-	return save(c.placersPath(), placerList{placersFormat, placers})
+	return keep(c.placersPath(), placerList{placersFormat, placers})
 }
