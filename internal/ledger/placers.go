@@ -19,9 +19,22 @@ const adoptWithin = time.Minute
 
 func (n *node) newAdmission() *admission.Keeper {
 	return admission.New(admission.Config{
-		Node: n.config.Node, Layout: n.mesh.Layout, Post: n.mesh.PostTo, Replica: n.placerTokens, Derive: n.vault.Derive,
+		Node: n.config.Node, Layout: n.mesh.Layout, Post: n.mesh.PostTo, Replica: n.placerTokens, Seat: n.directorySeat, Derive: n.vault.Derive,
 		Saved: n.config.AllowedPlacers(), Save: n.config.RememberAllowed,
 	})
+}
+
+func (n *node) directorySeat() (seat admission.Seat) {
+	if h := n.replica(layout.Directory); h != nil {
+		status := h.Status()
+		seat.Index, seat.Sound = status.MembersIndex, !status.Lost
+		for _, member := range status.Members {
+			if !member.Learner {
+				seat.Voters = append(seat.Voters, layout.NodeID(member.Node))
+			}
+		}
+	}
+	return seat
 }
 
 // placerTokens keeps placers waiting while a restored directory reads the register. One that cannot read it goes by the backup,

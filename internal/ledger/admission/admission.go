@@ -4,6 +4,7 @@
 // So each ledger keeps the latest list on its disk. A change is acknowledged only once most of the directory's ledgers
 // keep it, and a certificate is given only once most of them have been asked. One ledger is in both majorities.
 // That one may have lost its disk since. So a ledger with no list counts only once the directory has given it one.
+// The majorities are of the directory's present voters. The layout is only a goal, and may name a host that is not installed yet.
 package admission
 
 import (
@@ -13,7 +14,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -39,11 +39,22 @@ type Config struct {
 	Post func(ctx context.Context, addr, path string, body []byte) ([]byte, error)
 	// Replica gives directory.State.PlacerTokens, or zero on a ledger that does not hold the directory.
 	Replica func() (version uint64, tokens []ident.Hash)
+	// Seat describes its replica of the directory, and is zero if it has none.
+	Seat func() Seat
 	// Derive makes a token's badge, under the cluster secret.
 	Derive func(purpose string) [32]byte
 	// Saved is the list that Save last put on the disk.
 	Saved pki.AllowList
 	Save  func(pki.AllowList) error
+}
+
+// A Seat is what a replica of the directory knows of who votes in that.
+type Seat struct {
+	// Voters are those as of the entry at Index.
+	Index  uint64          `json:"index"`
+	Voters []layout.NodeID `json:"voters"`
+	// Sound is false from the loss of its data until it has caught up.
+	Sound bool `json:"sound"`
 }
 
 // A Keeper keeps one ledger's list.
@@ -57,10 +68,11 @@ type Keeper struct {
 	saved  uint64
 }
 
-// New returns a keeper that starts from the saved list.
+// New returns a keeper that starts from the saved list. Without one, it admits no placer until it has asked the others.
 func New(config Config) *Keeper {
 	k := &Keeper{config: config, saved: config.Saved.Version}
 	k.Learn(config.Saved)
+	k.SetShut(config.Saved.Version == 0)
 	return k
 }
 
@@ -108,60 +120,94 @@ func (k *Keeper) catchUp(ctx context.Context) error {
 type message struct {
 	Kept uint64        `json:"kept"`
 	List pki.AllowList `json:"list,omitzero"`
+	// Seat is only in an answer.
+	Seat Seat `json:"seat,omitzero"`
 }
 
-// ask learns from the directory's ledgers until most of them have answered with a list, or none is left that could have a later one.
-// With news, it tells every ledger and waits for each, and only those count that keep the news.
-func (k *Keeper) ask(ctx context.Context, news pki.AllowList) error {
-	ctx, cancel := context.WithTimeout(ctx, compareWithin)
-	defer cancel()
-	l, telling := k.config.Layout(), news.Version > 0
-	members := l.Members(layout.Directory)
-	asked := members
-	if telling {
-		asked = l.Nodes
-	}
-	body, counts := must.Get(json.Marshal(message{Kept: k.List().Version, List: news})), make(chan bool, len(asked))
-	var answers atomic.Int64
-	for _, ledger := range asked {
-		go func() {
-			version, answered := k.compare(ctx, ledger, body)
-			if answered {
-				answers.Add(1)
-			}
-			counts <- version >= max(1, news.Version) && slices.Contains(members, ledger)
-		}()
-	}
-	kept, needed := 0, len(members)/2+1
-	for waiting := len(asked); waiting > 0 && (telling || kept < needed) && ctx.Err() == nil; waiting-- {
-		select {
-		case counted := <-counts:
-			if counted {
-				kept++
-			}
-		case <-ctx.Done(): // This ledger's own disk may hang.
+// A poll is the answers to one question so far.
+type poll struct {
+	answers map[layout.NodeID]message
+	// latest has the newest voters that an answer names.
+	latest Seat
+}
+
+func (p poll) needed() int { return len(p.latest.Voters)/2 + 1 }
+
+func (p poll) count(counts func(message) bool) (voters int) {
+	for _, voter := range p.latest.Voters {
+		if answer, answered := p.answers[voter]; answered && counts(answer) {
+			voters++
 		}
 	}
-	if allHeard := !telling && kept > 0 && answers.Load() == int64(len(asked)); kept < needed && !allHeard {
-		return fmt.Errorf("%d of the directory's ledgers must answer with the list of placers, and %d did: see `capline cluster status --config`", needed, kept)
+	return voters
+}
+
+// ask learns from the ledgers until most of the directory's voters have answered with a list, or none is left that could have a later one.
+// With news, it waits for each ledger, and only those count that keep the news.
+func (k *Keeper) ask(ctx context.Context, news pki.AllowList) error {
+	telling := news.Version > 0
+	keeps := func(m message) bool { return m.Kept >= max(1, news.Version) }
+	p := k.gather(ctx, news, func(p poll) bool { return !telling && p.count(keeps) >= p.needed() })
+	kept, allHeard := p.count(keeps), !telling && p.count(func(message) bool { return true }) == len(p.latest.Voters)
+	// Restored ledgers have no list until their directory opens, and only a placer can tell callers why they must wait.
+	if kept >= p.needed() || allHeard || p.count(func(m message) bool { return m.Seat.Sound }) >= p.needed() {
+		k.SetShut(false)
+	}
+	if kept < p.needed() && (!allHeard || kept == 0) {
+		return fmt.Errorf("%d of the directory's ledgers must answer with the list of placers, and %d did: see `capline cluster status --config`", p.needed(), kept)
 	}
 	return nil
 }
 
-// compare returns the version that a ledger keeps, which is zero if it has none or does not answer.
-func (k *Keeper) compare(ctx context.Context, ledger layout.Node, body []byte) (version uint64, answered bool) {
-	var err error
+// gather asks every ledger, since only their answers say who the voters are.
+func (k *Keeper) gather(ctx context.Context, news pki.AllowList, enough func(poll) bool) poll {
+	// An answer that is no longer needed is still read, or its connection would have to be made again.
+	ctx, cancel := context.WithTimeout(ctx, compareWithin)
+	var asking sync.WaitGroup
+	defer func() { go func() { asking.Wait(); cancel() }() }()
+	type reply struct {
+		from layout.NodeID
+		message
+		err error
+	}
+	l := k.config.Layout()
+	body, replies := must.Get(json.Marshal(message{Kept: k.List().Version, List: news})), make(chan reply, len(l.Nodes))
+	for _, ledger := range l.Nodes {
+		asking.Go(func() {
+			answer, err := k.compare(ctx, ledger, body)
+			replies <- reply{ledger.ID, answer, err}
+		})
+	}
+	p := poll{map[layout.NodeID]message{}, Seat{Voters: l.Groups[layout.Directory].Members}}
+	for waiting := len(l.Nodes); waiting > 0 && !enough(p) && ctx.Err() == nil; waiting-- {
+		select {
+		case r := <-replies:
+			if r.err == nil {
+				p.answers[r.from] = r.message
+			}
+			if r.Seat.Index > p.latest.Index {
+				p.latest = r.Seat
+			}
+		case <-ctx.Done(): // This ledger's own disk may hang.
+		}
+	}
+	return p
+}
+
+func (k *Keeper) compare(ctx context.Context, ledger layout.Node, body []byte) (answer message, err error) {
 	if ledger.ID == k.config.Node {
 		body, err = k.Serve(ctx, body)
 	} else {
 		body, err = k.config.Post(ctx, ledger.Addr, Path, body)
 	}
-	var answer message
-	if err != nil || json.Unmarshal(body, &answer) != nil {
-		return 0, false
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	if err != nil {
+		return message{}, err
 	}
 	k.Learn(answer.List)
-	return answer.Kept, true
+	return answer, nil
 }
 
 // Serve answers another ledger's message, once this one's disk has the list that it tells of.
@@ -170,14 +216,18 @@ func (k *Keeper) Serve(_ context.Context, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &asked); err != nil {
 		return nil, err
 	}
-	own := k.replicaList()
+	var own pki.AllowList
+	seat := k.config.Seat()
+	if seat.Sound {
+		own = k.replicaList()
+	}
 	k.Learn(asked.List)
 	k.Learn(own)
 	list, err := k.save(asked.List.Version > 0 || own.Version > 0)
 	if err != nil {
 		return nil, err
 	}
-	answer := message{Kept: list.Version}
+	answer := message{Kept: list.Version, Seat: seat}
 	if list.Version > asked.Kept {
 		answer.List = list
 	}

@@ -53,8 +53,11 @@ func (c *cluster) restart(up ...int) {
 				return nil, ctx.Err()
 			},
 			Replica: func() (uint64, []ident.Hash) { return l.version, l.tokens },
-			Derive:  func(purpose string) [32]byte { return sha256.Sum256([]byte(purpose)) },
-			Saved:   l.disk, Save: func(list pki.AllowList) error { l.disk = list; return nil },
+			Seat: func() Seat {
+				return Seat{Index: 1, Voters: []layout.NodeID{1, 2, 3}, Sound: l.disk.Version > 0 || l.version > 0}
+			},
+			Derive: func(purpose string) [32]byte { return sha256.Sum256([]byte(purpose)) },
+			Saved:  l.disk, Save: func(list pki.AllowList) error { l.disk = list; return nil },
 		})
 	}
 }

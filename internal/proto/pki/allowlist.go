@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -50,6 +51,7 @@ func (l AllowList) admits(p Pass) bool {
 type Doorman struct {
 	mu   sync.Mutex
 	list AllowList
+	shut bool
 	// inside holds connections weakly, since their protocols own them and do not say when they close.
 	inside []visitor
 }
@@ -81,9 +83,26 @@ func (d *Doorman) Learn(list AllowList) {
 	}
 }
 
+// SetShut keeps every placer out, or ends that. It is for a server that may have lost a list.
+func (d *Doorman) SetShut(shut bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shut = shut
+}
+
+// IsShut returns what SetShut was last given.
+func (d *Doorman) IsShut() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.shut
+}
+
 func (d *Doorman) admit(conn *tls.Conn, pass Pass) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.shut && pass != ownPass {
+		return errors.New("this ledger has yet to learn which placers to admit")
+	}
 	if !d.list.admits(pass) {
 		return ErrTokenRefused
 	}
