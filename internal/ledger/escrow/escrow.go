@@ -1,6 +1,6 @@
 // Package escrow checks the blob store's word later. A store may confirm a write that a power cut then takes, so each
-// blob that cannot be replaced also stays on two ledgers' synced disks, in two zones. It leaves them once a read, Hold or more after
-// its last write, finds it whole in the store. Until then it is written again whenever the store lacks it.
+// blob that cannot be replaced also stays on the synced disks of as many ledgers as make a group's majority, in at least two zones.
+// It leaves them once a read, Hold or more after its last write, finds it whole in the store. Until then it is written again whenever the store lacks it.
 //
 // Three rules keep that right with no log, no clock that two hosts share, and no record of deletions:
 //
@@ -47,6 +47,8 @@ type Config struct {
 
 	Node    layout.NodeID
 	Ledgers func() []layout.Node
+	// Replicas is how many members a group has.
+	Replicas func() int
 	// Client reaches the other ledgers' Handlers.
 	Client *http.Client
 	// Unwanted returns those of the keys that have been deleted for good. Its answer must cover every deletion that was
@@ -64,6 +66,9 @@ type Store struct {
 	silent sync.Map
 	// wake tells Run that a copy is in doubt.
 	wake chan struct{}
+	// hurried tells Run to compare copies with the other ledgers now.
+	hurried atomic.Bool
+	counted atomic.Pointer[count]
 	// renewed tells Run that some holder of one of these copies has found its blob lost.
 	renewed atomic.Bool
 	// open ends with Run, and with it the questions that nobody waits for.
@@ -78,6 +83,8 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("cannot open this ledger's copies of recent blobs: %w", err)
 	}
 	s := &Store{Store: config.Store, config: config, shelf: shelf, wake: make(chan struct{}, 1)}
+	s.counted.Store(new(count))
+	shelf.onLoss = s.distrustDisk
 	s.open, s.close = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -87,7 +94,7 @@ func (s *Store) covers(within scope) bool {
 	return slices.ContainsFunc(s.config.Folders, func(folder string) bool { return scope(folder).has(string(within)) || within.has(folder) })
 }
 
-// Put returns nil once the store and two ledgers have the blob. It reads r at the speed of this ledger's disk, while that takes it.
+// Put returns nil once the store and enough ledgers have the blob. It reads r at the speed of this ledger's disk, while that takes it.
 func (s *Store) Put(ctx context.Context, key string, r io.Reader, size int64) error {
 	if !s.covers(scope(key)) {
 		return s.Store.Put(ctx, key, r, size)
@@ -110,7 +117,7 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	}
 	if held := s.ask(ctx, look, scope(key)); len(held) > 0 {
 		var err error
-		if !layout.AnyApart(holders(held)) { // The first call failed halfway, and its caller takes this one for success.
+		if !s.suffice(holders(held)) { // The first call failed halfway, and its caller takes this one for success.
 			err = s.keepAgain(ctx, held)
 		}
 		return cmp.Or(err, fmt.Errorf("blob %s: %w", key, blob.ErrExists))
@@ -127,9 +134,9 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	return cmp.Or(s.keepFrom(ctx, key, bytes.NewReader(data)), verdict)
 }
 
-// Adopt returns nil once two ledgers have a blob that its caller has found, and read whole. The write may have been cut off before its copies.
+// Adopt returns nil once enough ledgers have a blob that its caller has found, and read whole. The write may have been cut off before its copies.
 func (s *Store) Adopt(ctx context.Context, key string) error {
-	if layout.AnyApart(holders(s.ask(ctx, look, scope(key)))) {
+	if s.suffice(holders(s.ask(ctx, look, scope(key)))) {
 		return nil
 	}
 	body, err := s.Get(ctx, key)
@@ -161,7 +168,7 @@ func (s *Store) keepFrom(ctx context.Context, key string, r io.Reader) error {
 	return s.keep(ctx, d)
 }
 
-// keep syncs a draft here and on another ledger, side by side. The store has the blob, which has been read to its end.
+// keep syncs a draft here and on other ledgers, side by side. The store has the blob, which has been read to its end.
 func (s *Store) keep(ctx context.Context, d *draft) error {
 	if d.refusal != nil {
 		return s.keepElsewhere(ctx, label{Key: d.Key, Digest: ident.Hash(d.sum.Sum(nil))}, d.refusal)
@@ -169,20 +176,17 @@ func (s *Store) keep(ctx context.Context, d *draft) error {
 	self, _ := s.ledgers()
 	here := make(chan error, 1)
 	go func() { here <- d.commit() }()
-	return errors.Join(s.place(ctx, d.label, func() (io.ReadCloser, error) { return io.NopCloser(d.reader()), nil }, self.Apart), <-here)
+	_, err := s.spread(ctx, d.label, func() (io.ReadCloser, error) { return io.NopCloser(d.reader()), nil }, []layout.Node{self}, anyLedger)
+	return errors.Join(err, <-here)
 }
 
-// keepElsewhere gives two other ledgers what the store has, so that a leader whose disk takes no copy stops nothing.
+// keepElsewhere gives other ledgers what the store has, so that a leader whose disk takes no copy stops nothing.
 func (s *Store) keepElsewhere(ctx context.Context, l label, refusal error) error {
-	s.config.Logger.Warn("this ledger's disk takes no copy of a recent blob, so two others must", "blob", l.Key, "error", refusal)
-	var err error
+	s.config.Logger.Warn("this ledger's disk takes no copy of a recent blob, so others must", "blob", l.Key, "error", refusal)
 	held := s.ask(ctx, renew, scope(l.Key)) // The key may have been put before.
-	for placed := 0; placed < 2 && !layout.AnyApart(holders(held)) && err == nil; placed++ {
-		err = s.place(ctx, l, func() (io.ReadCloser, error) { return s.Store.Get(ctx, l.Key) }, apartFrom(holders(held)))
-		held = s.ask(ctx, census, scope(l.Key))
-	}
-	if !layout.AnyApart(holders(held)) {
-		return fmt.Errorf("fewer than two ledgers take a copy of %s: %w", l.Key, errors.Join(refusal, err))
+	have, err := s.spread(ctx, l, func() (io.ReadCloser, error) { return s.Store.Get(ctx, l.Key) }, holders(held), anyLedger)
+	if !s.suffice(have) {
+		return fmt.Errorf("too few ledgers take a copy of %s: %w", l.Key, errors.Join(refusal, err))
 	}
 	return nil
 }
@@ -259,17 +263,17 @@ func (s *Store) ifLost(ctx context.Context, key string, read error) ([]holding, 
 	if read == nil || ctx.Err() != nil {
 		return nil, read
 	}
-	held, unheard := s.poll(ctx, doubt, scope(key))
-	if errors.Is(read, blob.ErrNotFound) && layout.AnyApart(unheard) {
+	found := s.poll(ctx, doubt, scope(key))
+	if errors.Is(read, blob.ErrNotFound) && s.mayHide(found) {
 		read = fmt.Errorf("%w, and %w", read, errHoldersAway)
 	}
-	return held, read
+	return found.held, read
 }
 
 var errHoldersAway = errors.New("ledgers that may have a copy do not answer: start or replace them")
 
 // IsLost reports whether a read shows that neither the store nor a ledger has a blob. It is for one that was surely
-// written, whose reader should try again while the ledgers that are away may be its two holders.
+// written, whose reader should try again while the ledgers that are away may be its last holders.
 func IsLost(read error) bool {
 	return errors.Is(read, blob.ErrNotFound) && !errors.Is(read, errHoldersAway)
 }

@@ -29,11 +29,12 @@ const key, text = "kept/job/archive", "the only results"
 // A site is some ledgers, and a store that the test can change behind their backs.
 type site struct {
 	testing.TB
-	store   blob.Store
-	ledgers []*ledger
-	nodes   atomic.Pointer[[]layout.Node]
-	deleted sync.Map
-	ended   atomic.Bool
+	store    blob.Store
+	ledgers  []*ledger
+	nodes    atomic.Pointer[[]layout.Node]
+	replicas atomic.Int32
+	deleted  sync.Map
+	ended    atomic.Bool
 	// requests counts the ledgers' requests to the store, and puts their writes. beforePut sees each of those.
 	requests, puts atomic.Int64
 	beforePut      atomic.Pointer[func() error]
@@ -120,7 +121,7 @@ func (l *ledger) start() {
 	s := l.site
 	store := must.Get(Open(Config{
 		Store: counted{s.store, l}, Folders: []string{"kept/"}, Bulk: "kept/bulk/", Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
-		Ledgers: func() []layout.Node { return *s.nodes.Load() }, Unwanted: s.unwanted, Logger: slog.New(slog.DiscardHandler),
+		Ledgers: func() []layout.Node { return *s.nodes.Load() }, Replicas: func() int { return max(3, int(s.replicas.Load())) }, Unwanted: s.unwanted, Logger: slog.New(slog.DiscardHandler),
 	}))
 	ctx, cancel := context.WithCancel(s.Context())
 	var running sync.WaitGroup

@@ -27,6 +27,8 @@ const (
 	look verb = "look"
 	// census is look for an asker that needs every holder, and so waits for each ledger that is not silent.
 	census verb = "census"
+	// refill has those that have too few holders passed on at once.
+	refill verb = "refill"
 	// doubt has them compared with the store at once.
 	doubt verb = "doubt"
 	// renew starts their time again, since the store has been given the blob anew.
@@ -55,22 +57,36 @@ func holders(held []holding) (nodes []layout.Node) {
 	return nodes
 }
 
-// apartFrom picks the ledgers that would outlast some holders, which may fail together.
-func apartFrom(holders []layout.Node) func(layout.Node) bool {
-	return func(node layout.Node) bool {
-		return !slices.ContainsFunc(holders, func(holder layout.Node) bool { return !node.Apart(holder) })
-	}
+// An answer is what one ledger has. Unsure says that it may have lost copies, and not been given them again.
+type answer struct {
+	Held   []holding `json:"held"`
+	Unsure bool      `json:"unsure"`
+}
+
+// answers are all that a question found.
+type answers struct {
+	held            []holding
+	unheard, unsure []layout.Node
+}
+
+// mayHide reports whether there could be a blob whose only copies are with the ledgers that gave no answer.
+func (s *Store) mayHide(found answers) bool {
+	return len(found.unheard) > 0 && s.suffice(slices.Concat(found.unheard, found.unsure))
 }
 
 func (it *item) holding() holding { return holding{label: it.label, Age: time.Since(it.written)} }
 
-func (s *Store) answer(q question) (held []holding) {
+func (s *Store) answer(q question) (a answer) {
+	if q.Verb == refill {
+		s.hurry()
+		return a
+	}
 	s.shelf.each(q.Scope, func(it *item) {
 		if _, err := os.Stat(s.shelf.path(it.Key)); errors.Is(err, os.ErrNotExist) { // Nobody must count on a file that was removed by hand.
-			s.shelf.remove(it)
+			s.shelf.lose(it)
 			return
 		}
-		held = append(held, it.holding())
+		a.Held = append(a.Held, it.holding())
 		switch {
 		case q.Verb == doubt:
 			it.due = byDigest
@@ -82,7 +98,9 @@ func (s *Store) answer(q question) (held []holding) {
 			s.shelf.remove(it)
 		}
 	})
-	return held
+	// Any start may be on an old disk. That is reason enough not to call a blob lost, though not to delay every question.
+	a.Unsure = !s.counted.Load().complete && (s.shelf.wasMissing || q.Verb == doubt)
+	return a
 }
 
 func (s *Store) serveQuestion(w http.ResponseWriter, r *http.Request) {
@@ -109,21 +127,20 @@ func (s *Store) ledgers() (self layout.Node, others []layout.Node) {
 
 // ask puts a question to every ledger, and returns the copies of those that answer, this one's first.
 //
-// Two ledgers that are apart have each copy, so the answers of all but one, or one zone, show every key, and one that is frozen delays little.
+// Each blob has holders that suffice, so the answers of all but a group's minority, or one zone, show every key, and one that is frozen delays little.
 // A ledger that is down has given no answer, however soon that shows. Several that are away are waited for once, and then the store's word stands.
 func (s *Store) ask(ctx context.Context, v verb, about scope) []holding {
-	held, _ := s.poll(ctx, v, about)
-	return held
+	return s.poll(ctx, v, about).held
 }
 
-// poll is ask, and also returns the ledgers that gave no answer.
-func (s *Store) poll(ctx context.Context, v verb, about scope) (held []holding, unheard []layout.Node) {
+// poll is ask, and also tells whose word is missing.
+func (s *Store) poll(ctx context.Context, v verb, about scope) (found answers) {
 	if !s.covers(about) {
-		return nil, nil
+		return found
 	}
 	type reply struct {
-		from     layout.Node
-		held     []holding
+		from layout.Node
+		answer
 		answered bool
 	}
 	self, awaited := s.ledgers()
@@ -134,15 +151,18 @@ func (s *Store) poll(ctx context.Context, v verb, about scope) (held []holding, 
 			replies <- reply{node, theirs, answered}
 		}()
 	}
-	unheard = slices.Clone(awaited)
+	found.unheard = slices.Clone(awaited)
 	hear := func(r reply) {
 		if r.answered {
-			unheard = slices.DeleteFunc(unheard, func(node layout.Node) bool { return node == r.from })
+			found.unheard = slices.DeleteFunc(found.unheard, func(node layout.Node) bool { return node == r.from })
+		}
+		if r.Unsure {
+			found.unsure = append(found.unsure, r.from)
 		}
 		awaited = slices.DeleteFunc(awaited, func(node layout.Node) bool { return node == r.from })
-		for _, h := range r.held {
+		for _, h := range r.Held {
 			h.holder = r.from
-			held = append(held, h)
+			found.held = append(found.held, h)
 		}
 	}
 	hear(reply{self, s.answer(q), true})
@@ -154,11 +174,11 @@ func (s *Store) poll(ctx context.Context, v verb, about scope) (held []holding, 
 			straggling = nil
 		case <-ctx.Done():
 		}
-		if straggling == nil && (!layout.AnyApart(unheard) && v != census || !slices.ContainsFunc(awaited, s.answers)) {
+		if straggling == nil && (!s.mayHide(found) && v != census || !slices.ContainsFunc(awaited, s.answers)) {
 			break
 		}
 	}
-	return held, unheard
+	return found
 }
 
 func (s *Store) answers(node layout.Node) bool {
@@ -166,7 +186,7 @@ func (s *Store) answers(node layout.Node) bool {
 	return !silent
 }
 
-func (s *Store) askOne(ctx context.Context, node layout.Node, q question) (held []holding, answered bool) {
+func (s *Store) askOne(ctx context.Context, node layout.Node, q question) (a answer, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	defer context.AfterFunc(s.open, cancel)()
@@ -174,15 +194,15 @@ func (s *Store) askOne(ctx context.Context, node layout.Node, q question) (held 
 	text, _ := json.Marshal(q) // It holds only strings.
 	body, err := s.request(ctx, http.MethodPost, node, questionPath, bytes.NewReader(text))
 	if err == nil {
-		err = json.NewDecoder(body).Decode(&held)
+		err = json.NewDecoder(body).Decode(&a)
 		_ = body.Close()
 	}
 	if err == nil {
 		s.silent.Delete(node.ID)
-		return held, true
+		return a, true
 	}
 	if time.Since(began) > stragglerWait {
 		s.silent.Store(node.ID, true)
 	}
-	return nil, false
+	return answer{}, false
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A ledger whose disk takes no copy stops nothing, since two others then keep it. But one more failure
+// A ledger whose disk takes no copy stops nothing, since others then keep it. But one more failure
 // would stop every list and archive, so the status names that ledger.
 
 // refusalStands is the least time for which it does, since a disk that refused a large copy may still take a small one.
@@ -46,5 +46,5 @@ func (s *Store) Troubles() []string {
 	if last == nil {
 		return nil
 	}
-	return []string{fmt.Sprintf("ledger %d has a disk that refuses copies of recent blobs, so submits and archives need two other ledgers: %v", s.config.Node, last.cause)}
+	return []string{fmt.Sprintf("ledger %d has a disk that refuses copies of recent blobs, so submits and archives need other ledgers in its place: %v", s.config.Node, last.cause)}
 }

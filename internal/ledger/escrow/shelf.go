@@ -23,6 +23,7 @@ import (
 )
 
 // A copy is a file, named by the hash of its key: one line, and then the blob.
+// Another number in that line is damage, so a later format must name its files otherwise.
 const (
 	format      = 1
 	lineFormat  = "capline-copy %d %s %020d %x\n"
@@ -61,6 +62,10 @@ type shelf struct {
 	dir       string
 	freeBytes func(dir string) (int64, error)
 	refused   atomic.Pointer[refusal]
+	// wasMissing tells that there was no folder at the start, as on a new disk.
+	wasMissing bool
+	// onLoss hears of a copy that turns out damaged or gone.
+	onLoss func()
 	// bulkBytes sums up the items within bulk.
 	bulk      scope
 	bulkBytes atomic.Int64
@@ -77,7 +82,7 @@ func openShelf(dir string, bulk scope, log *slog.Logger) (*shelf, error) {
 	s := &shelf{dir: dir, bulk: bulk, freeBytes: safefile.FreeBytes, items: map[string]*item{}}
 	s.folder = newFolderSync(func() error { return safefile.SyncDir(dir) })
 	files, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if s.wasMissing = errors.Is(err, os.ErrNotExist); err != nil && !s.wasMissing {
 		return nil, err
 	}
 	for _, file := range files {
@@ -113,14 +118,15 @@ func readLabel(path string) (l label, err error) {
 	var version int
 	var digest []byte
 	line, _ := bufio.NewReader(file).ReadSlice('\n') // One that is cut short does not scan.
-	fields, err := fmt.Sscanf(string(line), lineFormat, &version, &l.Key, &l.Size, &digest)
-	if fields > 0 && version > format {
-		return l, fmt.Errorf("%s has the format %d, and this release reads %d: upgrade the ledger", path, version, format)
-	} else if err != nil || len(digest) != len(l.Digest) {
+	if _, err := fmt.Sscanf(string(line), lineFormat, &version, &l.Key, &l.Size, &digest); err != nil || len(digest) != len(l.Digest) {
 		return l, errDamagedCopy
 	}
 	l.Digest = ident.Hash(digest)
-	return l, nil
+	info, err := file.Stat()
+	if err == nil && (string(line) != string(l.line()) || info.Size() != int64(len(line))+l.Size) {
+		err = errDamagedCopy
+	}
+	return l, err
 }
 
 // SoundFiles lists the copies in a stopped ledger's Config.Dir that can be read whole. Each may be put, under its name, in another's.
@@ -185,13 +191,19 @@ func (s *shelf) remove(it *item) {
 	}
 }
 
+// lose is remove for a copy that should have stayed.
+func (s *shelf) lose(it *item) {
+	s.remove(it)
+	s.onLoss()
+}
+
 func (s *shelf) count(key string, bytes int64) {
 	if s.bulk.has(key) {
 		s.bulkBytes.Add(bytes)
 	}
 }
 
-// open streams a copy. A damaged one fails in place of its end, and is removed, so that the other holder sends its own.
+// open streams a copy. A damaged one fails in place of its end, and is removed, so that another holder sends its own.
 func (s *shelf) open(ctx context.Context, key string) (body io.ReadCloser, err error) {
 	err = fmt.Errorf("a ledger has just given up its copy of %s", key)
 	s.each(scope(key), func(it *item) {
@@ -199,7 +211,7 @@ func (s *shelf) open(ctx context.Context, key string) (body io.ReadCloser, err e
 		if file, err = os.Open(s.path(key)); err == nil {
 			body = headway.Reader(ctx, &checkedReader{file, it.in(file), sha256.New(), it.label, s})
 		} else if errors.Is(err, os.ErrNotExist) {
-			s.remove(it)
+			s.lose(it)
 		}
 	})
 	return body, err
@@ -225,7 +237,7 @@ func (c *checkedReader) Read(p []byte) (int, error) {
 	}
 	c.shelf.each(scope(c.label.Key), func(it *item) {
 		if it.label == c.label {
-			c.shelf.remove(it)
+			c.shelf.lose(it)
 		}
 	})
 	return 0, errDamagedCopy

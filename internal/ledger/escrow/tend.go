@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,8 +25,8 @@ import (
 const (
 	// Each sampleEvery the store is asked for at most three copies' blobs, whatever their number.
 	sampleEvery = 5 * time.Second
-	// Each settleEvery the ledgers compare their copies.
-	settleEvery = 30 * time.Second
+	// Each settleEvery the ledgers compare their copies. While some may be missing, the gaps double from settleSoon up to sampleEvery.
+	settleEvery, settleSoon = 30 * time.Second, 100 * time.Millisecond
 	// askWithin bounds a call of Config.Unwanted, and a sample.
 	askWithin = 10 * time.Second
 	// So many copies are tended at once, and as many again that are large, which thus keep no small one waiting.
@@ -51,6 +52,14 @@ type tender struct {
 	lastNewest string
 	// suspected is when every copy was last made due.
 	suspected time.Time
+	// settled is when the copies were last compared, among which ledgers, and gap how long that lasts.
+	settled time.Time
+	among   []layout.Node
+	gap     time.Duration
+	// asked is when the others were last asked to refill.
+	asked time.Time
+	// verified is set once the copies that were on the disk at the start have been read through.
+	verified atomic.Bool
 	// lanes are for small copies and for large ones.
 	lanes map[bool]*semaphore.Weighted
 }
@@ -61,23 +70,45 @@ func (s *Store) Run(ctx context.Context) {
 	defer s.config.Client.CloseIdleConnections()
 	defer s.close()
 	defer t.tasks.Wait()
-	var settled time.Time
-	var among []layout.Node
+	if found := s.own(); len(found) > 0 {
+		t.tasks.Go(func() { t.verify(ctx, found) })
+	} else {
+		t.verified.Store(true)
+	}
+	t.tasks.Go(func() { s.ask(ctx, refill, everything) }) // The others may be waiting to hear of this one's copies.
 	for ctx.Err() == nil {
-		if ledgers := s.config.Ledgers(); time.Since(settled) >= settleEvery || !slices.Equal(ledgers, among) {
-			if err := t.settle(ctx); err == nil { // The status tells of a directory that does not answer.
-				settled, among = time.Now(), ledgers
-			}
+		if s.hurried.Swap(false) || time.Since(t.settled) >= t.gap || !slices.Equal(s.config.Ledgers(), t.among) {
+			t.settle(ctx)
 		}
 		t.checkDue(ctx)
+		beat := time.Now().Add(sleep.ToBeat(sampleEvery))
 		select {
 		case <-ctx.Done():
 		case <-s.wake:
-		case <-time.After(sleep.ToBeat(sampleEvery)):
+		case <-time.After(min(time.Until(beat), time.Until(t.settled.Add(t.gap)))):
+		}
+		if !time.Now().Before(beat) {
 			t.sample(ctx)
 			t.shelf.retryDisk(ctx)
 		}
 	}
+}
+
+// verify reads copies to their ends, which removes those that are damaged.
+func (t *tender) verify(ctx context.Context, own []holding) {
+	for _, h := range own {
+		if body, err := t.shelf.open(ctx, h.Key); err == nil {
+			_, _ = io.Copy(io.Discard, body)
+			_ = body.Close()
+		}
+	}
+	t.verified.Store(true)
+	t.hurry()
+}
+
+func (s *Store) hurry() {
+	s.hurried.Store(true)
+	s.nudge()
 }
 
 func (s *Store) nudge() {
@@ -146,13 +177,35 @@ func (t *tender) checkDue(ctx context.Context) {
 	})
 }
 
-// settle removes the copies that are unwanted, gives those whose time is up their last check, and passes on those that no other ledger has.
-func (t *tender) settle(ctx context.Context) error {
+// settle compares this ledger's copies with the others', and says when to do that again.
+func (t *tender) settle(ctx context.Context) {
+	t.among = t.config.Ledgers()
 	own, err := t.removeUnwanted(ctx)
-	if err != nil || len(own) == 0 {
-		return err
+	again := err != nil // The status tells of a directory that does not answer.
+	if last := t.counted.Load(); len(own) > 0 || !last.complete || len(last.short) > 0 {
+		verified, found := t.verified.Load(), t.poll(ctx, census, everything)
+		if err == nil {
+			t.tendEach(ctx, own, t.elsewhere(found.held))
+		}
+		again = verified && t.recount(found) || again
+		// Only the passing of a gap asks the others, or ledgers would hurry each other without end.
+		if t.counted.Load().lasting > 0 && time.Since(t.asked) >= t.gap {
+			t.asked = time.Now()
+			t.ask(ctx, refill, everything)
+		}
 	}
-	elsewhere := t.survey(ctx)
+	switch t.settled = time.Now(); {
+	case !again:
+		t.gap = settleEvery
+	case t.gap == 0 || t.gap == settleEvery:
+		t.gap = settleSoon
+	default:
+		t.gap = min(2*t.gap, sampleEvery)
+	}
+}
+
+// tendEach gives the copies whose time is up their last check, and passes on those that have too few holders.
+func (t *tender) tendEach(ctx context.Context, own []holding, elsewhere map[string][]holding) {
 	for _, h := range own {
 		others := elsewhere[h.Key]
 		t.shelf.each(scope(h.Key), func(it *item) {
@@ -164,7 +217,6 @@ func (t *tender) settle(ctx context.Context) error {
 			}
 		})
 	}
-	return nil
 }
 
 // removeUnwanted returns the copies that it has asked about, and that stay.
@@ -198,10 +250,10 @@ func (s *Store) unwanted(ctx context.Context, keys ...string) (map[string]bool, 
 	return unwanted, nil
 }
 
-// survey returns the other ledgers' copies, by key.
-func (s *Store) survey(ctx context.Context) map[string][]holding {
+// elsewhere returns the other ledgers' copies, by key.
+func (s *Store) elsewhere(held []holding) map[string][]holding {
 	elsewhere := map[string][]holding{}
-	for _, h := range s.ask(ctx, census, everything) {
+	for _, h := range held {
 		if h.holder.ID != s.config.Node {
 			elsewhere[h.Key] = append(elsewhere[h.Key], h)
 		}
@@ -215,29 +267,35 @@ func (s *Store) staying(others []holding) []layout.Node {
 	return slices.DeleteFunc(append(holders(others), self), func(node layout.Node) bool { return node.Leaving })
 }
 
-// isShort reports whether the loss of one ledger or zone could take every copy that stays.
-func (s *Store) isShort(others []holding) bool { return !layout.AnyApart(s.staying(others)) }
+func (s *Store) isShort(others []holding) bool { return !s.suffice(s.staying(others)) }
 
-// passOn gives a copy to one more ledger that stays.
+// passOn gives a copy to as many more ledgers that stay as it needs.
 func (s *Store) passOn(ctx context.Context, l label, others []holding) error {
-	return s.place(ctx, l, func() (io.ReadCloser, error) { return s.shelf.open(ctx, l.Key) }, func(node layout.Node) bool {
-		return !node.Leaving && apartFrom(s.staying(others))(node)
-	})
+	_, err := s.spread(ctx, l, func() (io.ReadCloser, error) { return s.shelf.open(ctx, l.Key) }, s.staying(others), stays)
+	return err
 }
 
-// HandOver is for a ledger that has been removed. It returns nil once two ledgers that stay have each of its copies.
+// HandOver is for a ledger that has been removed. It returns nil once enough ledgers that stay have each of its copies.
 // It then removes its own, which no deletion would reach.
 func (s *Store) HandOver(ctx context.Context) error {
-	var own []holding
-	for range 2 {
-		own = s.own()
-		elsewhere := s.survey(ctx)
+	done := map[string]bool{}
+	for own := s.own(); len(own) > 0; {
+		if err := s.handOver(ctx, own); err != nil {
+			return err
+		}
 		for _, h := range own {
-			if others := elsewhere[h.Key]; s.isShort(others) {
-				if err := s.passOn(ctx, h.label, others); err != nil {
-					return err
-				}
-			}
+			done[h.Key] = true
+		}
+		own = slices.DeleteFunc(s.own(), func(h holding) bool { return done[h.Key] }) // More may have come meanwhile.
+	}
+	return nil
+}
+
+func (s *Store) handOver(ctx context.Context, own []holding) error {
+	elsewhere := s.elsewhere(s.ask(ctx, census, everything))
+	for _, h := range own {
+		if err := s.passOn(ctx, h.label, elsewhere[h.Key]); err != nil {
+			return err
 		}
 	}
 	for _, h := range own {

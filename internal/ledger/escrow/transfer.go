@@ -124,19 +124,19 @@ func (s *Store) partners(suits func(layout.Node) bool) []layout.Node {
 	return slices.Concat(staying, leaving, silent)
 }
 
-// place returns nil once another ledger that suits has synced a copy, or at once if the cluster has none.
-func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, error), suits func(layout.Node) bool) error {
-	untried := s.partners(suits)
-	if len(untried) == 0 {
-		return nil
+// place returns the first of some ledgers that has synced a copy.
+func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, error), untried []layout.Node) (layout.Node, error) {
+	type result struct {
+		taker layout.Node
+		err   error
 	}
 	offerNext := time.NewTimer(0)
 	ctx, cancel := headway.Within(headway.Listen(ctx, func() { offerNext.Reset(offerNextAfter) }), patience)
 	defer cancel()
-	results := make(chan error, len(untried))
+	results := make(chan result, len(untried))
 	offer := func() {
 		if len(untried) > 0 {
-			go func(node layout.Node) { results <- s.send(ctx, node, l, open) }(untried[0])
+			go func(node layout.Node) { results <- result{node, s.send(ctx, node, l, open)} }(untried[0])
 			untried = untried[1:]
 			offerNext.Reset(offerNextAfter)
 		}
@@ -149,15 +149,15 @@ func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, 
 			offer()
 		case <-offerSpare:
 			offer()
-		case failure = <-results:
-			if failure == nil {
-				return nil
+		case r := <-results:
+			if failure = r.err; failure == nil {
+				return r.taker, nil
 			}
 			failed++
 			offerNext.Reset(0)
 		}
 	}
-	return fmt.Errorf("no other ledger takes a copy of %s: %w", l.Key, failure)
+	return layout.Node{}, fmt.Errorf("no other ledger takes a copy of %s: %w", l.Key, failure)
 }
 
 func (s *Store) send(ctx context.Context, node layout.Node, l label, open func() (io.ReadCloser, error)) error {
