@@ -18,11 +18,12 @@ import (
 // health is what this node can say of itself without any other.
 func (n *node) health() layout.NodeHealth {
 	health := layout.NodeHealth{
-		Node: layout.Node{ID: n.config.Node, Generation: n.config.Generation()}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.escrow.Problem(), n.writes.problem()),
+		Node: layout.Node{ID: n.config.Node, Generation: n.config.Generation()}, BlobError: cmp.Or(n.blobs.problem(), n.control.RegisterProblem(), n.escrow.Problem(), n.writes.problem(), n.line.problem()),
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
 		Protocol: replica.Protocol, Outdated: n.control.Presence.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Archives.Unreadable(),
 	}
 	health.RolledBack = n.control.RolledBack()
+	health.Copies, health.Stalled = n.escrow.Shortfall(), n.host.Stalled()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
 	health.PlacerZones, health.SignedOff = n.attendance.Zones(), n.attendance.SignedOff()
 	if wait := n.host.DiskHung(); wait > 0 {
@@ -38,6 +39,9 @@ func (n *node) health() layout.NodeHealth {
 			Waiting: status.Waiting, Halt: layout.Halt(status.Halt), Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
 		}
 		for _, member := range status.Members {
+			if member.Lags && !member.Learner {
+				r.Lagging = append(r.Lagging, layout.NodeID(member.Node))
+			}
 			if member.Learner {
 				r.Learners = append(r.Learners, layout.NodeID(member.Node))
 			} else {
@@ -49,12 +53,15 @@ func (n *node) health() layout.NodeHealth {
 	return health
 }
 
-// ready is nil once the blob store and the disk work, the directory is open, and every replica that this node should hold is cleared and has a leader.
+// ready is nil once the blob store and the disk work, copies are in place, the directory is open, and every replica that this node should hold is cleared and has a leader.
 // In a rolling restart, that is when the next node may go down.
 func (n *node) ready() error {
 	var problems []error
 	if problem := n.blobs.problem(); problem != "" {
 		problems = append(problems, fmt.Errorf("cannot use the blob store: %s", problem))
+	}
+	if !n.escrow.Refilled() {
+		problems = append(problems, errors.New("recent blobs may have too few copies"))
 	}
 	if n.host.DiskHung() > 0 {
 		problems = append(problems, errors.New("its disk does not answer"))

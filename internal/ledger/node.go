@@ -50,6 +50,7 @@ type node struct {
 	clock      *clock.Clock
 	blobs      *blobProbe
 	writes     writeWatch
+	line       storeLine
 	escrow     *escrow.Store
 	depot      *depot.Depot
 	mesh       *mesh.Mesh
@@ -108,7 +109,8 @@ func RunIn(ctx context.Context, config setup.LedgerConfig, around Surroundings, 
 func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
 	n = &node{config: config, log: log, vault: config.Vault(), store: around.Store, hosted: map[ident.Shard]*hosted{}}
 	store := around.Store
-	n.writes.Store = store.Store
+	n.writes.Store, n.writes.suspect = store.Store, n.line.suspect
+	n.line.try, n.line.tryPeers = n.tryStore, n.tryPeersStores
 	if around.Wall == nil {
 		around.Wall = time.Now
 	}
@@ -118,7 +120,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	}
 	n.credential.DialVia(around.Dial)
 	n.vault.UseStore(&n.writes)
-	n.blobs = newBlobProbe(func(ctx context.Context) error { return config.ProveStore(ctx, store) }, log)
+	n.blobs = newBlobProbe(n.proveStore, log)
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
 	n.mesh.Caller = config.Node
 	n.admission = n.newAdmission()
@@ -160,6 +162,9 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 		return err
 	}
 	defer stopMonitor()
+	if err := n.config.UpgradeData(); err != nil {
+		return err
+	}
 	if err := n.takeOver(ctx); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -176,6 +181,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() {
 		n.writes.retryThrottled(serving, restore.Marks(&n.writes, n.vault).BurstKey(replica.NodeID(n.config.Node)))
 	})
+	tasks.Go(func() { n.line.run(serving) })
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.seekWarmth(serving) })

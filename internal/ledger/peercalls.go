@@ -41,6 +41,7 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+movedPath, mesh.Handle(n.serveMoved))
 	mux.Handle("POST "+clockPath, mesh.Handle(n.serveClock))
 	mux.Handle("POST "+reachPath, mesh.Handle(n.serveReach))
+	mux.Handle("POST "+storeTrialPath, mesh.Handle(n.serveStoreTrial))
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
@@ -48,6 +49,10 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 
 // askPeers makes a call to all other ledgers at once, and passes on each answer as it comes.
 func (n *node) askPeers(ctx context.Context, within time.Duration, path string, hear func(layout.NodeID, []byte)) {
+	n.askPeersAbout(ctx, within, path, nil, hear)
+}
+
+func (n *node) askPeersAbout(ctx context.Context, within time.Duration, path string, body []byte, hear func(layout.NodeID, []byte)) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	var wg sync.WaitGroup
@@ -56,7 +61,7 @@ func (n *node) askPeers(ctx context.Context, within time.Duration, path string, 
 			continue
 		}
 		wg.Go(func() {
-			if answer, err := n.mesh.PostTo(ctx, peer.Addr, path, nil); err == nil {
+			if answer, err := n.mesh.PostTo(ctx, peer.Addr, path, body); err == nil {
 				hear(peer.ID, answer)
 			}
 		})

@@ -28,6 +28,8 @@ func (n *node) handicap() replica.Handicap {
 		return replica.Unfit
 	case n.unreached.Load():
 		return replica.Unreached
+	case n.line.ails.Load():
+		return replica.Ailing
 	}
 	return replica.Well
 }

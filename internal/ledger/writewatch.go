@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,8 +24,10 @@ const shortestBurstGap, longestBurstGap = 5 * time.Second, time.Minute
 // while the store is full, or refuses one folder.
 type writeWatch struct {
 	blob.Store
-	// failures has, for each top folder, the failure of its last write.
+	// failures has, for each folder, the failure of its last write.
 	failures sync.Map
+	// suspect, if set, hears of the top folder of each write that fails, or is small and slow.
+	suspect func(folder string)
 	// throttled is set from a swap that was throttled until the store has taken a burst of them.
 	throttled atomic.Pointer[error]
 }
@@ -34,27 +37,42 @@ type failure struct {
 	err error
 }
 
-func (w *writeWatch) note(key string, err error) error {
-	folder, _, _ := strings.Cut(key, "/")
+// smallWrite is the most bytes that take a sound store no longer than none.
+const smallWrite = 64 << 10
+
+func (w *writeWatch) watch(key string, size int64, write func() error) error {
+	began := time.Now()
+	err := write()
+	failed := false
 	if err == nil || errors.Is(err, blob.ErrExists) {
-		w.failures.Delete(folder)
-	} else if !errors.Is(err, context.Canceled) {
-		w.failures.Store(folder, failure{time.Now(), err})
+		w.failures.Delete(path.Dir(key))
+	} else if failed = !errors.Is(err, context.Canceled); failed {
+		w.problem() // which forgets the old ones, though nobody may ask for the status
+		w.failures.Store(path.Dir(key), &failure{time.Now(), err})
 	}
+	w.judge(key, failed || size >= 0 && size <= smallWrite && time.Since(began) >= slowRequest)
 	return err
 }
 
+func (w *writeWatch) judge(key string, bad bool) {
+	if top, _, _ := strings.Cut(key, "/"); bad && w.suspect != nil {
+		w.suspect(top)
+	}
+}
+
 func (w *writeWatch) Put(ctx context.Context, key string, r io.Reader, size int64) error {
-	return w.note(key, w.Store.Put(ctx, key, r, size))
+	return w.watch(key, size, func() error { return w.Store.Put(ctx, key, r, size) })
 }
 
 func (w *writeWatch) Create(ctx context.Context, key string, data []byte) error {
-	return w.note(key, w.Store.Create(ctx, key, data))
+	return w.watch(key, int64(len(data)), func() error { return w.Store.Create(ctx, key, data) })
 }
 
 // Swap notes only throttling, which the next success does not disprove. A replica tells of its mark's other failures.
 func (w *writeWatch) Swap(ctx context.Context, key string, old blob.Version, value []byte) (blob.Version, error) {
+	began := time.Now()
 	version, err := w.Store.Swap(ctx, key, old, value)
+	w.judge(key, time.Since(began) >= slowRequest)
 	if errors.Is(err, blob.ErrThrottled) {
 		w.throttled.Store(&err)
 	}
@@ -78,9 +96,11 @@ func (w *writeWatch) retryThrottled(ctx context.Context, key string) {
 // problem gives the latest failure that still stands, or nothing.
 func (w *writeWatch) problem() string {
 	var latest failure
-	for _, f := range w.failures.Range {
-		if f := f.(failure); f.at.After(latest.at) {
-			latest = f
+	for folder, f := range w.failures.Range {
+		if f := f.(*failure); time.Since(f.at) >= failureStands {
+			w.failures.CompareAndDelete(folder, f)
+		} else if f.at.After(latest.at) {
+			latest = *f
 		}
 	}
 	if time.Since(latest.at) < failureStands {

@@ -63,3 +63,18 @@ func TestThrottlingIsNamedUntilTheStoreTakesABurstAndNoLonger(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherJobsWriteDoesNotHideARefusedFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var suspect string
+		w := &writeWatch{suspect: func(folder string) { suspect = folder }}
+		_ = w.watch("archives/results/a/1", 1, func() error { return blob.ErrThrottled })
+		_ = w.watch("archives/results/b/1", 1, func() error { return nil })
+		if w.problem() == "" || suspect != "archives" {
+			t.Errorf("the problem is %q, and the suspect %q", w.problem(), suspect)
+		}
+		if _ = w.watch("archives/results/a/2", 1, func() error { return nil }); w.problem() != "" {
+			t.Error("a failure outlasts a write to its own folder")
+		}
+	})
+}

@@ -33,6 +33,10 @@ type NodeHealth struct {
 	LogLinesLost uint64 `json:"log_lines_lost,omitempty"`
 	// Slow says how it keeps falling behind.
 	Slow string `json:"slow,omitempty"`
+	// Stalled tells that its heartbeats have reached the others while its entries did not.
+	Stalled bool `json:"stalled,omitempty"`
+	// Copies says why recent blobs may have too few.
+	Copies string `json:"copies,omitempty"`
 	// Disk says how its disk hangs.
 	Disk string `json:"disk,omitempty"`
 	// Troubles are what it knows to be wrong with the cluster because it leads the directory, each in a sentence.
@@ -99,6 +103,8 @@ type Replica struct {
 	// Voters and Learners are the group's membership, as this replica sees it.
 	Voters   []NodeID `json:"voters"`
 	Learners []NodeID `json:"learners,omitempty"`
+	// Lagging has the voters that a leader has waited some seconds for.
+	Lagging []NodeID `json:"lagging,omitempty"`
 }
 
 // A Halt is why a group's mark in the blob store keeps a replica from leading. Waiting gives it in words.

@@ -29,6 +29,8 @@ func (h Health) Problems() []string {
 			problems = append(problems, fmt.Sprintf("ledger %d has a wrong clock, and leaves the lead to others until it is set: it is %s", node.ID, node.Clock))
 		case node.BlobError != "":
 			problems = append(problems, fmt.Sprintf("ledger %d cannot use the blob store: %s", node.ID, node.BlobError))
+		case node.Stalled:
+			problems = append(problems, fmt.Sprintf("ledger %d leaves the lead to others, since its large messages have not reached them: check its network, and the MTU", node.ID))
 		case node.Slow != "":
 			problems = append(problems, fmt.Sprintf("ledger %d is slow, and gives way if most others keep up: %s", node.ID, node.Slow))
 		}
@@ -56,6 +58,10 @@ func (h Health) Problems() []string {
 	for _, f := range order {
 		problems = append(problems, f.before+groupNames(groups[f])+f.after)
 	}
+	// Copies wait for any ledger that is away, so beside another problem this would be no news.
+	if i := slices.IndexFunc(h.Nodes, func(n NodeHealth) bool { return n.Copies != "" }); i >= 0 && len(problems) == 0 {
+		problems = append(problems, fmt.Sprintf("ledger %d %s", h.Nodes[i].ID, h.Nodes[i].Copies))
+	}
 	return append(problems, h.zoneProblems()...)
 }
 
@@ -78,6 +84,7 @@ func (h Health) findings(group Group) []finding {
 			found = append(found, finding{fmt.Sprintf("ledger %d is still needed by ", node.ID), ": start it at " + node.Addr + ", with an empty data folder if its disk is lost"})
 		}
 	}
+	lead, _ := h.lead(group.ID)
 	for _, node := range h.Nodes {
 		switch r, held := h.Replica(node.ID, group.ID); {
 		case held && !slices.Contains(group.Members, node.ID):
@@ -86,6 +93,8 @@ func (h Health) findings(group Group) []finding {
 			found = append(found, finding{fmt.Sprintf("ledger %d is %s for ", node.ID, r.Role), ": " + r.Waiting})
 		case held && !r.Cleared:
 			found = append(found, finding{before: fmt.Sprintf("ledger %d is %s for ", node.ID, r.Role)})
+		case held && slices.Contains(lead.Lagging, node.ID):
+			found = append(found, finding{fmt.Sprintf("ledger %d is behind in ", node.ID), fmt.Sprintf(": it has not taken the latest entries from ledger %d", h.Leader(group.ID))})
 		case !held && node.Error == "" && slices.Contains(group.Members, node.ID):
 			found = append(found, finding{before: fmt.Sprintf("ledger %d has yet to open ", node.ID)})
 		}

@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"capline/internal/base/sleep"
+	"capline/internal/proto/layout"
+)
+
+const (
+	storeTrialPath = "/v1/node/try-store"
+
+	// A call is made of many requests in a row, and runs out of time if each takes much over slowRequest.
+	slowRequest = 250 * time.Millisecond
+	// A ledger ails once a peer has been clearlyQuicker times as quick in looksToAil looks in a row, and until none has in looksToHeal.
+	clearlyQuicker, looksToAil, looksToHeal = 3, 2, 10
+	// A store that is bad for all is spared further trials for a while.
+	lookEvery, lookAgainAfter = time.Second, 5 * time.Second
+
+	// never is how long a request takes that fails.
+	never time.Duration = math.MaxInt64
+	// reading stands for a folder in a trial that only reads.
+	reading = ""
+)
+
+// A storeLine finds out whether another ledger has a much better line to the blob store. A ledger's own failures do not
+// show that, since a follower writes nothing, and so never fails. So it has the others make the very request that went badly.
+type storeLine struct {
+	// suspects has the top folders in which a request has gone badly, and none well since.
+	suspects sync.Map
+	// try and tryPeers time a request about a folder, here and at the quickest peer.
+	try, tryPeers func(ctx context.Context, folder string) time.Duration
+	ails          atomic.Bool
+	trying        singleflight.Group
+}
+
+func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
+
+// run makes no request while there is no suspect.
+func (l *storeLine) run(ctx context.Context) {
+	for worse, equal, pause := 0, 0, lookEvery; sleep.For(ctx, pause); {
+		bad, outdone := l.look(ctx)
+		if pause = lookEvery; outdone {
+			worse, equal = worse+1, 0
+		} else if worse, equal = 0, equal+1; bad {
+			pause = lookAgainAfter
+		}
+		l.ails.Store(worse >= looksToAil || l.ails.Load() && equal < looksToHeal)
+	}
+}
+
+func (l *storeLine) look(ctx context.Context) (bad, outdone bool) {
+	for folder := range l.suspects.Range {
+		own := l.try(ctx, folder.(string))
+		if own < slowRequest {
+			l.suspects.Delete(folder)
+		} else if bad = true; l.tryPeers(ctx, folder.(string)) < own/clearlyQuicker {
+			return true, true
+		}
+	}
+	return bad, false
+}
+
+func (l *storeLine) problem() string {
+	if l.ails.Load() {
+		return "requests that another ledger makes with ease fail here, or are very slow, so it leaves the lead to others"
+	}
+	return ""
+}
+
+func (n *node) proveStore(ctx context.Context) error {
+	began := time.Now()
+	err := n.config.ProveStore(ctx, n.store)
+	if time.Since(began) >= slowRequest {
+		n.line.suspect(reading)
+	}
+	return err
+}
+
+// tryStore gives probeTimeout for a request that takes longer, and never only for one that fails. So of a store that
+// is about that slow for all, no ledger has a much better opinion than another.
+func (n *node) tryStore(ctx context.Context, folder string) time.Duration {
+	took := n.line.trying.DoChan(folder, func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
+		defer cancel()
+		return n.timeRequest(ctx, folder), nil
+	})
+	select {
+	case result := <-took:
+		return result.Val.(time.Duration)
+	case <-time.After(2 * probeTimeout): // A hung mount ignores contexts.
+	case <-ctx.Done():
+	}
+	return probeTimeout
+}
+
+func (n *node) timeRequest(ctx context.Context, folder string) time.Duration {
+	began, err := time.Now(), error(nil)
+	if folder == reading {
+		err = n.store.Check(ctx)
+	} else {
+		key := fmt.Sprintf("%s/trial-%.16s-%d", folder, n.config.Incarnation, n.config.Node)
+		if err = n.store.Put(ctx, key, strings.NewReader(key), int64(len(key))); err == nil {
+			defer func() { _ = n.store.Delete(ctx, key) }() // The next trial replaces one that stays.
+		}
+	}
+	if err != nil && time.Since(began) < probeTimeout {
+		return never
+	}
+	return min(time.Since(began), probeTimeout)
+}
+
+func (n *node) serveStoreTrial(ctx context.Context, folder []byte) ([]byte, error) {
+	return json.Marshal(n.tryStore(ctx, string(folder)))
+}
+
+func (n *node) tryPeersStores(ctx context.Context, folder string) time.Duration {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var mu sync.Mutex
+	quickest := never
+	n.askPeersAbout(ctx, 2*probeTimeout, storeTrialPath, []byte(folder), func(_ layout.NodeID, answer []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		if took := never; json.Unmarshal(answer, &took) == nil {
+			quickest = min(quickest, took)
+		}
+		if quickest < slowRequest/clearlyQuicker {
+			enough()
+		}
+	})
+	return quickest
+}

@@ -1,0 +1,44 @@
+package ledger
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
+	for _, c := range []struct {
+		own, peers time.Duration
+		ails       bool
+	}{
+		{time.Second, time.Millisecond, true},
+		{never, time.Second, true},
+		{time.Second, time.Second / 2, false},
+		{never, never, false},
+		{slowRequest / 2, time.Millisecond, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var own, trials atomic.Int64
+			own.Store(int64(c.own))
+			l := &storeLine{
+				try:      func(context.Context, string) time.Duration { trials.Add(1); return time.Duration(own.Load()) },
+				tryPeers: func(context.Context, string) time.Duration { return c.peers },
+			}
+			go l.run(t.Context())
+			l.suspect("uploads")
+			for _, wait := range []time.Duration{3 * time.Second, time.Hour} {
+				if time.Sleep(wait); l.ails.Load() != c.ails {
+					t.Fatalf("%+v is not so after %v", c, wait)
+				}
+			}
+			own.Store(0)
+			time.Sleep(15 * time.Second)
+			trials.Store(0)
+			if time.Sleep(time.Minute); l.ails.Load() || trials.Load() > 0 {
+				t.Errorf("after %+v a sound store ails, or was tried %d times", c, trials.Load())
+			}
+		})
+	}
+}
