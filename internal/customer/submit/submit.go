@@ -13,7 +13,6 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -216,18 +215,19 @@ func (e *Engine) checkFunction(ctx context.Context, input *jobdir.Job, run jobdi
 	if err != nil {
 		return err
 	}
-	// Groups may be of any size if they were seen to fit, or if the upload's first run declared records as long.
-	terms, room := run.Terms, spec.MaxGroupDocs
-	hasPrecedent := run.Input == input.ID() && terms.Function.ResultBytes <= input.Record().Terms.Function.ResultBytes
-	if trial.Overfull {
-		room = function.RoomFor(program)
-	} else if trial.Documents == 0 && !hasPrecedent {
-		room = function.MostDocuments(program)
+	terms, room := run.Terms, function.RoomFor(program)
+	if o.Documents <= uint64(room)*uint64(terms.Groups) {
+		return nil
 	}
-	if o.Documents > uint64(room)*uint64(terms.Groups) {
-		return api.Errorf(api.Invalid, "a group's result holds %d KiB, which is room for %d records of the %d bytes that the function declares, "+
-			"and this job's groups have %.1f documents on average: make the records shorter, or the groups smaller",
-			terms.Function.MaxResult()>>10, room, terms.Function.ResultBytes, float64(o.Documents)/float64(terms.Groups))
+	// Groups may be of any size if they were seen to fit. If nothing shows that, lines must vary, or be no longer than the upload's first run declared.
+	if !trial.Overfull {
+		hasPrecedent := run.Input == input.ID() && terms.Function.ResultBytes <= input.Record().Terms.Function.ResultBytes
+		fits, shown, err := input.TryRoom(ctx, program)
+		if err != nil || fits || !shown && (trial.Documents > 0 || hasPrecedent || terms.Function.Varies) {
+			return err
+		}
 	}
-	return nil
+	return api.Errorf(api.Invalid, "a group's result holds %d KiB, which is room for %d records of the %d bytes that the function declares, "+
+		"and this job's groups have %.1f documents on average: make the records shorter, or the groups smaller",
+		terms.Function.MaxResult()>>10, room, terms.Function.ResultBytes, float64(o.Documents)/float64(terms.Groups))
 }
