@@ -216,7 +216,7 @@ func TestAPlacerThatHadNoLedgerTellsOfThatWaitThoughNoRequestOutlastedIt(t *test
 func TestAWorkerOfAnEarlierReleaseIsToldToUpgrade(t *testing.T) {
 	c := edgetest.Start(t)
 	address := c.AddPlacer().Address
-	for _, protocol := range []string{"capline-machine/2", "capline-machine/3"} {
+	for _, protocol := range []string{"capline-machine/2", "capline-machine/3", "capline-machine/4"} {
 		conn, err := c.Token().Cluster.CA.Client().Dial(t.Context(), address, pki.Placer, protocol)
 		if err != nil {
 			t.Fatal(err)

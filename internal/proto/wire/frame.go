@@ -17,13 +17,13 @@ import (
 
 // The ALPN names of the protocols. They carry the version.
 const (
-	MachineProtocol = "capline-machine/4"
+	MachineProtocol = "capline-machine/5"
 	LinkProtocol    = "capline-link/5"
 	PeerProtocol    = "capline-peer/1"
 )
 
 // OutdatedProtocols are what workers of earlier releases speak. A placer answers them with KindUpgrade, and hangs up.
-var OutdatedProtocols = []string{"capline-machine/1", "capline-machine/2", "capline-machine/3"}
+var OutdatedProtocols = []string{"capline-machine/1", "capline-machine/2", "capline-machine/3", "capline-machine/4"}
 
 // These are no protocols, and are never chosen. A machine that has a placer already offers them beside MachineProtocol,
 // so that another which would be no better refuses the handshake before it costs anything.
