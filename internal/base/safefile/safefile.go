@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,7 +20,7 @@ func WriteFrom(path string, from io.Reader) error {
 	if err := MkdirAll(dir); err != nil {
 		return err
 	}
-	staged, err := os.CreateTemp(dir, ".writing-*")
+	staged, err := os.CreateTemp(dir, stagedNames)
 	if err != nil {
 		return err
 	}
@@ -33,6 +34,17 @@ func WriteFrom(path string, from io.Reader) error {
 		return errors.Join(err, os.Remove(staged.Name()))
 	}
 	return SyncDir(dir)
+}
+
+const stagedNames = ".writing-*"
+
+// RemoveStaged removes what crashes have left of writes to a folder. None may be under way.
+func RemoveStaged(dir string) error {
+	names, err := fs.Glob(os.DirFS(dir), stagedNames)
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
+	}
+	return err
 }
 
 // MkdirAll makes a private folder and its missing parents, durably.

@@ -2,9 +2,11 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -30,7 +32,7 @@ type Filled struct {
 // Fill gives a folder the data that jobs use, and removes that which none does. It goes on past a blob that fails.
 // It touches only subfolders that are named by a hash.
 func Fill(ctx context.Context, store blob.Store, dir string) (done Filled, failures error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := makeOpen(dir); err != nil {
 		return done, err
 	}
 	used := map[ident.Hash]bool{}
@@ -53,8 +55,20 @@ func Fill(ctx context.Context, store blob.Store, dir string) (done Filled, failu
 	return done, errors.Join(failures, err)
 }
 
+// openFolder lets in a web server, which runs as another user.
+const openFolder = 0o755
+
+// makeOpen makes a folder and its missing parents, whatever the umask. Those that the operator made stay as they are.
+func makeOpen(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(dir) == dir {
+		return err
+	}
+	return cmp.Or(makeOpen(filepath.Dir(dir)), os.MkdirAll(dir, openFolder), os.Chmod(dir, openFolder))
+}
+
 func fillOne(ctx context.Context, store blob.Store, shared pack.Copy, dir string) (bytes int64, failure error) {
-	if err := os.MkdirAll(filepath.Join(dir, shared.Index.String()), 0o755); err != nil {
+	own := filepath.Join(dir, shared.Index.String())
+	if err := cmp.Or(makeOpen(own), os.Chmod(own, openFolder)); err != nil {
 		return 0, err
 	}
 	var copied atomic.Int64

@@ -172,8 +172,9 @@ type Agent struct {
 	identity Identity
 	channel  keys.Channel
 	stamps   stampBook
-	// wish is "", or the Paused, Draining or Leaving that the volunteer asked for.
-	wish State
+	// wish is "", or the Draining or Leaving that the volunteer asked for. A pause holds a drain up, and does not undo it.
+	wish   State
+	paused bool
 	// haltAt is when a pause halts the work in hand.
 	haltAt    moment
 	suspended bool
@@ -331,6 +332,8 @@ func (a *Agent) state() State {
 		return Stopped
 	case a.wish != "":
 		return a.wish
+	case a.paused:
+		return Paused
 	case a.held() > 0:
 		return Working
 	case a.link == nil || !a.link.online || !a.link.serving:

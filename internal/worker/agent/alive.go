@@ -105,7 +105,7 @@ func (a *Agent) lenient(wait time.Duration) time.Duration {
 
 // beats is false for a machine that is paused or unfit, so that jobs do not count on it.
 func (a *Agent) beats() bool {
-	return a.wish != Paused && !a.runner.Unfit() || !a.link.online
+	return !a.paused && !a.runner.Unfit() || !a.link.online
 }
 
 // beatsBy reports whether a heartbeat is due by some time. The first beside a bid is due at once, since plans go by that.

@@ -25,7 +25,7 @@ type need struct {
 	low bool
 }
 
-func (a *Agent) willing() bool { return a.wish == "" && !a.suspended && !a.runner.Unfit() }
+func (a *Agent) willing() bool { return a.wish == "" && !a.paused && !a.suspended && !a.runner.Unfit() }
 
 func (a *Agent) need(now moment) need {
 	if !a.willing() || a.tally[deferred] > 0 || a.isBacklogged() || len(a.shunned) > exchange.MaxShunned {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/proto/wire"
@@ -79,9 +80,14 @@ func (a *Agent) pullData(now moment) (due moment) {
 	return due
 }
 
-func (a *Agent) isFetching() bool { return a.fetcher.AwaitsData() && a.takesData() }
+func (a *Agent) isFetching() bool { return a.fetcher.AwaitsData() }
 
-// takesData is false for a machine that takes no modules, unless a task that it holds may be waiting.
-func (a *Agent) takesData() bool {
-	return a.willing() && a.runner.Trouble() == "" || a.runner.Started() > 0
+// TakesData lets a machine that takes no more modules fetch only what it needs to finish, and a halted one nothing.
+func (m machine) TakesData(isRead bool) bool {
+	return !m.runner.Halted() && (isRead || m.willing() && m.runner.Trouble() == "")
+}
+
+// KnowsTasks does not wait for good, since one shard that is away would keep the machine from all others' data.
+func (m machine) KnowsTasks() bool {
+	return m.searched > 0 && !slices.ContainsFunc(m.lanes, func(l *lane) bool { return l.unlistedAt != 0 && m.loop.Now() < l.unlistedAt+longestMissing })
 }

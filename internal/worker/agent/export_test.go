@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 
+	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/fetcher"
 	"capline/internal/worker/runner"
@@ -51,5 +53,21 @@ func SlowToRetry(config Config) Config {
 // Lacking replaces the test of the machine's abilities.
 func Lacking(config Config, lacks spec.Abilities, reason error) Config {
 	config.lacking = func() (spec.Abilities, error) { return lacks, reason }
+	return config
+}
+
+// Downloads reports whether the machine would fetch the data of its tasks, and other data.
+func (a *Agent) Downloads() (forTasks, forOthers bool) {
+	a.loop.Lock()
+	defer a.loop.Unlock()
+	return machine{a}.TakesData(true), machine{a}.TakesData(false)
+}
+
+// NeverFinishing keeps each task running until the machine stops.
+func NeverFinishing(config Config) Config {
+	config.Hooks.Attempt = func(ctx context.Context, _ ident.Job, _ ident.Task, _ func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
+		<-ctx.Done()
+		return nil, exchange.Disowned, false
+	}
 	return config
 }

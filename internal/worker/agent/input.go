@@ -82,7 +82,7 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 
 // miss notes that a task's input has failed.
 func (a *Agent) miss(t *task, now moment) {
-	if a.missed = true; t.missingSince == 0 || t.refused && a.wish == "" {
+	if a.missed = true; t.missingSince == 0 || t.refused && a.wish == "" && !a.paused {
 		t.missingSince = now
 	} else if now-t.missingSince > longestMissing>>a.config.haste {
 		a.giveBack(t, exchange.Disowned, now)

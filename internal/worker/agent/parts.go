@@ -29,7 +29,6 @@ type machine struct{ *Agent }
 
 func (m machine) Connected() bool { return m.link != nil }
 func (m machine) Rebid()          { m.rebid() }
-func (m machine) TakesData() bool { return m.takesData() }
 func (m machine) DoubtPlacer()    { m.doubtInput() }
 
 func (m machine) DropPlacer(why error) {

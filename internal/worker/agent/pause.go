@@ -20,22 +20,16 @@ const (
 // Pause takes no more work until Resume, and halts whatever is still in hand after pauseGrace.
 func (a *Agent) Pause() {
 	a.loop.Change(func() {
-		if a.wish == "" {
+		if !a.paused {
 			grace := pauseGrace >> a.config.haste
-			a.wish, a.haltAt = Paused, a.loop.Now()+grace
+			a.paused, a.haltAt = true, a.loop.Now()+grace
 			time.AfterFunc(grace, func() { a.loop.Change(func() {}) })
 		}
 	})
 }
 
 // Resume undoes Pause.
-func (a *Agent) Resume() {
-	a.loop.Change(func() {
-		if a.wish == Paused {
-			a.wish = ""
-		}
-	})
-}
+func (a *Agent) Resume() { a.loop.Change(func() { a.paused = false }) }
 
 // stillEvery is how often the machine writes to a shard at which it holds work. That leaves the request time to arrive.
 func (a *Agent) stillEvery() time.Duration {

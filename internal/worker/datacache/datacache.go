@@ -47,11 +47,15 @@ type Cache struct {
 	Dir string
 	// Limit is the most bytes of files.
 	Limit int64
+	// Forget, if set, must end all that has some data open. Until then a deleted file keeps its room.
+	Forget func(spec.Data)
 
 	mu    sync.Mutex
 	holds []hold
 	// checked has each file as it was when its content was last found right.
 	checked map[string]fs.FileInfo
+	// lent has the data of each file whose path has been given out.
+	lent map[string]spec.Data
 
 	// For tests, these stand in for safefile.FreeBytes and os.File.WriteAt.
 	freeBytes func(dir string) (int64, error)
@@ -107,9 +111,9 @@ func (c *Cache) renew(d spec.Data, checked fs.FileInfo) bool {
 	_ = os.Chtimes(path, time.Time{}, time.Now()) // Otherwise it only makes room sooner.
 	info, err := os.Stat(path)
 	if c.checked == nil {
-		c.checked = map[string]fs.FileInfo{}
+		c.checked, c.lent = map[string]fs.FileInfo{}, map[string]spec.Data{}
 	}
-	c.checked[nameOf(d)] = info
+	c.checked[nameOf(d)], c.lent[nameOf(d)] = info, d
 	return err == nil
 }
 
@@ -134,7 +138,7 @@ func (c *Cache) isStill(d spec.Data, then fs.FileInfo) bool {
 	return err == nil && then != nil && os.SameFile(now, then) && now.Size() == then.Size() && now.Size() == int64(d.Bytes) && now.ModTime().Equal(then.ModTime())
 }
 
-// Doubt has the next Hold read the file again. Otherwise an intact one is checked only once, however many jobs use it in turn.
+// Doubt has the next Hold read the file again. Otherwise it trusts one that is intact.
 func (c *Cache) Doubt(d spec.Data) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

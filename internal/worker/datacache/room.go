@@ -108,10 +108,14 @@ func (c *Cache) evictAll() error {
 
 func (c *Cache) evict(spare []fs.FileInfo, bytes int64) error {
 	for ; bytes > 0; bytes, spare = bytes-spare[0].Size(), spare[1:] {
+		if data, isLent := c.lent[spare[0].Name()]; isLent && c.Forget != nil {
+			c.Forget(data)
+		}
 		if err := os.Remove(filepath.Join(c.Dir, spare[0].Name())); err != nil {
 			return err
 		}
 		delete(c.checked, spare[0].Name())
+		delete(c.lent, spare[0].Name())
 	}
 	return nil
 }

@@ -58,12 +58,23 @@ type dataFile struct {
 	unlisted bool
 	// checking is set while the store reads a copy in which it has found nothing lacking.
 	checking bool
-	// doubted is set for good once the file may have changed.
+	// doubted is set for good once the file may have changed. If it seemed untouched, next is the one whose check will tell.
 	doubted bool
+	next    *dataFile
+	// mended is set once the store has found some of it lacking, and tried once it has that or any other answer.
+	mended, tried bool
+	// checkedFor are the jobs for which it has been read, and checkedAt the last time.
+	checkedFor []ident.Job
+	checkedAt  loop.Moment
 	// putOff is set while it is not worth fetching. It then holds no room.
 	putOff bool
 	// rests has the mirrors that have failed to give it.
 	rests map[string]mirrorRest
+}
+
+func (file *dataFile) announce() {
+	close(file.changed)
+	file.changed = make(chan struct{})
 }
 
 // TakeNeeds takes the body of a wire.Needs.
@@ -146,7 +157,8 @@ func (f *Fetcher) findData(data spec.Data) *dataFile {
 
 func (f *Fetcher) startData(need wire.Need, again bool, after time.Duration) *dataFile {
 	ctx, cancel := context.WithCancel(f.loop.Ctx)
-	file := &dataFile{Need: need, id: need.Data.ID(), cancel: cancel, hurry: func() {}, changed: make(chan struct{})}
+	file := &dataFile{Need: need, id: need.Data.ID(), cancel: cancel, hurry: func() {}, changed: make(chan struct{}), checkedFor: []ident.Job{need.Job}}
+	f.config.Store.Doubt(need.Data)
 	f.data = append(f.data, file)
 	f.loop.Go(func() {
 		if after == 0 || sleep.For(ctx, after) {
@@ -180,6 +192,23 @@ func (f *Fetcher) displace(file *dataFile, bytes int64) (freed bool) {
 	return true
 }
 
+// mayTakeRoom holds a download back until the data of every task in hand has its room, since the store deletes what nobody holds.
+func (f *Fetcher) mayTakeRoom(file *dataFile) bool {
+	if f.readsData(file.Data) {
+		return true
+	}
+	for need := range f.machine.Reads() {
+		f.holdData(need)
+	}
+	return f.machine.KnowsTasks() && f.takes(file) && !slices.ContainsFunc(f.data, func(other *dataFile) bool {
+		return !other.tried && !other.declined && (other.checking || f.readsData(other.Data))
+	})
+}
+
+func (f *Fetcher) takes(file *dataFile) bool {
+	return f.machine.TakesData(false) || f.machine.TakesData(true) && f.readsData(file.Data)
+}
+
 func (f *Fetcher) readsData(data spec.Data) bool {
 	for need := range f.machine.Reads() {
 		if need.Data == data {
@@ -187,34 +216,6 @@ func (f *Fetcher) readsData(data spec.Data) bool {
 		}
 	}
 	return false
-}
-
-// Recheck follows a sign that the machine's copy of some data has changed or gone.
-func (f *Fetcher) Recheck(data spec.Data) { f.recheckData(f.findData(data)) }
-
-// recheckData follows a sign that a file, which may be nil, has changed or gone.
-func (f *Fetcher) recheckData(file *dataFile) {
-	if at := slices.Index(f.data, file); at >= 0 {
-		file.cancel()
-		close(file.changed)
-		file.changed = make(chan struct{})
-		file.doubted, f.data = true, slices.Delete(f.data, at, at+1)
-		f.config.Forget(file.Data)
-		f.config.Store.Doubt(file.Data)
-		f.startData(file.Need, true, 0)
-		f.machine.Rebid()
-	}
-}
-
-// kept reports that a file has been right until now.
-func (f *Fetcher) kept(file *dataFile, data spec.Data) bool {
-	intact := f.config.Store.Intact(data)
-	f.loop.Lock()
-	defer f.loop.Unlock()
-	if !intact {
-		f.recheckData(file)
-	}
-	return intact && !file.doubted
 }
 
 // LacksData reports that the machine waits for data that only a placer can give it.
@@ -254,14 +255,14 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 		}
 		rest := loop.Jitter(loop.BackOff(cmp.Or(f.config.FirstRest, shortestDataRest>>f.loop.Haste), LongestRest, tries))
 		f.loop.Change(func() {
-			file.checking = false
+			file.checking, file.tried = false, true
 			if unsent && worthMoving(tries) {
 				f.machine.DoubtPlacer()
 			}
 			declined := err != nil && !unsent
 			if path != "" || declined != file.declined {
-				close(file.changed)
-				file.path, file.declined, file.changed = path, declined, make(chan struct{})
+				file.path, file.declined, file.checkedAt = path, declined, f.loop.Now()
+				file.announce()
 				f.machine.Rebid()
 			}
 			f.reviewData() // What tasks that have ended held may be the room that it lacks.
@@ -301,21 +302,21 @@ func (f *Fetcher) Data(ctx context.Context, job ident.Job, data spec.Data) (path
 		var file *dataFile
 		var now dataFile
 		f.loop.Change(func() {
-			file = f.holdData(wire.Need{Job: job, Data: data})
+			file = f.checkFor(job, f.holdData(wire.Need{Job: job, Data: data}))
 			if now = *file; file.putOff {
 				file.hurry()
 			}
 		})
 		if now.path != "" {
-			return now.path, func() bool { return f.kept(file, data) }, nil
+			return now.path, func() bool { return f.kept(ctx, file) }, nil
 		}
 		if !now.declined {
 			select {
 			case <-now.changed:
 				continue
 			case <-patience.C:
-				f.loop.Change(func() { now = *file })
-				if now.checking {
+				var isExcused bool
+				if f.loop.Change(func() { isExcused = file.checking || !f.machine.TakesData(true) }); isExcused {
 					continue
 				}
 			case <-ctx.Done():

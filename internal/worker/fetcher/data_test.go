@@ -31,7 +31,9 @@ func (slowDisk) Intact(spec.Data) bool { return true }
 
 type offline struct{ Machine }
 
-func (offline) Rebid() {}
+func (offline) Rebid()              {}
+func (offline) TakesData(bool) bool { return true }
+func (offline) KnowsTasks() bool    { return true }
 
 // A task that was given back would lose its saved work, and cost its job a read.
 func TestATaskWaitsForTheCheckOfItsDataButNotForADownload(t *testing.T) {

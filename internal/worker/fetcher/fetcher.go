@@ -20,8 +20,10 @@ type Machine interface {
 	Reads() iter.Seq[wire.Need]
 	// Rebid follows a change in what ListData returns.
 	Rebid()
-	// TakesData is false while the machine should download no data, as when it is paused.
-	TakesData() bool
+	// TakesData is false while the machine should download no data, as when it is paused. isRead asks about data that a task in hand reads.
+	TakesData(isRead bool) bool
+	// KnowsTasks is false after a start, until the shards have said what the machine holds.
+	KnowsTasks() bool
 	// DoubtPlacer has the machine look for another placer, and DropPlacer ends the connection.
 	DoubtPlacer()
 	DropPlacer(why error)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
+	"capline/internal/proto/pki"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/datacache"
 	"capline/internal/worker/loop"
@@ -41,7 +43,12 @@ var (
 )
 
 var hostTransport = &http.Transport{
-	Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: datacache.PartsAtOnce, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: mirrorPatience,
+	DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, mirrorPatience) // A dial outlasts its request.
+		defer cancel()
+		return pki.Client{}.DialTCP(ctx, addr)
+	},
+	MaxIdleConnsPerHost: datacache.PartsAtOnce, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: mirrorPatience,
 	DisableCompression: true, MaxResponseHeaderBytes: 64 << 10,
 }
 
@@ -96,11 +103,11 @@ func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind,
 // fromMirrors returns nil if none gives the part.
 func (f *Fetcher) fromMirrors(ctx context.Context, mirrors []string, file *dataFile, path string, hash ident.Hash) []byte {
 	for _, mirror := range mirrors {
-		if !f.awaitTurn(ctx, 0) {
+		if !f.awaitTurn(ctx, file, 0) {
 			return nil
 		}
 		began := f.loop.Now()
-		part, err := f.fromMirror(ctx, mirror+"/"+path)
+		part, err := f.fromMirror(ctx, file, mirror+"/"+path)
 		if err == nil && sha256.Sum256(part) != hash {
 			err = pack.ErrWrongData
 		}
@@ -133,7 +140,7 @@ func (f *Fetcher) restMirror(file *dataFile, mirror string, wasted time.Duration
 }
 
 // fromMirror returns what came, unchecked, also with an error.
-func (f *Fetcher) fromMirror(ctx context.Context, url string) ([]byte, error) {
+func (f *Fetcher) fromMirror(ctx context.Context, file *dataFile, url string) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(mirrorPatience, func() { cancel(errMirrorStalled) })
@@ -160,15 +167,15 @@ func (f *Fetcher) fromMirror(ctx context.Context, url string) ([]byte, error) {
 		stall.Stop()
 		if errors.Is(err, io.EOF) {
 			return part.Bytes(), nil
-		} else if err != nil || !f.awaitTurn(ctx, came) {
+		} else if err != nil || !f.awaitTurn(ctx, file, came) {
 			return part.Bytes(), cmp.Or(context.Cause(ctx), err)
 		}
 		stall.Reset(mirrorPatience)
 	}
 }
 
-// awaitTurn waits while the machine takes no data, and until Config.Rate allows so many bytes. It returns false if ctx ends first.
-func (f *Fetcher) awaitTurn(ctx context.Context, bytes int64) bool {
+// awaitTurn waits while the machine does not take a file, and until Config.Rate allows so many bytes. It returns false if ctx ends first.
+func (f *Fetcher) awaitTurn(ctx context.Context, file *dataFile, bytes int64) bool {
 	for ctx.Err() == nil {
 		f.loop.Lock()
 		now := f.loop.Now()
@@ -176,7 +183,7 @@ func (f *Fetcher) awaitTurn(ctx context.Context, bytes int64) bool {
 			f.loop.Advance(now) // Tasks' records come first.
 		}
 		wait := f.allowedAt - now
-		if !f.machine.TakesData() {
+		if !f.takes(file) {
 			wait = time.Second
 		} else if wait <= 0 {
 			f.Spend(bytes, now)

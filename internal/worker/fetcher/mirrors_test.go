@@ -39,7 +39,7 @@ type rig struct {
 }
 
 func (*rig) Reads() iter.Seq[wire.Need] { return func(func(wire.Need) bool) {} }
-func (r *rig) TakesData() bool          { return !r.paused }
+func (r *rig) TakesData(bool) bool      { return !r.paused }
 
 // A server answers a request for a blob.
 type server func(ctx context.Context, blob []byte) (status int, body io.Reader)
@@ -86,7 +86,7 @@ func newRig(t *testing.T, rate int64, mirror server) *rig {
 		r.parts = nil
 	}}
 	r.Fetcher = New(l, r, Config{
-		Store: &datacache.Cache{Dir: t.TempDir(), Limit: datacache.DefaultLimit}, Rate: rate,
+		Store: &datacache.Cache{Dir: t.TempDir(), Limit: datacache.DefaultLimit}, Rate: rate, Forget: func(spec.Data) {},
 		Fetched: func(bytes int, mirrored bool) { r.fetched[mirrored] += bytes },
 		Transport: transport(func(q *http.Request) (*http.Response, error) {
 			if q.URL.Host != "mirror.invalid" {

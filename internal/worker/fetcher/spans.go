@@ -71,7 +71,11 @@ func (f *Fetcher) forgetPart(part *partDownload) {
 }
 
 // AwaitsData reports whether a part of some data is on its way.
-func (f *Fetcher) AwaitsData() bool { return len(f.parts) > 0 }
+func (f *Fetcher) AwaitsData() bool { return f.nextPart() >= 0 }
+
+func (f *Fetcher) nextPart() int {
+	return slices.IndexFunc(f.parts, func(part *partDownload) bool { return f.takes(part.file) })
+}
 
 // AskForData appends a request for the next span, if the machine wants one. It returns when it is next due.
 func (f *Fetcher) AskForData(out []byte, wanted bool, now loop.Moment) (_ []byte, due loop.Moment) {
@@ -81,14 +85,14 @@ func (f *Fetcher) AskForData(out []byte, wanted bool, now loop.Moment) (_ []byte
 			f.machine.DropPlacer(errLateSpan)
 		}
 		return out, due
-	case !wanted || len(f.parts) == 0:
+	case !wanted || !f.AwaitsData():
 	case now < f.allowedAt:
 		return out, f.allowedAt
 	default:
 		if s.size = max(s.size, LeastSpan); f.config.Rate > 0 {
 			s.size = min(s.size, max(LeastSpan, f.config.Rate/2))
 		}
-		part := f.parts[0]
+		part := f.parts[f.nextPart()]
 		part.want.Job, part.want.Offset, part.want.Size = part.file.Job, uint32(len(part.bytes)), uint32(s.size)
 		s.open, s.askedAt = part, now
 		f.Spend(s.size, now)

@@ -23,6 +23,8 @@ const (
 	// A timing is believed for restsPerWait times as long as it took, and at most for speedLasts. So a mirror that the
 	// whole fleet crowds for some seconds is soon tried again, and a slow link spends little of its time on tries.
 	speedLasts = 15 * time.Minute
+
+	roomCheckEvery = time.Second / 4
 )
 
 var errNotWorth = errors.New("its jobs would end before it had come")
@@ -56,7 +58,9 @@ func (f *Fetcher) awaitWorth(ctx context.Context, file *dataFile, data spec.Data
 				wait = believed
 			}
 			worth = f.isWorth(file, lacking)
-			file.hurry, file.putOff = hurry, !worth
+			if file.hurry, file.putOff = hurry, !worth; worth && lacking > 0 && !f.mayTakeRoom(file) {
+				worth, wait = false, roomCheckEvery
+			}
 		})
 		if !worth {
 			sleep.For(hurried, wait)
@@ -80,7 +84,12 @@ type transfer struct {
 func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
 	f, worth := t.fetcher, false
 	lacking := f.config.Store.Lacks(t.data)
-	f.loop.Change(func() { t.file.checking, worth = false, f.isWorth(t.file, lacking) })
+	f.loop.Change(func() {
+		if t.file.checking, worth = false, f.isWorth(t.file, lacking); !t.file.mended {
+			t.file.mended, t.file.tried = true, true
+			t.file.announce()
+		}
+	})
 	if !worth {
 		return nil, errNotWorth
 	}

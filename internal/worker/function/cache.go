@@ -1,6 +1,7 @@
 package function
 
 import (
+	"crypto/sha256"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -115,13 +116,13 @@ func (l *Loader) Forget(data spec.Data) {
 	l.dropIf(func(s *cacheSlot) bool { return s.key.data == data })
 }
 
-// Dropped reports that a function's module was loaded, and would have to be compiled again.
-func (l *Loader) Dropped(s spec.Spec) bool {
-	s = s.WithDefaults()
+// Dropped reports that a function's module was loaded with some parameters, and would have to be compiled again.
+func (l *Loader) Dropped(s spec.Spec, params []byte) bool {
+	s, hash := s.WithDefaults(), sha256.Sum256(params)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(l.dropped, func(key cacheKey) bool {
-		return key == cacheKey{s.Module, s.MemoryMiB, s.Data, key.dataPath, key.params}
+		return key == cacheKey{s.Module, s.MemoryMiB, s.Data, key.dataPath, hash}
 	})
 }
 

@@ -99,7 +99,7 @@ func TestAnIdleModuleGoesWhileACallNeedsItsRoom(t *testing.T) {
 	must(loader.Load(t.Context(), ModuleSpec(idle), serving(idle)))
 	module := must(loader.pool.Open(t.Context(), functiontest.Tiny{Code: "\x03\x40\x0c\x00\x0b"}.Assemble(), sandbox.Options{MemoryLimit: 1 << 20}, time.Hour))
 	loader.MakeWay(loader.Memory-1<<20, loader.Memory, func(spec.Hash) bool { return false })
-	if loader.Dropped(ModuleSpec(idle)) {
+	if loader.Dropped(ModuleSpec(idle), nil) {
 		t.Fatal("it went before any call")
 	}
 	var call sync.WaitGroup
@@ -107,7 +107,7 @@ func TestAnIdleModuleGoesWhileACallNeedsItsRoom(t *testing.T) {
 	defer call.Wait()
 	defer stop()
 	call.Go(func() { _, _ = module.Call(ctx, ident.Job{}, time.Hour, sandbox.Run, nil) })
-	for began := time.Now(); !loader.Dropped(ModuleSpec(idle)); time.Sleep(time.Millisecond) {
+	for began := time.Now(); !loader.Dropped(ModuleSpec(idle), nil); time.Sleep(time.Millisecond) {
 		if time.Since(began) > 2*time.Minute {
 			t.Fatal("it kept its room")
 		}
@@ -129,5 +129,14 @@ func TestAModuleThatCameBackAndIsLongUnusedKeepsNoTaskWaiting(t *testing.T) {
 	loader.recent[0].usedAt = time.Now().Add(-claimModules)
 	if loader.Claimed(idle) != 0 || loader.Claimed(wanted) != loader.Bytes() {
 		t.Errorf("long unused, it claims %d bytes, and %d once a task wants it", loader.Claimed(idle), loader.Claimed(wanted))
+	}
+}
+
+func TestAModuleIsDroppedOnlyForTheParametersThatItHad(t *testing.T) {
+	loader, module := new(Loader), functiontest.Tiny{Text: `{"abi": 1}`}.Assemble()
+	must(loader.Load(t.Context(), ModuleSpec(module), serving(module)))
+	loader.Forget(spec.Data{})
+	if own, other := loader.Dropped(ModuleSpec(module), nil), loader.Dropped(ModuleSpec(module), []byte("a prompt")); !own || other {
+		t.Errorf("it counts as dropped for its own parameters: %t, and for others: %t", own, other)
 	}
 }

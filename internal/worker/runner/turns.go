@@ -35,6 +35,7 @@ type turns struct {
 type moduleJob struct {
 	id       ident.Job
 	function spec.Spec
+	params   []byte
 }
 
 // takeTurn follows the start of a task, and reports whether its module must be compiled again.
@@ -44,8 +45,8 @@ func (m *Runner) takeTurn(t *Task) (again bool) {
 	}
 	s := &m.turns
 	s.jobs = slices.DeleteFunc(s.jobs, func(other moduleJob) bool { return other.id == t.Job })
-	s.jobs = append(s.jobs[max(0, len(s.jobs)+1-2*exchange.MaxShunned):], moduleJob{t.Job, t.Function})
-	if again = m.config.Loader.Dropped(t.Function); again {
+	s.jobs = append(s.jobs[max(0, len(s.jobs)+1-2*exchange.MaxShunned):], moduleJob{t.Job, t.Function, t.Params})
+	if again = m.config.Loader.Dropped(t.Function, t.Params); again {
 		m.noteCompiling(1, m.loop.Now())
 	}
 	return again
@@ -54,7 +55,7 @@ func (m *Runner) takeTurn(t *Task) (again bool) {
 // ChangesModules reports that tasks in hand need modules compiled again. A task that was taken to wait behind those
 // could lose its own module to them, and so on for ever.
 func (m *Runner) ChangesModules() bool {
-	return m.turns.compiling > 0 || m.turns.kept && slices.ContainsFunc(m.queue, func(t *Task) bool { return m.config.Loader.Dropped(t.Function) })
+	return m.turns.compiling > 0 || m.turns.kept && slices.ContainsFunc(m.queue, func(t *Task) bool { return m.config.Loader.Dropped(t.Function, t.Params) })
 }
 
 // noteCompiling follows the start of compiling a module again, with 1, and its end, with -1.
@@ -103,7 +104,7 @@ func (m *Runner) PutOff(most int) (jobs []ident.Job) {
 		return nil
 	}
 	for _, job := range slices.Backward(m.turns.jobs) {
-		if len(jobs) < most && m.config.Loader.Dropped(job.function) {
+		if len(jobs) < most && m.config.Loader.Dropped(job.function, job.params) {
 			jobs = append(jobs, job.id)
 		}
 	}

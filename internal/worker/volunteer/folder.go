@@ -89,6 +89,7 @@ func openFolder(ctx context.Context, dir string, patience time.Duration) (*folde
 		locked, err := f.lock.TryLock()
 		switch {
 		case locked:
+			_ = safefile.RemoveStaged(dir) // The folder may be read-only, and `leave` would then fail too.
 			if err := f.read(); err != nil {
 				return nil, errors.Join(err, f.close())
 			}

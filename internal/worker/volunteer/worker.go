@@ -106,7 +106,8 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	if err := f.join(ctx, options.Invitation); err != nil {
 		return err
 	}
-	data := f.dataCache()
+	data, loader := f.dataCache(), &function.Loader{Memory: w.giving.Memory}
+	data.Forget = loader.Forget
 	if err := data.Trim(); err != nil {
 		w.log.Warn("cannot bring the data of jobs within --disk", "error", err)
 	}
@@ -115,7 +116,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
 		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data, Saved: f.savedWork(), Collect: debug.FreeOSMemory,
-		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: &function.Loader{Memory: w.giving.Memory}, CheckSandbox: true,
+		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: loader, CheckSandbox: true,
 	})
 	if err != nil {
 		return err
