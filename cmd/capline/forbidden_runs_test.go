@@ -41,6 +41,7 @@ func TestEveryRunReportsAForbiddenReaderOfAnyRunEvenADeletedOne(t *testing.T) {
 				t.Errorf("run %d reports %+v, want %v", slices.Index([]string{first, middle, last}, id), status.Overruns, owners)
 			}
 			e.prints(8, "AN OWNER WHO MAY NOT READ THE JOB", "audit", id)
+			e.exits(8, "forbidden reader", "given", id, owners[0])
 		}
 	}
 

@@ -21,6 +21,8 @@ type givenReport struct {
 	Job client.JobID `json:"job"`
 	client.Given
 	Documents []string `json:"documents"`
+	// Forbidden has those of the groups that a merge has shown it to be a forbidden reader of.
+	Forbidden []uint32 `json:"forbidden_groups,omitempty"`
 	terms     client.Terms
 	local     *jobdir.Job
 }
@@ -87,6 +89,8 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids expor
 		return err
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return len(r.Groups) > int(r.Cap) }):
 		return exitErrorf(exitOverCap, "a merge has shown that this owner read more than the cap")
+	case slices.ContainsFunc(reports, func(r givenReport) bool { return len(r.Forbidden) > 0 }):
+		return exitErrorf(exitOverCap, "a merge has shown that this owner is a forbidden reader, who is excluded or lacks a required tag: `capline status JOB --exposed` lists what it should not have read")
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.Partial }):
 		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap")
 	}
@@ -111,6 +115,15 @@ func (a *app) repeatsIn(reports []givenReport) (int, error) {
 func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, owner string) (report givenReport, err error) {
 	if report.Given, err = c.GivenTo(ctx, id, owner); err != nil {
 		return report, err
+	}
+	status, err := c.Status(ctx, id)
+	if err != nil {
+		return report, err
+	}
+	for _, o := range status.Overruns {
+		if o.Forbidden && slices.Contains(o.Enrollments, report.Enrollments[0]) {
+			report.Forbidden = o.Groups
+		}
 	}
 	local, err := a.openJob(id)
 	if err != nil {

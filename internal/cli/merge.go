@@ -94,15 +94,18 @@ func printMergePreview(p *page, reply api.MergeReply) {
 		switch {
 		case e.Problem != "":
 			outcome = "unknown: " + e.Problem
-		case e.Exposure > e.Cap && e.State.Ended():
-			outcome = "OVER THE CAP: reported to the customer"
-		case e.Exposure > e.Cap:
+		case e.Exposure > e.Cap && e.Holds && !e.Forbidden:
 			outcome = "OVER THE CAP: the job would be held"
+		case e.Exposure > e.Cap:
+			outcome = "OVER THE CAP: reported to the customer"
 		case e.CapSoFar != nil && e.Exposure > *e.CapSoFar:
 			outcome = "OVER THE CAP if the upload goes no further: its share of what has arrived is " + words.Number(*e.CapSoFar)
 		}
 		if e.Forbidden && e.Problem == "" {
 			outcome = "FORBIDDEN READER: excluded or without a tag, which is reported to the customer; " + outcome
+			if e.Holds {
+				outcome += "; the job would be held"
+			}
 		}
 		p.row(words.ShortID(e.Job), e.Customer, e.State, words.Number(e.Exposure), words.Number(e.Cap), words.Number(e.Dependent), outcome)
 	}

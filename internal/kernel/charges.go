@@ -28,6 +28,14 @@ func (c *ChargeReader) Next(part []byte, skip func(group uint32, readers []ident
 	return next
 }
 
+// InheritedAttempts is how many of the attempts stand for the charges of earlier runs. They are the first.
+func (j *Job) InheritedAttempts() (n int) {
+	for n < j.attempts.Len() && j.attempts.Peek(n).state() == inherited {
+		n++
+	}
+	return n
+}
+
 // GivenTo lists, in order, the groups that any of the enrollments, which are in order, was given keys to, in this run or an earlier one.
 func (j *Job) GivenTo(enrollments []ident.Enrollment) []uint32 { return j.givenTo(enrollments, true) }
 

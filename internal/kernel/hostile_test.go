@@ -52,10 +52,10 @@ func bundleOf(rig *hostile.Rig, run *hostile.Run) *audit.Bundle {
 // checkAudit demands that the audit, from the transcripts alone, names exactly the groups that each owner was sent.
 func checkAudit(t *testing.T, rig *hostile.Rig, run *hostile.Run) {
 	var known audit.Known
-	overruns := len(run.Job.Overruns())
+	overruns := run.Job.Overruns()
 	for before := run.Before; before != nil; before = before.Before {
 		known.Runs = slices.Insert(known.Runs, 0, bundleOf(rig, before))
-		overruns += len(job.Forbidden(before.Job.Overruns()))
+		overruns = job.WithForbidden(overruns, before.Job.Overruns())
 	}
 	report, err := audit.Verify(t.Context(), bundleOf(rig, run), known)
 	if err != nil || report.Verdict == audit.Failed {
@@ -63,9 +63,9 @@ func checkAudit(t *testing.T, rig *hostile.Rig, run *hostile.Run) {
 	}
 	counts := run.Job.Counts()
 	ledger := fmt.Sprint(counts.Grants, counts.Reads, counts.Accepted, counts.Faulty, counts.CombinesAccepted, counts.Stored, run.Job.Limit(),
-		overruns, run.Job.Doubted(kernel.Rechecking), run.Job.Doubted(kernel.Disputed))
+		inWords(overruns), run.Job.Doubted(kernel.Rechecking), run.Job.Doubted(kernel.Disputed))
 	recount := fmt.Sprint(report.Draws, report.Reads, report.Accepted, report.Faulty, report.CombinesAccepted, report.Stored, report.Limit,
-		len(report.Overruns), slices.Sorted(slices.Values(report.Dependent)), slices.Sorted(slices.Values(report.Disputed)))
+		inWords(report.Overruns), slices.Sorted(slices.Values(report.Dependent)), slices.Sorted(slices.Values(report.Disputed)))
 	if ledger != recount {
 		t.Fatalf("the kernel has %s, and the audit %s", ledger, recount)
 	}
@@ -74,4 +74,12 @@ func checkAudit(t *testing.T, rig *hostile.Rig, run *hostile.Run) {
 			t.Fatalf("the owner of enrollment %d was sent %v, and the audit lists %v", e, run.Read(e), groups)
 		}
 	}
+}
+
+func inWords(overruns []job.Overrun) (all []string) {
+	for _, o := range overruns {
+		all = append(all, fmt.Sprint(o.Owner, o.Forbidden, o.Groups))
+	}
+	slices.Sort(all)
+	return all
 }

@@ -68,10 +68,15 @@ func (j *Job) CatchUp(merges []roster.Merge, tags job.MergeTags) {
 // Merges returns those that the job has applied.
 func (j *Job) Merges() []roster.Merge { return j.shard.roster.Merges() }
 
-// PreviewMerge reports what a merge would do, and changes nothing.
-func (j *Job) PreviewMerge(merge roster.Merge) job.MergeEffect {
-	found := j.overlapOf(j.shard.roster.Union(merge))
-	return job.MergeEffect{Exposure: found.exposure, Cap: j.capInForce(), Dependent: uint32(len(found.dependent))}
+// PreviewMerge reports what a merge would do that leaves its owner these tags, and changes nothing.
+func (j *Job) PreviewMerge(merge roster.Merge, tags job.Tags) job.MergeEffect {
+	members := j.shard.roster.Union(merge)
+	found := j.overlapOf(members)
+	reader, forbidden := j.judgeReader(members, tags, found.exposure > 0)
+	_, newReader := job.AddOverrun(j.overruns, reader)
+	_, newOverrun := job.AddOverrun(j.overruns, job.Overrun{Enrollments: members, Groups: found.groups})
+	holds := j.ended == 0 && (forbidden && newReader || found.exposure > j.terms().Cap && newOverrun)
+	return job.MergeEffect{Exposure: found.exposure, Cap: j.capInForce(), Dependent: uint32(len(found.dependent)), ForbiddenGroups: uint32(len(reader.Groups)), Holds: holds}
 }
 
 // An overlap is what some enrollments have read between them.
@@ -164,16 +169,9 @@ func (j *Job) checkOverrun(members []ident.Enrollment, groups []uint32) {
 	}
 }
 
-// addOverrun replaces those of its kind of the owner's parts. It is a finding unless one of them was acknowledged with as many groups.
 func (j *Job) addOverrun(kind transcript.Kind, overrun job.Overrun) {
-	j.overruns = slices.DeleteFunc(j.overruns, func(earlier job.Overrun) bool {
-		part := j.owner(earlier.Owner) == overrun.Owner && earlier.Forbidden == overrun.Forbidden
-		if part && earlier.Acknowledged && len(earlier.Groups) == len(overrun.Groups) {
-			overrun.Acknowledged = true
-		}
-		return part
-	})
-	if j.overruns = append(j.overruns, overrun); !overrun.Acknowledged {
+	var isNews bool
+	if j.overruns, isNews = job.AddOverrun(j.overruns, overrun); isNews {
 		j.findings++
 	}
 	j.recordAttempt(kind, overrun.Owner, 0, uint32(len(overrun.Groups)))

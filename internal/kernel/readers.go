@@ -96,14 +96,19 @@ func (j *Job) checkReaders(members []ident.Enrollment, tags job.Tags) {
 		return
 	}
 	hasRead := j.Exposure(owner) > 0
-	if hasRead && (slices.ContainsFunc(members, readers.Exclude.Has) || !tags.HasAll(readers.Require) || j.isForbidden(owner)) {
-		// An earlier run answers for what it gave out, by its own terms.
-		if groups := j.givenTo(members, false); len(groups) > 0 {
-			j.addOverrun(transcript.Forbidden, job.Overrun{Owner: owner, Enrollments: members, Groups: groups, Forbidden: true})
-		}
+	if found, forbidden := j.judgeReader(members, tags, hasRead); forbidden {
+		j.addOverrun(transcript.Forbidden, found)
 	}
 	if hasRead && j.ended == 0 && !j.shard.HasTags(owner, readers.Require) {
 		j.recordTags(owner)
 	}
 	j.weedList()
+}
+
+// judgeReader leaves out what an earlier run gave, which that run answers for by its own terms.
+func (j *Job) judgeReader(members []ident.Enrollment, tags job.Tags, hasRead bool) (_ job.Overrun, forbidden bool) {
+	if !hasRead {
+		return job.Overrun{}, false
+	}
+	return j.terms().Readers.Judge(members, tags, j.overruns, func(to []ident.Enrollment) []uint32 { return j.givenTo(to, false) })
 }

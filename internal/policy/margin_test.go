@@ -272,7 +272,7 @@ func TestAJobThatEndsDuringItsUploadReportsAnOwnerOverTheCapsShare(t *testing.T)
 		}
 		f.steps = f.steps.Cancel(j.Order().ID, "")
 		f.ends(j, time.Second)
-		if effect := j.PreviewMerge(roster.Merge{1, 2, 3, 4}); effect.Cap != 1000 || effect.Exposure <= 1000 {
+		if effect := j.PreviewMerge(roster.Merge{1, 2, 3, 4}, ""); effect.Cap != 1000 || effect.Exposure <= 1000 {
 			t.Errorf("the preview is %+v", effect)
 		}
 		f.merge(1, 2, 3, 4)

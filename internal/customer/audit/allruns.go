@@ -61,12 +61,23 @@ func (report *Report) takeForbidden(status client.JobStatus) {
 	}
 }
 
+// takeDoubts adds those that the status shows about the rows that a rerun takes over, and that no record at hand has.
+func (report *Report) takeDoubts(status client.JobStatus) {
+	rerun := report.Rerun
+	if rerun == nil {
+		return
+	}
+	for _, task := range slices.Concat(status.Dependent, status.Disputed) {
+		if !task.IsCombine() && rerun.leavesOut(task.Index()) {
+			rerun.Doubted, report.Verdict = append(rerun.Doubted, task), Qualified
+		}
+	}
+	rerun.Doubted = slices.Compact(sorted(rerun.Doubted))
+}
+
 // countIn takes the exposure from an earlier run, for a rerun that has yet to inherit its charges.
 func (report *Report) countIn(earlier *Report) {
 	report.AllRuns = &AllRuns{CountedIn: earlier.Job, Audited: true, LargestExposure: earlier.LargestExposure(), Overruns: earlier.Overruns, Recount: earlier.Recount}
-	if report.Rerun.Whole {
-		report.AllRuns.Runs = len(report.Rerun.Audited) + 1
-	}
 	if len(earlier.Overruns) > 0 {
 		report.Verdict = Qualified
 	}
@@ -104,6 +115,8 @@ func (report *Report) over() string {
 		return " by this record alone, which does not count the earlier runs,"
 	case all != nil && all.Runs > 0:
 		return fmt.Sprintf(" in all %d runs together", all.Runs)
+	case all != nil:
+		return fmt.Sprintf(" by the end of run %v, WHICH MAY NOT BE THE LAST BEFORE THIS ONE,", all.CountedIn)
 	case rerun != nil && rerun.Whole:
 		return fmt.Sprintf(" in all %d runs together", len(rerun.Audited)+1)
 	case rerun != nil:
@@ -125,6 +138,9 @@ func (report *Report) aboutOtherRuns() (findings, limits []string) {
 	}
 	if len(report.ForbiddenElsewhere) > 0 {
 		findings = append(findings, "Not in the records at hand: some of what forbidden readers were given is the cluster's own word, which is not signed, as when a run was deleted.")
+	}
+	for _, gap := range report.Gaps {
+		findings = append(findings, "Gap in the records: "+gap)
 	}
 	if report.lacksCharges() {
 		findings = append(findings, "Earlier runs not counted: this rerun had not taken over their charges, and gave nothing out. Only their own records show what owners could read.")

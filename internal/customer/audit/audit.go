@@ -31,6 +31,9 @@ type Known struct {
 	Earlier []Checkpoint
 	// Runs are the earlier runs of the job's input, oldest first. The job must have inherited all that they gave out.
 	Runs []*Bundle
+
+	// elsewhere audits a run that Runs does not reach. It returns no report if that is not to be had.
+	elsewhere func(context.Context, ident.Job) (*Report, error)
 }
 
 // A Checkpoint is a signed note, and where it was kept.
@@ -43,6 +46,9 @@ type Checkpoint struct {
 // An error means that no conclusion was reached.
 func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
 	report, _, err := verify(ctx, bundle, known)
+	if err == nil && report.Verdict == Verified && len(report.Gaps) > 0 {
+		report.Verdict = Partial
+	}
 	return report, err
 }
 
@@ -50,7 +56,7 @@ func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
 func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay, error) {
 	var before lineage
 	var counting *Report // the last run that had its charges
-	doubted := map[ident.Job][]ident.Task{}
+	var runs chain
 	for _, run := range known.Runs {
 		report, replayed, err := verifyRun(ctx, run, Known{Cluster: api.AttestPin(bundle.Keys)}, before)
 		if err != nil {
@@ -59,18 +65,27 @@ func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay,
 		if replayed == nil {
 			return failedEarlier(bundle, known, report)
 		}
-		if report.inheritDoubts(replayed.manifest, doubted); replayed.hasCharges() {
+		if replayed.hasCharges() {
 			counting = report
 		}
-		before = replayed.passOn()
+		before, runs = replayed.passOn(), append(runs, report)
 	}
 	report, replayed, err := verifyRun(ctx, bundle, known, before)
-	if replayed != nil {
-		if report.inheritDoubts(replayed.manifest, doubted); !replayed.hasCharges() && counting != nil {
-			report.countIn(counting)
-		}
+	if replayed == nil {
+		return report, nil, err
 	}
-	return report, replayed, err
+	if !replayed.hasCharges() && counting != nil {
+		report.countIn(counting)
+	}
+	sources, err := runs.sourcesOf(ctx, report, known.elsewhere)
+	if err != nil {
+		return nil, nil, err
+	} else if last := sources[len(sources)-1]; last.Violation != nil {
+		return failedEarlier(bundle, known, last)
+	}
+	sources.passOnDoubts()
+	report.Gaps = append(runs, report).gaps(sources)
+	return report, replayed, nil
 }
 
 // failedEarlier fails a job for the fault of a run before it, since the job's charges rest on that run's.

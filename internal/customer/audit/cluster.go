@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"capline/client"
+	"capline/internal/proto/api"
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -62,6 +63,24 @@ func fetchRuns(ctx context.Context, cluster Cluster, known Known, bundle *Bundle
 	return runs, nil
 }
 
+// auditorAt audits the runs that a deleted one cuts off from a bundle, each at most once.
+func auditorAt(cluster Cluster, later *Bundle, seen map[ident.Job]bool) func(context.Context, ident.Job) (*Report, error) {
+	return func(ctx context.Context, id ident.Job) (*Report, error) {
+		if seen[id] {
+			return nil, nil
+		}
+		seen[id] = true
+		bundle, err := Fetch(ctx, cluster, id)
+		if client.CodeOf(err) == client.NotFound {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		report, _, err := verify(ctx, bundle, Known{Job: id, Cluster: api.AttestPin(later.Keys), elsewhere: auditorAt(cluster, later, seen)})
+		return report, err
+	}
+}
+
 // Job fetches and verifies the bundle of known.Job, and compares it with the status and results that the cluster shows.
 // It fetches too the earlier runs of a rerun that known.Runs lacks, and the run that has the exposure over all of them.
 //
@@ -88,6 +107,7 @@ func allRuns(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundl
 	}
 	if err == nil && report.Violation == nil {
 		report.takeForbidden(status)
+		report.takeDoubts(status)
 	}
 	return report, bundle, err
 }
@@ -100,6 +120,7 @@ func oneRun(ctx context.Context, cluster Cluster, known Known) (_ *Report, _ *Bu
 	if err != nil {
 		return nil, nil, status, err
 	}
+	known.elsewhere = auditorAt(cluster, bundle, map[ident.Job]bool{known.Job: true})
 	hashing := hashingCluster{cluster, attest.NewResultsHash()}
 	groups, stop := gatherGroups(ctx, hashing, known.Job)
 	defer stop()

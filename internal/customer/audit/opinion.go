@@ -63,8 +63,16 @@ func (report *Report) conclusion() string {
 	} else if report.restored && !report.sawStatus {
 		exposure += " A restore ended the job, so the record ends at the backup, and an owner may have been given more, up to the whole cap."
 	}
+	if len(report.Gaps) > 0 && report.sawStatus {
+		exposure += " The records of other runs have gaps, for which this rests on the cluster's unsigned word."
+	} else if len(report.Gaps) > 0 {
+		exposure += " The records at hand have gaps, in which a finding could lie."
+	}
 	if report.Verdict == Verified {
 		return "VERIFIED. The cluster followed every rule. " + exposure
+	}
+	if report.Verdict == Partial {
+		return "PARTIAL. The cluster followed every rule as far as these records go. " + exposure
 	}
 	shortfall := "some results lack an independent check"
 	if len(overruns) > 0 {
@@ -93,8 +101,8 @@ func (report *Report) findings() (findings []string) {
 		if overrun.Forbidden {
 			heading = "Excluded, or without a required tag"
 		}
-		add("%s: enrollments %s are one owner, who could read %s: numbers %s. It was given nothing more once that was known. %s",
-			heading, some(overrun.Enrollments), report.share(uint32(len(overrun.Groups))), some(overrun.Groups), decision)
+		add("%s: enrollments %s are one owner, who could read %s: numbers %s. %s %s",
+			heading, some(overrun.Enrollments), report.share(uint32(len(overrun.Groups))), some(overrun.Groups), report.besides(overrun), decision)
 	}
 	if len(report.LostTags) > 0 {
 		add("Tag taken away: the operator took a required tag from owners who had read some of the job (enrollments %s). They were given nothing while they lacked it.", some(report.LostTags))
@@ -140,6 +148,22 @@ func (report *Report) findings() (findings []string) {
 		add("Cancelled: the job was stopped before it finished. What had been read by then is counted.")
 	}
 	return findings
+}
+
+// besides says what else an owner got. A forbidden reader is shut out only of the runs that found it so.
+func (report *Report) besides(overrun job.Overrun) string {
+	if !overrun.Forbidden || report.Rerun == nil && report.LatestRun == (ident.Job{}) && report.sawStatus {
+		return "It was given nothing more once that was known."
+	}
+	const shutOut = "The runs that gave it those gave it no more once that was known. "
+	counting := report.Recount
+	if all := report.AllRuns; all != nil && all.Recount != nil {
+		counting = all.Recount
+	}
+	if _, groups := counting.GivenTo(overrun.Owner); len(groups) > len(overrun.Groups) {
+		return fmt.Sprintf(shutOut+"Other runs admitted it, and with theirs it could read %s.", report.share(uint32(len(groups))))
+	}
+	return shutOut + "Another run admits it if it meets that run's terms."
 }
 
 func (report *Report) checked() []string {
@@ -193,7 +217,7 @@ func (report *Report) limits() (limits []string) {
 	if rerun := report.Rerun; rerun != nil && !rerun.Whole {
 		limits = append(limits, "Not every earlier run of these documents was at hand. What the missing ones gave out is counted as the cluster's signed record states it.")
 	}
-	if rerun := report.Rerun; rerun != nil && rerun.Skipped > 0 && !slices.Contains(rerun.Audited, rerun.Completes) {
+	if rerun := report.Rerun; rerun != nil && rerun.Skipped > 0 && rerun.unchecked == rerun.Completes {
 		limits = append(limits, fmt.Sprintf("The results of %s are those of job %v, whose record was not at hand. Whether independent owners agreed on them was not checked.",
 			words.Count(rerun.Skipped, "group"), rerun.Completes))
 	}

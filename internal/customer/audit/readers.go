@@ -74,6 +74,10 @@ func (r *replay) forbid(event transcript.Event) error {
 // forbiddenSoFar lists the findings of this run, after those of the runs before it.
 func (r *replay) forbiddenSoFar() []job.Overrun {
 	found := slices.Clone(r.forbiddenBefore)
+	for i, o := range found { // An earlier record may lack some of the owner's names.
+		found[i].Enrollments = slices.Compact(sorted(slices.Concat(o.Enrollments, r.owners.membersOf(o.Owner))))
+		found[i].Owner = found[i].Enrollments[0]
+	}
 	for _, o := range r.owners.list {
 		if len(o.forbidden) > 0 {
 			found = append(found, job.Overrun{Owner: o.lowest, Enrollments: sorted(o.enrollments), Groups: o.forbidden, Acknowledged: o.answered == len(o.forbidden), Forbidden: true})

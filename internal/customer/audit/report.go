@@ -7,7 +7,6 @@ import (
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
-	"capline/internal/proto/pack"
 )
 
 // A Verdict is the conclusion of an audit.
@@ -20,6 +19,8 @@ const (
 	// Qualified means that the ledger followed every rule, but a merge has since shown an owner
 	// to be over the cap or none of the job's readers, or a result to lack independent agreement.
 	Qualified Verdict = "qualified"
+	// Partial means that the bundles at hand show nothing amiss, but have Gaps in which a finding could lie.
+	Partial Verdict = "partial"
 	// Failed means that the record is not genuine, or shows a rule broken.
 	Failed Verdict = "failed"
 )
@@ -50,6 +51,8 @@ type Report struct {
 	Incomplete bool     `json:"exposure_incomplete,omitempty"`
 	// ForbiddenElsewhere has the forbidden readers that the cluster reports, and that no audited record shows in full.
 	ForbiddenElsewhere []job.Overrun `json:"forbidden_elsewhere,omitempty"`
+	// Gaps says what the records at hand leave open. An audit at the cluster takes its word for that.
+	Gaps []string `json:"gaps,omitempty"`
 	// sawStatus tells that the job's status was at hand, and restored that it or the outcome says that a restore ended the job.
 	sawStatus, restored bool
 
@@ -100,6 +103,7 @@ type Recount struct {
 	LatestRun ident.Job `json:"latest_run,omitzero"`
 
 	owners *owners
+	merges [][]uint32
 	// forbiddenHere tells that some of the Forbidden among Overruns are this run's own.
 	forbiddenHere bool
 }
@@ -109,27 +113,16 @@ type Rerun struct {
 	// Input is the job that uploaded the groups, and Skipped counts those that this run leaves out.
 	Input   ident.Job `json:"input"`
 	Skipped uint32    `json:"skipped"`
-	// Audited lists the earlier runs that were replayed and compared, oldest first. Whole tells that they start with Input.
+	// Audited lists the earlier runs that were replayed and compared, oldest first. Whole tells that they lead from Input to this one.
 	Audited []ident.Job `json:"audited,omitempty"`
 	Whole   bool        `json:"whole"`
 	// Completes has the results of the groups that are left out, and Doubted lists those of them that lack independent agreement.
 	Completes ident.Job    `json:"completes,omitzero"`
 	Doubted   []ident.Task `json:"doubted,omitempty"`
-}
 
-// inheritDoubts takes over the doubts about the groups that a run leaves out. doubted has each earlier run's, and gains this one's.
-func (report *Report) inheritDoubts(manifest *pack.Manifest, doubted map[ident.Job][]ident.Task) {
-	all := slices.DeleteFunc(slices.Concat(report.Dependent, report.Disputed), ident.Task.IsCombine)
-	if rerun := report.Rerun; rerun != nil {
-		rerun.Completes = manifest.Completes
-		for _, task := range doubted[manifest.Completes] {
-			if manifest.Skipped.Has(task.Index()) {
-				rerun.Doubted, report.Verdict = append(rerun.Doubted, task), Qualified
-			}
-		}
-		all = append(all, rerun.Doubted...)
-	}
-	doubted[report.Job] = sorted(all)
+	leavesOut func(group uint32) bool
+	// unchecked is a run that some of those results come from, and whose record was not at hand.
+	unchecked ident.Job
 }
 
 // GivenTo returns the enrollments that are one owner with e, and the groups that it was given in this run or an earlier one, in order.
@@ -168,10 +161,14 @@ func (report *Report) sumUp(r *replay) {
 	owners := r.owners // a copy, so that the report does not keep the tasks in memory
 	c := &Recount{
 		State: r.state, Counts: r.counts, Limit: uint32(r.limit), PeakLimit: uint32(r.peakLimit),
-		Stored: r.stored, NarrowestWindow: r.narrowest, Lots: r.summary, Exposures: []job.Exposure{}, owners: &owners,
+		Stored: r.stored, NarrowestWindow: r.narrowest, Lots: r.summary, Exposures: []job.Exposure{}, owners: &owners, merges: r.merges,
 	}
 	if r.manifest.Rerun != nil {
-		c.Rerun = &Rerun{Input: r.input(), Skipped: r.skipped, Audited: r.earlier, Whole: r.whole}
+		// A run names the one before it only as it inherits.
+		c.Rerun = &Rerun{
+			Input: r.input(), Skipped: r.skipped, Audited: r.earlier, Whole: r.whole && r.hasCharges(),
+			Completes: r.manifest.Completes, leavesOut: r.manifest.Skipped.Has,
+		}
 	}
 	if r.liftedAfter >= 0 {
 		c.LiftedAfter = new(r.liftedAfter)
@@ -180,7 +177,7 @@ func (report *Report) sumUp(r *replay) {
 		c.countOwner(o, r.terms.CapInForce(r.state.Ended(), r.stored))
 	}
 	forbidden := r.forbiddenSoFar()
-	c.Overruns, c.forbiddenHere, c.LostTags = append(c.Overruns, forbidden...), len(forbidden) > len(r.forbiddenBefore), r.lostTags()
+	c.Overruns, c.forbiddenHere, c.LostTags = job.WithForbidden(c.Overruns, forbidden), len(forbidden) > len(r.forbiddenBefore), r.lostTags()
 	slices.SortFunc(c.Exposures, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
 	})

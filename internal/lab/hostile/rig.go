@@ -120,8 +120,13 @@ func (r *Rig) Open(terms job.Terms) *Run {
 
 // Rerun starts a job on the input of one that has ended, and leaves out some groups. It has yet to be given its charges.
 func (r *Rig) Rerun(before *Run, terms job.Terms, skip func(group uint32) bool) *Run {
+	return r.Complete(ident.Job{}, before, terms, skip)
+}
+
+// Complete is Rerun for a job that takes the results of those groups from an earlier one.
+func (r *Rig) Complete(earlier ident.Job, before *Run, terms job.Terms, skip func(group uint32) bool) *Run {
 	input, skipped := before.Job.Order().Input(), map[uint32]bool{}
-	manifest := pack.Manifest{Terms: terms, Rerun: &pack.Source{Job: input}, Skipped: pack.NewGroupSet(terms.Groups)}
+	manifest := pack.Manifest{Terms: terms, Rerun: &pack.Source{Job: input}, Completes: earlier, Skipped: pack.NewGroupSet(terms.Groups)}
 	parts, digest := before.Job.Charges(func(group uint32) bool {
 		if skipped[group] = skip(group); skipped[group] {
 			manifest.Skipped.Add(group)

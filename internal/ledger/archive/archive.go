@@ -65,6 +65,7 @@ func (s *Store) Mount(mux *http.ServeMux) {
 	archivedRPC.Mount(mux, s.serveArchived)
 	mergesRPC.Mount(mux, s.serveMerges)
 	saveChargesRPC.Mount(mux, s.serveSaveCharges)
+	saveHandoutRPC.Mount(mux, s.serveSaveHandout)
 	unwantedRPC.Mount(mux, s.serveUnwanted)
 	readBackRPC.Mount(mux, s.serveReadBack)
 }

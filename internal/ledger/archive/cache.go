@@ -16,7 +16,6 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
 	"capline/internal/migrate"
-	"capline/internal/proto/job"
 )
 
 const (
@@ -31,8 +30,7 @@ const (
 	// the later ones wait their turn, where taking turns page by page would load a whole job for each page.
 	archiveBusy = 2 * time.Second
 	// roomWithin bounds a load's wait for its turn, after which its readers have long left.
-	roomWithin  = 10 * time.Minute
-	maxStatuses = 10_000
+	roomWithin = 10 * time.Minute
 )
 
 // An archiveCache keeps the archives that are being read in memory.
@@ -41,55 +39,76 @@ type archiveCache struct {
 	capacity int64
 	// admission lets one load at a time wait for room, in order of arrival.
 	admission *semaphore.Weighted
+	// glancing lets one cacheful of glances into that line. The rest wait outside it, and leave with their callers.
+	glancing *semaphore.Weighted
+	statuses *statusCache
 
 	mu      sync.Mutex
 	used    int64
 	entries map[string]*cachedArchive
-	// statuses outlive their archives, so that listing jobs after a merge loads each only once.
-	statuses map[string]cachedStatus
 }
 
 type cachedArchive struct {
 	loaded chan struct{}
 	err    error
 
-	// The cache's lock guards these three. size is zero until the archive has room.
+	// The cache's lock guards these four. size is zero until the archive has room.
 	size     int64
 	readers  int
 	lastRead time.Time
+	// paged tells that a reader may come back for more.
+	paged bool
 
 	mu     sync.Mutex
 	job    *kernel.Job
 	merges int
 }
 
-type cachedStatus struct {
-	status job.Status
-	merges int
-}
-
 func newArchiveCache(load func(context.Context, *directory.Archive) (*kernel.Job, error), capacity int64) *archiveCache {
 	return &archiveCache{
-		load: load, capacity: capacity, admission: semaphore.NewWeighted(1),
-		entries: map[string]*cachedArchive{}, statuses: map[string]cachedStatus{},
+		load: load, capacity: capacity, admission: semaphore.NewWeighted(1), glancing: semaphore.NewWeighted(capacity),
+		entries: map[string]*cachedArchive{}, statuses: newStatusCache(leastStatusBytes + capacity/16),
 	}
-}
-
-// status returns an archived job's status, if it is known after at least so many merges.
-func (c *archiveCache) status(key string, merges int) (job.Status, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	cached, known := c.statuses[key]
-	return cached.status, known && cached.merges >= merges
 }
 
 // read runs read on the archived job, after the merges. A load goes on if ctx ends, so that a retry finds it done.
 func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, list mergeList, read func(*kernel.Job)) error {
-	entry := c.open(archive)
+	return c.visit(ctx, c.open(archive, true), archive, list, read)
+}
+
+// glance is read for one of many archives that a call looks at once each. The archive gives way as soon as it has been read.
+// Its status is kept even if ctx ends during the load, so that a retry goes on with the next one.
+func (c *archiveCache) glance(ctx context.Context, archive *directory.Archive, list mergeList, read func(*kernel.Job)) error {
+	c.mu.Lock()
+	isOpen := c.entries[archive.Key] != nil
+	c.mu.Unlock()
+	var weight int64
+	if !isOpen {
+		weight = min(LoadedSize(archive), c.capacity)
+		if err := c.glancing.Acquire(ctx, weight); err != nil {
+			return stillLoading(archive, err)
+		}
+	}
+	own, lasting := c.open(archive, false), c.open(archive, false)
+	go func() {
+		defer c.glancing.Release(weight)
+		_ = c.visit(context.WithoutCancel(ctx), lasting, archive, list, func(j *kernel.Job) { // The caller gets the same error.
+			c.statuses.put(archive.Key, lasting.merges, jobstatus.Of(j))
+		})
+	}()
+	return c.visit(ctx, own, archive, list, read)
+}
+
+func stillLoading(archive *directory.Archive, cause error) error {
+	return fmt.Errorf("job %s is still being loaded from its archive: %w", archive.Job, cause)
+}
+
+// visit reads an entry that was opened, and releases it.
+func (c *archiveCache) visit(ctx context.Context, entry *cachedArchive, archive *directory.Archive, list mergeList, read func(*kernel.Job)) error {
 	defer c.release(entry)
 	select {
 	case <-ctx.Done():
-		return fmt.Errorf("job %s is still being loaded from its archive: %w", archive.Job, ctx.Err())
+		return stillLoading(archive, ctx.Err())
 	case <-entry.loaded:
 	}
 	if entry.err != nil {
@@ -108,7 +127,6 @@ func (c *archiveCache) read(ctx context.Context, archive *directory.Archive, lis
 			entry.job = loaded
 		}
 		entry.merges = len(merges)
-		c.remember(archive.Key, cachedStatus{jobstatus.Of(entry.job), entry.merges})
 	}
 	read(entry.job)
 	return nil
@@ -123,18 +141,7 @@ func lacksAny(j *kernel.Job, merges []roster.Merge) bool {
 	return slices.ContainsFunc(merges, func(merge roster.Merge) bool { return !seen.Implies(merge) })
 }
 
-func (c *archiveCache) remember(key string, status cachedStatus) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.statuses) >= maxStatuses {
-		clear(c.statuses)
-	}
-	if delete(c.statuses, key); isBrief(&status.status) {
-		c.statuses[key] = status
-	}
-}
-
-func (c *archiveCache) open(archive *directory.Archive) *cachedArchive {
+func (c *archiveCache) open(archive *directory.Archive, paged bool) *cachedArchive {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry := c.entries[archive.Key]
@@ -143,7 +150,7 @@ func (c *archiveCache) open(archive *directory.Archive) *cachedArchive {
 		c.entries[archive.Key] = entry
 		go c.fill(entry, archive)
 	}
-	entry.readers++
+	entry.readers, entry.paged = entry.readers+1, entry.paged || paged
 	return entry
 }
 
@@ -237,7 +244,7 @@ func (c *archiveCache) tryReserve(entry *cachedArchive, size int64, busy time.Du
 	for c.used > 0 && c.used+size > c.capacity {
 		oldest := ""
 		for key, e := range c.entries {
-			if e.idle(busy) && (oldest == "" || e.lastRead.Before(c.entries[oldest].lastRead)) {
+			if (e.idle(busy) || !e.paged && e.idle(0)) && (oldest == "" || e.lastRead.Before(c.entries[oldest].lastRead)) {
 				oldest = key
 			}
 		}

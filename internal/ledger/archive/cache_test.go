@@ -10,9 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"capline/internal/jobstatus"
 	"capline/internal/kernel"
+	"capline/internal/lab/hostile"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
@@ -96,4 +100,77 @@ func TestAnArchiveBeyondTheCachesCapacityIsNotHeldWhileAnotherIsChecked(t *testi
 			t.Errorf("after it there were %d", loads.Load())
 		}
 	})
+}
+
+// jobWithFinding returns an ended job whose status is not brief.
+func jobWithFinding(t *testing.T) *kernel.Job {
+	rig := hostile.New(1)
+	run := rig.Open(hostile.Terms(20, 10))
+	rig.Finish(run)
+	if rig.Merge(run.Readers()...); isBrief(new(jobstatus.Of(run.Job))) {
+		t.Fatal("the merge found nothing")
+	}
+	return run.Job
+}
+
+func TestRetriesGetThroughMoreStatusesWithFindingsThanFitOrLoadInTime(t *testing.T) {
+	j := jobWithFinding(t)
+	synctest.Test(t, func(t *testing.T) {
+		const runs = 6
+		var loads atomic.Int32
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
+			loads.Add(1)
+			time.Sleep(3 * rpc.AnswerWithin / 2)
+			return j, nil
+		}, loadedOverhead)
+		call := func() (err error) {
+			ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
+			defer cancel()
+			for run := 0; run < runs && err == nil; run++ {
+				if _, known := cache.statuses.get(fmt.Sprint(run), 0); !known {
+					err = cache.glance(ctx, &directory.Archive{Key: fmt.Sprint(run)}, mergeList{}, func(*kernel.Job) {})
+				}
+			}
+			return err
+		}
+		for range 2 * runs {
+			_ = call()
+		}
+		if err := call(); err != nil || loads.Load() != runs {
+			t.Errorf("after %d loads of %d archives: %v", loads.Load(), runs, err)
+		}
+		time.Sleep(3 * archiveIdle)
+	})
+}
+
+func TestAListOfManyJobsKeepsNoDownloadWaiting(t *testing.T) {
+	j := jobWithFinding(t)
+	synctest.Test(t, func(t *testing.T) {
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
+			time.Sleep(time.Second)
+			return j, nil
+		}, loadedOverhead)
+		ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
+		defer cancel()
+		for i := range 100 {
+			go func() {
+				_ = cache.glance(ctx, &directory.Archive{Key: fmt.Sprint(i)}, mergeList{}, func(*kernel.Job) {})
+			}()
+		}
+		synctest.Wait()
+		if err := cache.read(ctx, &directory.Archive{Key: "another customer's"}, mergeList{}, func(*kernel.Job) {}); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(2 * roomWithin)
+	})
+}
+
+func TestKeptStatusesStayWithinTheirBytes(t *testing.T) {
+	cache := newStatusCache(100_000)
+	for i := range 100 {
+		cache.put(fmt.Sprint(i%50), i, job.Status{Dependent: make([]ident.Task, 2300)})
+	}
+	if _, known := cache.get("49", 99); !known || len(cache.byKey) != 10 {
+		t.Errorf("it keeps %d statuses of 10 KB, and the last: %v", len(cache.byKey), known)
+	}
 }

@@ -41,7 +41,7 @@ var ErrUnknownCharges = errors.New("there is no whole record of who read what")
 func (s *Store) KeepCharges(ctx context.Context, d *dirlog.Log, input, id ident.Job) (under ident.Job, err error) {
 	stored := ChargesOf(input, id)
 	if _, err = s.Blobs.Stat(ctx, stored.Key); errors.Is(err, blob.ErrNotFound) {
-		err = s.askToSaveCharges(ctx, d, id)
+		err = s.askToSave(ctx, d, id, saveChargesRPC)
 	}
 	if err == nil {
 		under, err = s.ReadCharges(ctx, stored, nil)
@@ -60,8 +60,8 @@ func (s *Store) SecureCharges(ctx context.Context, d *dirlog.Log, input, id iden
 	return under, err
 }
 
-// askToSaveCharges waits for an ended run's archive, since going through a live job's attempts would hold up its shard.
-func (s *Store) askToSaveCharges(ctx context.Context, d *dirlog.Log, id ident.Job) error {
+// askToSave waits for an ended run's archive, since going through a live job's attempts would hold up its shard.
+func (s *Store) askToSave(ctx context.Context, d *dirlog.Log, id ident.Job, save rpc.Path[directory.Archive, bool]) error {
 	var run directory.Job
 	err := d.Await(ctx, func(*dirlog.View) bool {
 		d.Inspect(func(state *directory.State) { run, _ = state.Job(id) })
@@ -75,7 +75,7 @@ func (s *Store) askToSaveCharges(ctx context.Context, d *dirlog.Log, id ident.Jo
 	case run.Archive == nil:
 		return ErrUnknownCharges
 	}
-	known, err := saveChargesRPC.Call(ctx, s.Mesh, run.Shard, *run.Archive)
+	known, err := save.Call(ctx, s.Mesh, run.Shard, *run.Archive)
 	if err == nil && !known {
 		return ErrUnknownCharges
 	}
@@ -105,8 +105,9 @@ func (s *Store) serveSaveCharges(ctx context.Context, archive directory.Archive)
 
 // charges are those of an ended run. They have no parts if it ended before it could deal.
 type charges struct {
-	order *job.Order
-	parts [][]byte
+	order   *job.Order
+	parts   [][]byte
+	handout *Handout
 }
 
 // chargesIn returns nil for a run whose record a restore cut short.
@@ -114,7 +115,7 @@ func chargesIn(j *kernel.Job) *charges {
 	if _, reason := j.Cancelled(); job.EndedByRestore(reason) {
 		return nil
 	}
-	found := &charges{order: j.Order()}
+	found := &charges{order: j.Order(), handout: handoutIn(j)}
 	if j.Inherited() {
 		found.parts, _ = j.Charges(func(uint32) bool { return false })
 	}
@@ -128,6 +129,9 @@ func (s *Store) discardEarlierCharges(ctx context.Context, saved *charges) {
 }
 
 func (s *Store) saveCharges(ctx context.Context, c *charges) error {
+	if err := s.saveHandout(ctx, c.order, c.handout); err != nil {
+		return err
+	}
 	under := c.order.ID
 	if c.parts == nil {
 		under = c.order.Rerun.After

@@ -79,7 +79,7 @@ func (s *Store) loadArchive(ctx context.Context, archive *directory.Archive) (*k
 
 // Status returns an archived job's status, if it is known after at least so many merges without a reading.
 func (s *Store) Status(archive *directory.Archive, merges int) (job.Status, bool) {
-	return s.cache.status(archive.Key, merges)
+	return s.cache.statuses.get(archive.Key, merges)
 }
 
 // Check reads the nearest copy of an archive to its end.
@@ -196,4 +196,13 @@ func (s *Store) Read(ctx context.Context, archive *directory.Archive, mergeCount
 		return err
 	}
 	return s.cache.read(ctx, archive, merges, read)
+}
+
+// Glance is Read for a call that may look at many archives, once each. It keeps no download waiting for long, and leaves the job's Status known.
+func (s *Store) Glance(ctx context.Context, archive *directory.Archive, mergeCount int, read func(*kernel.Job)) error {
+	merges, err := s.mergesUpTo(ctx, mergeCount)
+	if err != nil {
+		return err
+	}
+	return s.cache.glance(ctx, archive, merges, read)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
@@ -32,6 +31,14 @@ type count struct {
 
 var errBeingDeleted = api.Errorf(api.Unavailable, "a run of the job's documents is just being deleted")
 
+// unlessDeleted has a call repeated that missed a run, which the directory had when the call began.
+func unlessDeleted(err error) error {
+	if api.CodeOf(err) == api.NotFound {
+		return errBeingDeleted
+	}
+	return err
+}
+
 // countAllRuns goes to the latest run that has a record, since each inherits all that was given out before it.
 // own is what the job itself gave for the query.
 func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query, own finding) (all count, err error) {
@@ -48,7 +55,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 	}
 	for _, run := range slices.Backward(runs) {
 		switch all.run = run.Order.ID; {
-		case run.Bound == 0 || run.Bound > c.seen: // It began after this call.
+		case !c.began(&run):
 			continue
 		case all.run == bound.Order.ID:
 			all.finding, err = own, nil
@@ -60,7 +67,9 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		case run.Place == directory.Archived:
 			_, all.finding, err = c.ask(ctx, all.run, q)
 		default:
-			all.finding, err = c.countCharges(ctx, &run, bound.Order.Terms.Cap)
+			all.finding, err = c.once(ctx, recount{run: all.run}, func(ctx context.Context) (finding, error) {
+				return c.countCharges(ctx, &run, bound.Order.Terms.Cap)
+			})
 		}
 		all.partial = all.partial || run.EndUnconfirmed || job.EndedByRestore(all.Status.Reason)
 		switch {
@@ -92,42 +101,10 @@ func (all *count) show(status *api.JobStatus) {
 	status.Overruns = job.WithForbidden(status.Overruns, all.forbidden)
 }
 
-// maxCounted is how many deleted runs have their counts kept, so that listing jobs does not read their charges again.
-const maxCounted = 256
-
-type countedCharges struct {
-	mu    sync.Mutex
-	byRun map[ident.Job]countedRun
-}
-
-type countedRun struct {
-	merges int
-	finding
-}
-
-func (k *countedCharges) get(run ident.Job, merges int) (finding, bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	counted, found := k.byRun[run]
-	return counted.finding, found && counted.merges == merges
-}
-
-func (k *countedCharges) put(run ident.Job, merges int, found finding) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.byRun == nil || len(k.byRun) >= maxCounted {
-		k.byRun = map[ident.Job]countedRun{}
-	}
-	k.byRun[run] = countedRun{merges, found}
-}
-
-// countCharges counts, for owners as they are known now, what a deleted run left. Callers share the result, and must not change it.
+// countCharges counts, for owners as they are known now, what a deleted run left.
 func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups uint32) (found finding, _ error) {
 	var merges []roster.Merge
 	c.directory.Inspect(func(state *directory.State) { merges = state.Merges() })
-	if found, known := c.counted.get(run.Order.ID, len(merges)); known {
-		return found, nil
-	}
 	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
 	if err != nil {
 		return found, err
@@ -163,7 +140,6 @@ func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups
 		}
 	}
 	slices.SortFunc(s.Overruns, func(a, b job.Overrun) int { return cmp.Compare(a.Owner, b.Owner) })
-	c.counted.put(run.Order.ID, len(merges), found)
 	return found, nil
 }
 
@@ -175,18 +151,6 @@ func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []j
 	}
 	all, err := c.countAllRuns(ctx, &bound, query{Exposures: true}, own)
 	return own.Status, slices.Clone(all.Exposures), err
-}
-
-// exposureInLaterRuns returns what the owner of a merge would have read by the last run, given that by this one.
-func (c *caller) exposureInLaterRuns(ctx context.Context, bound *directory.Job, merge roster.Merge, own uint32) (uint32, error) {
-	var runs []directory.Job
-	var given api.Given
-	c.directory.Inspect(func(state *directory.State) {
-		runs, given.Enrollments = state.Runs(bound.Order.Input()), state.Union(merge)
-	})
-	at := slices.IndexFunc(runs, func(run directory.Job) bool { return run.Order.ID == bound.Order.ID })
-	err := c.givenByLatest(ctx, runs[at+1:], &given)
-	return max(own, uint32(len(given.Groups))), err
 }
 
 // planRerun weighs a further run against the room that the owners seen in the last day have left.

@@ -73,13 +73,21 @@ func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges b
 }
 
 // outliveDeletion ends an input's latest rerun, and saves its charges, so that deleting it gives no owner a new budget.
+// Any rerun leaves its handout, so that deleting it changes no finding.
 func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (err error) {
 	var runs []directory.Job
 	c.directory.Inspect(func(state *directory.State) { runs, err = state.Runs(j.Order.Input()), state.CheckUnneeded(j) })
-	if err != nil || j.Order.Rerun == nil || j.Place.Gone() || runs[len(runs)-1].Order.ID != j.Order.ID {
+	if err != nil || j.Order.Rerun == nil || j.Place.Gone() {
 		return err
 	}
-	if _, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID}); err == nil {
+	isLatest := runs[len(runs)-1].Order.ID == j.Order.ID
+	if isLatest {
+		_, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID})
+	}
+	if err == nil {
+		err = c.Archives.SecureHandout(ctx, c.directory, &j.Order)
+	}
+	if isLatest && (err == nil || errors.Is(err, archive.ErrUnknownCharges)) {
 		_, err = c.Archives.SecureCharges(ctx, c.directory, j.Order.Input(), j.Order.ID)
 	}
 	if errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {

@@ -3,72 +3,125 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
+// hasRecord reports whether a run can be asked. Any other has left at most its charges and its handout.
+func hasRecord(run *directory.Job) bool {
+	return run.Place == directory.Live || run.Place == directory.Archived
+}
+
+// began reports whether a run began before this call.
+func (c *caller) began(run *directory.Job) bool { return run.Bound != 0 && run.Bound <= c.seen }
+
 // forbiddenInOtherRuns gathers what the other runs of a job's documents gave to owners who turned out to be none of their readers.
 // merged is the version of the last merge.
 func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job, runs []directory.Job, merged uint64) (found []job.Overrun, _ error) {
-	var firstMissing *directory.Job
-	for _, run := range runs {
-		if run.Order.ID == bound.Order.ID || run.Order.Terms.Readers.IsZero() || run.Bound == 0 || run.Bound > c.seen {
-			continue
-		}
-		if run.Place == directory.Live {
-			if err := c.directory.AwaitShard(ctx, run.Shard, merged); err != nil {
-				return nil, err
+	for at, run := range runs {
+		var answer finding
+		var err error
+		switch {
+		case run.Order.Terms.Readers.IsZero() || !c.began(&run):
+		case !hasRecord(&run):
+			answer, err = c.once(ctx, recount{run.Order.ID, true}, func(ctx context.Context) (f finding, err error) {
+				f.Status.Overruns, err = c.forbiddenInGone(ctx, runs, at)
+				return f, err
+			})
+		case run.Order.ID == bound.Order.ID:
+		case run.Place == directory.Live:
+			if err = c.directory.AwaitShard(ctx, run.Shard, merged); err != nil {
+				break
 			}
-		} else if run.Place != directory.Archived {
-			firstMissing = cmp.Or(firstMissing, &run)
-			continue
+			fallthrough
+		default:
+			_, answer, err = c.ask(ctx, run.Order.ID, query{})
 		}
-		_, answer, err := c.ask(ctx, run.Order.ID, query{})
-		if code := api.CodeOf(err); code == api.NotFound {
-			return nil, errBeingDeleted
-		} else if err != nil && code != api.Damaged {
-			return nil, err
+		if err != nil && api.CodeOf(err) != api.Damaged {
+			return nil, unlessDeleted(err)
 		}
 		found = append(found, job.Forbidden(answer.Status.Overruns)...)
 	}
-	if firstMissing == nil {
-		return found, nil
-	}
-	charged, err := c.forbiddenByCharges(ctx, bound, runs, firstMissing)
-	return append(found, charged...), err
+	return found, nil
 }
 
-// forbiddenByCharges stands in for runs whose records are gone. Their charges remain, but do not say which run gave what.
-// So it goes by the first run's terms, which bind them all, and reports all that such an owner has read.
-func (c *caller) forbiddenByCharges(ctx context.Context, bound *directory.Job, runs []directory.Job, firstMissing *directory.Job) (found []job.Overrun, _ error) {
-	var shutOut map[ident.Enrollment]bool
-	c.directory.Inspect(func(state *directory.State) { shutOut = state.ShutOutSince(firstMissing, runs[0].Order.Terms.Readers) })
-	if bound.Place == directory.Lost { // It has only a status, and any run gives the exposures of all.
-		bound = &runs[0]
-	}
-	if len(shutOut) == 0 || bound.Place == directory.Lost {
-		return nil, nil
-	}
-	_, exposures, err := c.exposuresOf(ctx, bound.Order.ID)
+func (c *caller) forbiddenInGone(ctx context.Context, runs []directory.Job, at int) ([]job.Overrun, error) {
+	h, _, err := c.handoutOf(ctx, runs, at, nil)
 	if err != nil {
 		return nil, err
 	}
-	for _, e := range exposures {
-		if !shutOut[e.Owner] {
-			continue
-		}
-		var given api.Given
-		c.directory.Inspect(func(state *directory.State) { given.Enrollments = state.Union(roster.Merge{e.Owner}) })
-		if err := c.givenByLatest(ctx, runs, &given); err != nil {
-			return nil, err
-		}
-		found = append(found, job.Overrun{Owner: e.Owner, Enrollments: given.Enrollments, Groups: given.Groups, Forbidden: true})
+	return h.Forbidden, nil
+}
+
+// handoutOf returns, as of today's merges, what a run with no record gave out, and the terms that it answers by.
+// The grants to some enrollments, which are in order, are sure to be in it.
+func (c *caller) handoutOf(ctx context.Context, runs []directory.Job, at int, wanted []ident.Enrollment) (*archive.Handout, job.Readers, error) {
+	run := &runs[at].Order
+	h, err := c.Archives.ReadHandout(ctx, run)
+	if errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {
+		return c.inferHandout(ctx, runs, at, wanted)
+	} else if err != nil {
+		return nil, job.Readers{}, err
 	}
-	slices.SortFunc(found, func(a, b job.Overrun) int { return cmp.Compare(a.Owner, b.Owner) })
-	return found, nil
+	var merges []roster.Merge
+	var tags job.MergeTags
+	c.directory.Inspect(func(state *directory.State) {
+		merges = state.RegisterMerges(0)
+		tags = state.TagsOfMerges(merges)
+	})
+	h.CatchUp(run.Terms.Readers, merges, tags)
+	return h, run.Terms.Readers, nil
+}
+
+// inferHandout is for a run that left none. It takes what the charges gained between the nearest runs that have records.
+// That may be the work of several runs, so it answers by the terms of the first, which bind them all.
+func (c *caller) inferHandout(ctx context.Context, runs []directory.Job, at int, wanted []ident.Enrollment) (*archive.Handout, job.Readers, error) {
+	for at > 0 && !hasRecord(&runs[at-1]) {
+		at--
+	}
+	h, readers := new(archive.Handout), runs[at].Order.Terms.Readers
+	var shutOut [][]ident.Enrollment
+	c.directory.Inspect(func(state *directory.State) {
+		for owner := range state.ShutOutSince(&runs[at], readers) {
+			shutOut = append(shutOut, state.Union(roster.Merge{owner}))
+		}
+	})
+	if wanted = slices.Sorted(slices.Values(append(slices.Concat(shutOut...), wanted...))); len(wanted) == 0 {
+		return h, readers, nil
+	}
+	before, err := c.grantsByLatest(ctx, runs[:at], wanted)
+	if err == nil {
+		h.Grants, err = c.grantsBeforeNextRecord(ctx, runs[at:], wanted)
+	}
+	for e, groups := range h.Grants {
+		earlier := before.To([]ident.Enrollment{e})
+		h.Grants[e] = slices.DeleteFunc(groups, func(group uint32) bool { return isAmong(earlier, group) })
+	}
+	slices.SortFunc(shutOut, func(a, b []ident.Enrollment) int { return cmp.Compare(a[0], b[0]) })
+	for _, members := range shutOut {
+		if found, is := readers.Judge(members, "", nil, h.Grants.To); is {
+			h.Forbidden = append(h.Forbidden, found)
+		}
+	}
+	return h, readers, err
+}
+
+// grantsBeforeNextRecord returns what the first of some runs that has a record inherited, or else the charges that they left.
+func (c *caller) grantsBeforeNextRecord(ctx context.Context, runs []directory.Job, to []ident.Enrollment) (archive.Grants, error) {
+	for _, run := range runs {
+		if hasRecord(&run) && c.began(&run) {
+			if _, answer, err := c.ask(ctx, run.Order.ID, query{GivenTo: to, Inherited: true}); err != nil || answer.Status.Stored > 0 {
+				return answer.Grants, err
+			}
+		}
+	}
+	left, err := c.grantsByLatest(ctx, runs, to)
+	return left.Grants, err
 }

@@ -45,19 +45,30 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	} else if err != nil {
 		return given, err
 	}
-	given.Runs = len(runs)
-	err = c.givenByLatest(ctx, runs, &given)
+	latest, err := c.grantsByLatest(ctx, runs, given.Enrollments)
+	given.Runs, given.Groups, given.Partial = len(runs), latest.To(given.Enrollments), given.Partial || latest.partial
 	return given, err
 }
 
-// givenByLatest fills in the groups as of the last of some runs that has a record of them.
-func (c *caller) givenByLatest(ctx context.Context, runs []directory.Job, given *api.Given) error {
+// granted is what some enrollments got. partial tells that the cluster has lost part of the record.
+type granted struct {
+	archive.Grants
+	partial bool
+}
+
+func isAmong[T cmp.Ordered](sorted []T, item T) bool {
+	_, found := slices.BinarySearch(sorted, item)
+	return found
+}
+
+// grantsByLatest returns what some enrollments, in order, had got by the last of some runs that has a record of that.
+func (c *caller) grantsByLatest(ctx context.Context, runs []directory.Job, to []ident.Enrollment) (given granted, _ error) {
 	for _, run := range slices.Backward(runs) {
-		if found, err := c.givenBy(ctx, &run, given); found || err != nil {
-			return err
+		if found, err := c.givenBy(ctx, &run, to, &given); found || err != nil {
+			return given, unlessDeleted(err)
 		}
 	}
-	return nil
+	return given, nil
 }
 
 // ownerNamed refuses text that is one owner's name and another's number.
@@ -84,30 +95,29 @@ func ownerNamed(state *directory.State, owner string, seen uint64) (ident.Enroll
 }
 
 // givenBy fills in the groups as of the end of one run, unless that run has no record of them.
-func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Given) (found bool, err error) {
+func (c *caller) givenBy(ctx context.Context, run *directory.Job, to []ident.Enrollment, given *granted) (found bool, err error) {
 	switch {
-	case run.Bound == 0 || run.Bound > c.seen: // It began after this call.
+	case !c.began(run):
 		return false, nil
-	case run.Place == directory.Live || run.Place == directory.Archived:
-		_, answer, err := c.ask(ctx, run.Order.ID, query{GivenTo: given.Enrollments})
+	case hasRecord(run):
+		_, answer, err := c.ask(ctx, run.Order.ID, query{GivenTo: to})
 		return answer.fill(given), err
 	}
 	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
 	if errors.Is(err, archive.ErrUnknownCharges) {
-		given.Partial = true
+		given.partial = true
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	isTheirs := func(e ident.Enrollment) bool {
-		_, found := slices.BinarySearch(given.Enrollments, e)
-		return found
-	}
+	given.Grants = archive.Grants{}
 	var read kernel.ChargeReader
 	_, err = c.Archives.ReadCharges(ctx, archive.ChargesOf(run.Order.Input(), under), func(part []byte) error {
 		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
-			if slices.ContainsFunc(readers, isTheirs) {
-				given.Groups = append(given.Groups, group)
+			for _, e := range readers {
+				if isAmong(to, e) {
+					given.Grants[e] = append(given.Grants[e], group)
+				}
 			}
 			return false
 		})
@@ -117,10 +127,10 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, given *api.Giv
 }
 
 // fill reports whether a run has a record. Until a rerun has all of the earlier charges, those that it has count for nothing.
-func (f *finding) fill(given *api.Given) (found bool) {
+func (f *finding) fill(given *granted) (found bool) {
 	if found = f.Status.Stored > 0; found {
-		given.Groups = f.Groups
+		given.Grants = f.Grants
 	}
-	given.Partial = given.Partial || job.EndedByRestore(f.Status.Reason)
+	given.partial = given.partial || job.EndedByRestore(f.Status.Reason)
 	return found
 }

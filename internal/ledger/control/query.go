@@ -8,6 +8,7 @@ import (
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
@@ -45,6 +46,10 @@ type query struct {
 	GivenTo    []ident.Enrollment
 	// WrappedSecret is answered only for a job that has not ended. The directory has dropped its own copy.
 	WrappedSecret bool
+
+	// PreviewTags are those that the owner would have. Inherited limits GivenTo to what earlier runs gave.
+	PreviewTags job.Tags `json:",omitempty"`
+	Inherited   bool     `json:",omitempty"`
 }
 
 type finding struct {
@@ -58,8 +63,8 @@ type finding struct {
 	Checkpoint    []byte
 	Covered       int
 	Effect        job.MergeEffect
-	Groups        []uint32
-	WrappedSecret []byte `json:",omitempty"`
+	Grants        archive.Grants `json:",omitempty"`
+	WrappedSecret []byte         `json:",omitempty"`
 	// The attachment is a page of records, or one of results, which More and either Next or Reached go with.
 	rpc.Attachment
 	Next    ident.Task
@@ -171,7 +176,11 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 		if status, known := s.Archives.Status(q.Archive, q.Merges); known && q.statusOnly() {
 			return finding{Status: status}, nil
 		}
-		err = s.Archives.Read(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, jobstatus.Of) })
+		read := s.Archives.Read
+		if q.statusOnly() || q.Preview != nil {
+			read = s.Archives.Glance
+		}
+		err = read(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, jobstatus.Of) })
 	} else if err = resume(ctx, sh, q.Resume); err == nil {
 		found, transcript, err = q.readLive(ctx, sh)
 	}
@@ -234,11 +243,15 @@ func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found 
 	case q.Exposures:
 		found.Exposures = slices.Collect(j.Exposures())
 	case q.GivenTo != nil:
-		found.Groups = j.GivenTo(q.GivenTo)
+		attempts := j.Attempts()
+		if q.Inherited {
+			attempts = j.InheritedAttempts()
+		}
+		found.Grants = archive.GrantsIn(j, 0, attempts, func(e ident.Enrollment) bool { return isAmong(q.GivenTo, e) })
 	case q.WrappedSecret && !j.Ended():
 		found.WrappedSecret = slices.Clone(j.Order().WrappedSecret)
 	case q.Preview != nil:
-		found.Effect = j.PreviewMerge(q.Preview)
+		found.Effect = j.PreviewMerge(q.Preview, q.PreviewTags)
 	}
 	found.Status = status(j)
 	return found, nil

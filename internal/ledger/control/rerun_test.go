@@ -40,8 +40,8 @@ func TestARerunThatHasOnlySomeOfItsChargesAddsNothingToWhatWasGiven(t *testing.T
 	firstPart := bytes.Repeat(codec.AppendList(codec.AppendBool(nil, false), []uint32{1}), 4096)
 	k.Apply(kernel.NewEntry(nil).Inherit(order.ID, 0, firstPart), false)
 	answer, _ := (&query{GivenTo: []ident.Enrollment{1}}).read(k.Job(order.ID), jobstatus.Of)
-	var given api.Given
-	if len(answer.Groups) == 0 || answer.fill(&given) || given.Groups != nil {
-		t.Errorf("of the %d groups that it has, it gave %v", len(answer.Groups), given.Groups)
+	var given granted
+	if len(answer.Grants[1]) == 0 || answer.fill(&given) || given.Grants != nil {
+		t.Errorf("of the %d groups that it has, it gave %v", len(answer.Grants[1]), given.Grants)
 	}
 }

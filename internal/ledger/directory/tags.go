@@ -149,14 +149,15 @@ func (s *State) MayRead(readers job.Readers, e ident.Enrollment) bool {
 	return readers.IsZero() || s.Admits(readers, s.owners.Members(e))
 }
 
-// ShutOutSince returns the owners whom a merge has left none of some readers, since a run began.
-// A restore does not keep the order of merges and jobs, so for a job from before one, any merge counts if its owner is shut out still.
+// ShutOutSince returns the owners whom a merge has left none of some readers, since a run began that is not Live.
+// The register does not keep the order of merges and jobs, so for a job that a restore took from there, and that was never Live,
+// any merge counts if its owner is shut out still.
 func (s *State) ShutOutSince(run *Job, readers job.Readers) map[ident.Enrollment]bool {
 	owners := map[ident.Enrollment]bool{}
 	for _, record := range s.MergeLog {
 		members := s.owners.Members(record.Enrollments[0])
 		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !s.MergeTags.Of(record.Enrollments).HasAll(readers.Require)
-		if shutOut && (record.Version > run.Bound || run.Bound <= s.Inherited && !s.Admits(readers, members)) {
+		if shutOut && (record.Version > run.Bound || run.Dropped == 0 && !s.Admits(readers, members)) {
 			owners[members[0]] = true
 		}
 	}

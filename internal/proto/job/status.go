@@ -160,4 +160,8 @@ type MergeEffect struct {
 	Cap      uint32 `json:"cap_groups"`
 	// Dependent counts tasks on which the enrollments checked or combined each other's work.
 	Dependent uint32 `json:"dependent"`
+	// ForbiddenGroups counts those that this run gave the owner, if it is a forbidden reader of them.
+	ForbiddenGroups uint32 `json:"forbidden_groups,omitempty"`
+	// Holds tells that the job stops until its customer has answered a finding.
+	Holds bool `json:"holds,omitempty"`
 }

@@ -97,9 +97,7 @@ def check_dry_runs(h: History) -> None:
         for j, some in h.followed():
             upload = h.jobs[j]["in"]
             if some[0]["t"] < e["t0"] and h.delete_asked.get(j, NEVER) > e["t"] and not h.may_forget_a_run(upload, e["t"]):
-                # docs/known-issues.md has dry-run-omits-a-rerun-cancelled-at-once.
-                omitted = j not in said and j != upload and not any(k["j"] == j and k["t"] < e["t0"] for k in h.keys)
-                h.check("a dry run", omitted or said.get(j, 0) >= len(h.exposure(upload, members, e["t0"])), e, j, said.get(j))
+                h.check("a dry run", said.get(j, 0) >= len(h.exposure(upload, members, e["t0"])), e, j, said.get(j))
 
 
 CHECKS = [check_cap, check_texts, check_keys, check_combines, check_statuses, check_lists, check_dry_runs]

@@ -1,0 +1,120 @@
+package control
+
+import (
+	"context"
+	"slices"
+
+	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+// A proposal is the owner that a merge would make.
+type proposal struct {
+	members []ident.Enrollment
+	tags    job.Tags
+	// stands tells that they are one owner already.
+	stands bool
+}
+
+// tagsFor leaves nothing lacking if the merge would not be recorded, and so would find nothing new.
+func (p *proposal) tagsFor(readers job.Readers) job.Tags {
+	if p.stands {
+		return readers.Require
+	}
+	return p.tags
+}
+
+// preview works out what a merge would do to every job, the ended ones too.
+func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffect, error) {
+	var p proposal
+	var inputs []ident.Job
+	place, runsOf := map[ident.Job]int{}, map[ident.Job][]directory.Job{}
+	c.directory.Inspect(func(state *directory.State) {
+		p.members = state.Union(merge)
+		p.tags, p.stands = state.CommonTags(p.members), len(state.Union(merge[:1])) == len(p.members)
+		mayHaveRead := func(run directory.Job) bool { return state.MayHaveRead(&run, p.members) }
+		for j := range c.visibleJobs(state) {
+			place[j.Order.ID] = len(place)
+			if input := j.Order.Input(); hasRecord(j) && runsOf[input] == nil {
+				if runs := state.Runs(input); slices.ContainsFunc(runs, mayHaveRead) {
+					inputs, runsOf[input] = append(inputs, input), runs
+				}
+			}
+		}
+	})
+	byInput, err := eachJob(ctx, inputs, func(ctx context.Context, input ident.Job) ([]api.JobEffect, error) {
+		return c.previewRuns(ctx, runsOf[input], &p)
+	})
+	effects := slices.DeleteFunc(slices.Concat(byInput...), func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" })
+	slices.SortFunc(effects, func(a, b api.JobEffect) int { return place[a.Job] - place[b.Job] })
+	return effects, err
+}
+
+// previewRuns gives each run of an upload the exposure and the forbidden reader of them all, as its status would.
+func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *proposal) (effects []api.JobEffect, _ error) {
+	var exposure uint32
+	var forbidden bool
+	counted := 0 // how many of the runs exposure covers
+	for at := range runs {
+		if !hasRecord(&runs[at]) || !c.began(&runs[at]) {
+			continue
+		}
+		effect, status, err := c.previewRun(ctx, &runs[at], p)
+		if api.CodeOf(err) == api.NotFound {
+			runs[at].Place = directory.Deleted
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if effects, forbidden = append(effects, effect), forbidden || effect.ForbiddenGroups > 0; status.Stored > 0 {
+			exposure, counted = max(exposure, effect.Exposure), at+1
+		}
+	}
+	if len(effects) == 0 {
+		return nil, nil
+	}
+	later, err := c.grantsByLatest(ctx, runs[counted:], p.members)
+	for at := 0; at < len(runs) && err == nil && !forbidden; at++ {
+		if run := &runs[at]; !hasRecord(run) && !run.Order.Terms.Readers.IsZero() {
+			forbidden, err = c.wouldBeForbidden(ctx, runs, at, p)
+		}
+	}
+	if err != nil && api.CodeOf(err) != api.Damaged {
+		return nil, unlessDeleted(err)
+	}
+	exposure = max(exposure, uint32(len(later.To(p.members))))
+	for i := range effects {
+		e := &effects[i]
+		// A rerun that has yet to inherit its charges is held once it has.
+		e.Holds = e.Holds || !e.State.Ended() && exposure > max(e.Exposure, e.Cap)
+		if e.Exposure, e.Forbidden = exposure, forbidden; err != nil && e.Problem == "" {
+			e.Problem = err.Error()
+		}
+	}
+	return effects, nil
+}
+
+func (c *caller) previewRun(ctx context.Context, run *directory.Job, p *proposal) (api.JobEffect, job.Status, error) {
+	_, found, err := c.ask(ctx, run.Order.ID, query{Preview: p.members, PreviewTags: p.tagsFor(run.Order.Terms.Readers)})
+	effect := api.JobEffect{Job: run.Order.ID, Name: run.Name, State: found.Status.State, MergeEffect: found.Effect}
+	if soFar := found.Status.Terms.CapInForce(true, found.Status.Stored); !effect.State.Ended() && soFar < effect.Cap {
+		effect.CapSoFar = &soFar
+	}
+	if api.CodeOf(err) == api.Damaged {
+		effect.Problem, err = err.Error(), nil
+	}
+	c.directory.Inspect(func(state *directory.State) { effect.Customer = state.Account(directory.Customer, run.Customer).Name })
+	return effect, found.Status, err
+}
+
+func (c *caller) wouldBeForbidden(ctx context.Context, runs []directory.Job, at int, p *proposal) (bool, error) {
+	h, readers, err := c.handoutOf(ctx, runs, at, p.members)
+	if err != nil {
+		return false, err
+	}
+	_, forbidden := readers.Judge(p.members, p.tagsFor(readers), h.Forbidden, h.Grants.To)
+	return forbidden, nil
+}
