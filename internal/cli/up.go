@@ -60,6 +60,7 @@ func (a *app) up(ctx context.Context, home profile.Profile, options localcluster
 			return err
 		}
 	}
+	options.SparePlacers = true
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return err

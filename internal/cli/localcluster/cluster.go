@@ -46,6 +46,8 @@ type Options struct {
 	Env func(name string) []string
 	// ShareMemory gives each ledger its part of the machine, unless GOMEMLIMIT is set. Otherwise each counts on all of it.
 	ShareMemory bool
+	// SparePlacers lets a cluster that has run before start with any one of its placers.
+	SparePlacers bool
 }
 
 // A Cluster is a set of running servers.
@@ -57,6 +59,7 @@ type Cluster struct {
 	Mesh *mesh.Mesh
 
 	options Options
+	isNew   bool
 	home    string
 	ports   reservations
 }
@@ -74,7 +77,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 			c.Stop()
 		}
 	}()
-	if setup.CheckEmpty(c.home) == nil {
+	if c.isNew = setup.CheckEmpty(c.home) == nil; c.isNew {
 		if err := c.found(); err != nil {
 			return nil, err
 		}
@@ -201,14 +204,14 @@ func (c *Cluster) Ledger(node layout.NodeID) *Process {
 // Health asks every ledger for its own account. A paused ledger delays it by a second or two.
 func (c *Cluster) Health(ctx context.Context) layout.Health { return c.Mesh.Survey(ctx) }
 
-// WaitReady waits until the cluster has no problem and every placer serves. It fails at once if a server has failed.
+// WaitReady waits until the cluster has no problem and every placer serves. It fails at once if a server that it needs has failed.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	var problems []string
 	for {
 		for _, p := range c.Processes() {
-			if err := p.Failure(); err != nil {
+			if err := p.Failure(); err != nil && !c.spares(p) {
 				return err
 			}
 		}
@@ -223,6 +226,11 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	}
 }
 
+// spares reports a placer that has ended, as one does whose account is suspended, and that the cluster can do without.
+func (c *Cluster) spares(p *Process) bool {
+	return c.options.SparePlacers && !c.isNew && p.Role == "placer" && p.Failure() != nil && slices.ContainsFunc(c.Placers, func(other *Process) bool { return other.Failure() == nil })
+}
+
 func (c *Cluster) problems(ctx context.Context) []string {
 	health := c.Health(ctx)
 	for i := range health.Nodes {
@@ -233,7 +241,7 @@ func (c *Cluster) problems(ctx context.Context) []string {
 	}
 	problems := c.ownPart(health).Problems()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Second}
-	for _, p := range c.Placers {
+	for _, p := range slices.DeleteFunc(slices.Clone(c.Placers), c.spares) {
 		response, err := client.Get("http://" + p.MetricsAddr + "/readyz")
 		if err == nil {
 			_ = response.Body.Close()
@@ -250,7 +258,7 @@ func (c *Cluster) problems(ctx context.Context) []string {
 func (c *Cluster) ownPart(health layout.Health) layout.Health {
 	for i := range health.Nodes {
 		maps.DeleteFunc(health.Nodes[i].Attendance, func(addr netip.AddrPort, present bool) bool {
-			return !present && !slices.ContainsFunc(c.Placers, func(p *Process) bool { return strings.HasSuffix(p.Addr, fmt.Sprint(":", addr.Port())) })
+			return !present && !slices.ContainsFunc(c.Placers, func(p *Process) bool { return !c.spares(p) && strings.HasSuffix(p.Addr, fmt.Sprint(":", addr.Port())) })
 		})
 	}
 	if !slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return n.Error != "" && c.Ledger(n.ID) == nil }) {

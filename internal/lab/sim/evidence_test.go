@@ -119,3 +119,27 @@ func TestALateMachineOverrulesTheOperatorsWordForAnOldStore(t *testing.T) {
 		}
 	})
 }
+
+func TestAMachineThatEnrolledWithAnOldCopyDoesNotStopTheLatest(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		token, _ := w.account(client.Owner, "stray")
+		old := w.takeImage()
+		fleet := w.addKeepers("owner", 3)
+		w.awaitEnd(w.finish(w.customer))
+		back, latest := fleet.kill(), w.takeImage()
+		w.putBack(old)()
+		line := w.visitor("stray")
+		w.awaitWhole()
+		identity := must.Get(agent.EnrollVia(w.ctx, line.dial, must.Get(agent.NewIdentity(token.Encode()))))
+		inTurn(w.putBack(latest), back)()
+		stray := must.Get(agent.New(identity, agent.Config{Loader: &w.loader, Dial: line.dial}))
+		go func() { _ = stray.Run(w.ctx) }()
+		time.Sleep(20 * time.Second)
+		fleet.kill()()
+		w.awaitEnd(w.finish(w.customer))
+		if w.expectNoAlarm(); stray.Identity().Machine == fleet[0].identity.Load().Machine {
+			w.failf("two machines have one number")
+		}
+	})
+}

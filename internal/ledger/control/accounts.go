@@ -117,7 +117,7 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 		}
 		for i, all := int(request.After), state.Machines(); i < len(all); i++ {
 			id, owner := ident.Machine(i+1), uint32(all[i].Enrollment)
-			if only != nil && owner != only[0] {
+			if all[i].Vacant() || only != nil && owner != only[0] {
 				continue
 			}
 			if len(list.Machines) == api.MaxPage {

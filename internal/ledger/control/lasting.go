@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -60,27 +59,6 @@ func (s *Server) AwaitPlacersSaved(ctx context.Context) error {
 		return err
 	}
 	return d.ErrUnsaved()
-}
-
-// commitNumbered invites owners only under numbers that the blob store has set aside.
-func (c *caller) commitNumbered(ctx context.Context, invite directory.Invite) (directory.Outcome, error) {
-	if invite.Role != directory.Owner {
-		return c.directory.Commit(ctx, directory.Command{Invite: &invite}, nil)
-	}
-	for {
-		if invite.Numbers = c.numbers.Load(); invite.Numbers != nil {
-			if outcome, err := c.directory.Commit(ctx, directory.Command{Invite: &invite}, nil); !errors.Is(err, directory.ErrOutOfNumbers) {
-				return outcome, err
-			}
-		}
-		var used int
-		c.directory.Inspect(func(state *directory.State) { used = len(state.Accounts(directory.Owner)) })
-		numbers, err := c.register.Reserve(ctx, uint32(used), uint32(len(invite.Invitees)))
-		if err != nil {
-			return directory.Outcome{}, api.Errorf(api.Unavailable, "nobody was invited, since the blob store cannot record their numbers: %v", err)
-		}
-		c.numbers.Store(&numbers)
-	}
 }
 
 // awaitArchive comes before an ended job's results are shown as its last, since a restore would lose them until then.

@@ -255,6 +255,9 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 	if err != nil {
 		return err
 	}
+	if err := c.checkWarned(ctx); err != nil {
+		return err
+	}
 	return c.admit(ctx, bind, request.Params, keys.JobSecret(request.Secret))
 }
 

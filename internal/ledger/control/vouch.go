@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -31,6 +32,20 @@ func (c *caller) checkInquest(upload ident.Job) (err error) {
 		}
 	})
 	return err
+}
+
+// checkWarned stops a customer once before it sends what a list that went back with the store might have named.
+func (c *caller) checkWarned(ctx context.Context) error {
+	if err := c.Restore.AwaitInquest(ctx, c.directory); err != nil {
+		return err
+	}
+	var due bool
+	if c.directory.Inspect(func(state *directory.State) { due = state.MustWarn(c.id) }); !due {
+		return nil
+	}
+	_, err := c.directory.Commit(ctx, directory.Command{Warn: c.id}, nil)
+	return cmp.Or(err, error(api.Errorf(api.Refused, "nothing was sent, since the cluster was restored on an old copy of its blob store, and no longer knows what you or a colleague sent after that copy. "+
+		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once")))
 }
 
 // doubtTroubles says nothing while no job waits, since owners may stay away for good.

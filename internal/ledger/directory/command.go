@@ -35,6 +35,7 @@ type Command struct {
 	Doubt    *RaiseDoubt    `json:"doubt,omitempty"`
 	Heard    *Heard         `json:"heard,omitempty"`
 	Finding  *Finding       `json:"finding,omitempty"`
+	Warn     uint32         `json:"warn,omitempty"`
 	Vouch    *Vouch         `json:"vouch,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
@@ -148,6 +149,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.heard(c.Heard)
 	case c.Finding != nil:
 		return s.find(c.Finding)
+	case c.Warn != 0:
+		return s.warn(c.Warn)
 	case c.Vouch != nil:
 		return s.vouch(c.Vouch)
 	case c.Inherit != nil:

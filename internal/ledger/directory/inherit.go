@@ -15,6 +15,8 @@ type Inherit struct {
 	Facts []Fact `json:"facts,omitempty"`
 	// First begins a reading of the register, which starts again after any failure.
 	First bool `json:"first,omitempty"`
+	// Machines comes with it, and is the highest number that a machine may have had. Earlier releases' commands lack it.
+	Machines uint32 `json:"machines,omitempty"`
 	// Life is only in the commands of release 7781b03, which began a life with each reading.
 	Life uint32 `json:"life,omitempty"`
 	// Owners is the highest number in an archive that is among the facts.
@@ -25,6 +27,8 @@ type Inherit struct {
 	Unlisted   []ident.Job  `json:"unlisted,omitempty"`
 	// Reach comes with it too, and opens an Inquest. Earlier releases' commands lack it.
 	Reach []uint64 `json:"reach,omitzero"`
+	// Untag takes every tag with the Last.
+	Untag bool `json:"untag,omitempty"`
 }
 
 // AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
@@ -60,6 +64,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		s.beginRetelling()
 	}
 	s.skipNumbers(c.Owners)
+	s.MachinesGiven = max(s.MachinesGiven, c.Machines)
 	var merges []roster.Merge
 	for _, fact := range c.Facts {
 		switch {
@@ -85,7 +90,10 @@ func (s *State) inherit(c *Inherit) Outcome {
 		s.Lists = slices.DeleteFunc(slices.Clone(s.Lists), func(l List) bool { return slices.Contains(c.Unlisted, l.Job) })
 		s.indexLists()
 		if s.Begun {
-			s.reconcile()
+			s.reconcile(c.Reach != nil)
+		}
+		if c.Untag {
+			s.dropTags(s.Latest)
 		}
 		if s.Waived {
 			s.LastWaived = s.Latest
@@ -108,9 +116,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 	return Outcome{Version: s.Latest}
 }
 
-// reconcile settles what two lives decided that cannot both stand.
-func (s *State) reconcile() {
-	s.joinNamesakes()
+// reconcile settles what two lives decided that cannot both stand. Earlier releases' logs left namesakes' tags alone.
+func (s *State) reconcile(withTags bool) {
+	s.joinNamesakes(withTags)
 	s.renewAttendance(s.nextVersion())
 	s.voidOutrunReleases()
 	for i := range s.Bindings {

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	"capline/internal/ledger/muster"
 	"capline/internal/proto/ident"
 )
@@ -64,6 +66,8 @@ func (s *State) find(c *Finding) Outcome {
 		}
 	}
 	s.voidOutrunReleases()
+	s.dropTags(s.Inherited)
+	s.noteListsLost()
 	return Outcome{}
 }
 
@@ -76,6 +80,9 @@ func (s *State) isInherited(id ident.Job) bool {
 func (s *State) AwaitsInquest(upload ident.Job) bool {
 	return s.Inquiry.Needed > 0 && s.isInherited(upload)
 }
+
+// StoreMayBeOld reports whether the last restore's store has not been found to be the latest.
+func (s *State) StoreMayBeOld() bool { return s.Inquiry.Needed > 0 || s.Inquiry.Lacking > 0 }
 
 // Unfounded lists a shard's reruns that began before a late machine showed that their charges may be too few.
 func (s *State) Unfounded(shard ident.Shard) (jobs []ident.Job) {
@@ -97,4 +104,18 @@ func (s *State) Watermark() uint64 {
 		return 0
 	}
 	return min(s.LastFact(), s.Registered)
+}
+
+func (s *State) noteListsLost() { s.ListsLost, s.Warned = true, nil }
+
+// MustWarn reports whether a customer has yet to be told that the store may have lost lists of its uploads.
+func (s *State) MustWarn(customer uint32) bool {
+	return s.ListsLost && !slices.Contains(s.Warned, customer)
+}
+
+func (s *State) warn(customer uint32) Outcome {
+	if s.MustWarn(customer) {
+		s.Warned = append(slices.Clip(s.Warned), customer)
+	}
+	return Outcome{}
 }

@@ -38,7 +38,10 @@ func (s *State) CurrentLife() uint32 {
 	return max(s.Life, uint32(s.Latest>>lifeShift))
 }
 
-func (s *State) firstVersion() uint64 { return uint64(s.Life) << lifeShift }
+// FirstVersion returns the one that a life counts from.
+func FirstVersion(life uint32) uint64 { return uint64(life) << lifeShift }
+
+func (s *State) firstVersion() uint64 { return FirstVersion(s.Life) }
 
 // renews reports whether a command that asks for what is so already gives that ruling a new version. Another branch may
 // have ruled otherwise since, even during this life. A replay has not seen the ruling that it made, and leaves it alone.
@@ -107,7 +110,7 @@ func (f Fact) Rulings() map[Matter]*uint64 {
 
 // Postdate moves a fact of an earlier release, whose versions know no lives, to the start of a life. It leaves rulings up to the stale versions.
 func (f Fact) Postdate(life uint32, stale map[Matter]uint64) {
-	first := uint64(life) << lifeShift
+	first := FirstVersion(life)
 	if f.Account != nil {
 		f.Account.Named = first + 1
 	}
@@ -122,5 +125,12 @@ func (f Fact) Postdate(life uint32, stale map[Matter]uint64) {
 func (f Fact) ForgetAttendance() {
 	if f.Account != nil {
 		f.Account.Absent, f.Account.Joined = false, 0
+	}
+}
+
+// ForgetTagsBefore makes a fact say that its owner lost at a version whatever tags it had then.
+func (f Fact) ForgetTagsBefore(version uint64) {
+	if a := f.Account; a != nil && a.Role == Owner && a.Tagged < version {
+		a.Tags, a.Tagged = "", version
 	}
 }

@@ -22,13 +22,17 @@ type machineKey struct {
 	key        ident.Hash
 }
 
-// Machines returns every machine, the one numbered 1 first. They are valid until the next change, and read-only.
+// Vacant reports whether a row of the machines' table stands for none. Its standing is Left.
+func (m *Machine) Vacant() bool { return m.Enrollment == 0 }
+
+// Machines returns every machine, the one numbered 1 first. Some may be Vacant. They are valid until the next change, and read-only.
 func (s *State) Machines() []Machine { return s.machines }
 
 // Enroll gives a key its machine number, the same one each time.
 type Enroll struct {
 	Enrollment ident.Enrollment `json:"enrollment"`
 	Key        ident.Hash       `json:"key"`
+	Gaps       Gaps             `json:"gaps,omitempty"`
 }
 
 func (s *State) enroll(c *Enroll) Outcome {
@@ -47,8 +51,11 @@ func (s *State) enroll(c *Enroll) Outcome {
 	switch {
 	case owner.Machines >= MaxMachinesPerEnrollment:
 		return refuse(ErrInvalid, "this invitation has enrolled %d machines, which is the limit", owner.Machines)
-	case len(s.machines) >= int(ident.MaxMachine):
+	case s.machinesGiven(c.Gaps) >= uint32(ident.MaxMachine):
 		return refuse(ErrInvalid, "the cluster has enrolled %d machines, which is the limit", len(s.machines))
+	}
+	if given := s.machinesGiven(c.Gaps); int(given) > len(s.machines) {
+		s.MachinesGiven = given
 	}
 	id := s.addMachine(key)
 	if s.Begun && owner.Joined == 0 {
@@ -60,6 +67,9 @@ func (s *State) enroll(c *Enroll) Outcome {
 }
 
 func (s *State) addMachine(key machineKey) ident.Machine {
+	for len(s.machines) < int(s.MachinesGiven) {
+		s.machines = append(s.machines, Machine{Standing: Left})
+	}
 	s.machines = append(s.machines, Machine{Key: key.key, Enrollment: key.enrollment, Made: s.nextVersion()})
 	id := ident.Machine(len(s.machines))
 	s.byKey[key] = id

@@ -27,7 +27,7 @@ func (a *Account) invitedAs() string {
 }
 
 // joinNamesakes ends an inheritance, during which accounts may share a name.
-func (s *State) joinNamesakes() {
+func (s *State) joinNamesakes(withTags bool) {
 	for role := range roleCount {
 		alike, shared := map[string][]uint32{}, []string(nil)
 		for i := range s.accounts[role] {
@@ -39,13 +39,13 @@ func (s *State) joinNamesakes() {
 			}
 		}
 		for _, name := range shared {
-			s.settleName(role, alike[name])
+			s.settleName(role, alike[name], withTags)
 		}
 	}
 	s.indexAccounts()
 }
 
-func (s *State) settleName(role Role, ids []uint32) {
+func (s *State) settleName(role Role, ids []uint32, withTags bool) {
 	claimants := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return s.account(role, id).marked() })
 	if len(claimants) < 2 {
 		return
@@ -58,12 +58,12 @@ func (s *State) settleName(role Role, ids []uint32) {
 		if a := s.account(role, id); id == holder || !a.marked() && a.Named == held.Named && !kept[a.Name] {
 			kept[a.Name] = true
 		} else {
-			s.yieldName(accountRef{role, id}, holder)
+			s.yieldName(accountRef{role, id}, holder, withTags)
 		}
 	}
 }
 
-func (s *State) yieldName(ref accountRef, holder uint32) {
+func (s *State) yieldName(ref accountRef, holder uint32, withTags bool) {
 	a, held := s.account(ref.role, ref.id), s.account(ref.role, holder)
 	if !a.marked() {
 		a.Name, a.Invited, a.Named = markedName(a.Name, a.first()), a.invitedAs(), s.nextVersion()
@@ -77,6 +77,9 @@ func (s *State) yieldName(ref accountRef, holder uint32) {
 	}
 	switch ref.role {
 	case Owner:
+		if withTags && a.Tags != held.Tags {
+			s.putTags(ref.id, held.Tags, s.nextVersion())
+		}
 		s.unite(convert[ident.Enrollment]([]uint32{min(ref.id, holder), max(ref.id, holder)}))
 	case Customer:
 		if quota := s.quotaRuling(holder); quota.Changed > s.quotaRuling(ref.id).Changed {

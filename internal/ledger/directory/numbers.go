@@ -17,6 +17,44 @@ type Numbers struct {
 	UpTo  uint32 `json:"up_to"`
 }
 
+// A Gap is so many numbers that are passed over, since a history that is lost, with the store's record of it, may have given them.
+// It is left once for each start or restore, which came after the version Since.
+type Gap struct {
+	Since uint64 `json:"since"`
+	Size  uint32 `json:"size"`
+}
+
+// Gaps are those that a table must have before its next row.
+type Gaps []Gap
+
+// dueAfter returns the size of those that a table lacks whose last row was given out at a version.
+func (gaps Gaps) dueAfter(last uint64) (size uint32) {
+	for _, gap := range gaps {
+		if last <= gap.Since {
+			size = max(size, gap.Size)
+		}
+	}
+	return size
+}
+
+// OwnersGiven returns the highest number that an owner may have had.
+func (s *State) OwnersGiven(gaps Gaps) uint32 {
+	var last uint64
+	owners := s.accounts[Owner]
+	if len(owners) > 0 {
+		last = owners[len(owners)-1].Made
+	}
+	return uint32(len(owners)) + gaps.dueAfter(last)
+}
+
+func (s *State) machinesGiven(gaps Gaps) uint32 {
+	var last uint64
+	if len(s.machines) > 0 {
+		last = s.machines[len(s.machines)-1].Made
+	}
+	return max(s.MachinesGiven, uint32(len(s.machines))) + gaps.dueAfter(last)
+}
+
 // ErrOutOfNumbers refuses an Invite whose Numbers are too few.
 var ErrOutOfNumbers = errors.New("out of numbers")
 

@@ -160,7 +160,7 @@ func (s *State) consistent() bool {
 	unknown := func(e ident.Enrollment) bool { return s.account(Owner, uint32(e)) == nil }
 	malformed := func(merge roster.Merge) bool { return len(merge) < 2 || slices.ContainsFunc(merge, unknown) }
 	return (s.Placement.Groups == nil || s.Placement.Validate() == nil) &&
-		!slices.ContainsFunc(s.machines, func(m Machine) bool { return unknown(m.Enrollment) }) &&
+		!slices.ContainsFunc(s.machines, func(m Machine) bool { return !m.Vacant() && unknown(m.Enrollment) }) &&
 		s.RetoldFor >= 0 && s.RetoldFor <= len(s.MergeLog) &&
 		!slices.ContainsFunc(s.Retold, malformed) && !slices.ContainsFunc(s.MergeLog, func(m MergeRecord) bool { return malformed(m.Enrollments) }) &&
 		!slices.ContainsFunc(s.Lists, func(l List) bool { return s.account(Customer, l.Customer) == nil }) &&
@@ -191,6 +191,9 @@ func (s *State) index() {
 	}
 	s.byKey = make(map[machineKey]ident.Machine, len(s.machines))
 	for i, machine := range s.machines {
+		if machine.Vacant() {
+			continue
+		}
 		s.byKey[machineKey{machine.Enrollment, machine.Key}] = ident.Machine(i + 1)
 		s.account(Owner, uint32(machine.Enrollment)).Machines++
 	}

@@ -113,7 +113,7 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 		})
 	}
 	for _, id := range c.Machines {
-		if id == 0 || int(id) > len(s.machines) || s.machines[id-1].Made > c.Seen {
+		if id == 0 || int(id) > len(s.machines) || s.machines[id-1].Vacant() || s.machines[id-1].Made > c.Seen {
 			return nil, errorf(ErrNotFound, "there is no machine %d: check the number against the list of machines", id)
 		}
 		machine := &s.machines[id-1]

@@ -98,6 +98,16 @@ func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
 	}
 }
 
+// dropTags takes those that were last set up to a version, since the ruling that took them may be lost.
+func (s *State) dropTags(upTo uint64) {
+	s.Barring = s.nextPressingVersion()
+	for i := range s.accounts[Owner] {
+		if a := &s.accounts[Owner][i]; a.Tags != "" && a.Tagged <= upTo {
+			s.putTags(uint32(i+1), "", s.Barring)
+		}
+	}
+}
+
 // CommonTags returns those that each of some enrollments has, which are their owner's if they are all of it.
 func (s *State) CommonTags(enrollments []ident.Enrollment) job.Tags {
 	common := s.accounts[Owner][enrollments[0]-1].Tags

@@ -23,6 +23,7 @@ type mustering struct {
 // musters is what the directory's leader remembers of shards' polls. A new leader, which has none of it, only waits longer.
 type musters struct {
 	warmAt sync.Map // ident.Shard → the directory's version when the shard last polled while it was warm
+	cold   sync.Map // ident.Shard → whether it held a muster at its last poll
 	heard  sync.Map // ident.Shard → directory.Heard
 }
 
@@ -31,6 +32,19 @@ func (m *musters) coldSince(d *dirlog.Log, state *directory.State, shard ident.S
 	last, _ := m.warmAt.Load(shard)
 	warmAt, _ := last.(uint64)
 	return max(warmAt, state.Before(d.Epoch()), state.LastInheriting())
+}
+
+// Unsure is for the directory's leader. It reports whether owners have yet to show that nothing was lost after a version.
+func (f *Feed) Unsure(d *dirlog.Log, state *directory.State) (since uint64, unsure bool) {
+	unsure = len(state.Machines()) > 0 // With none, nobody could.
+	for _, shard := range state.Layout().ReadyShards() {
+		cold, polled := f.musters.cold.Load(shard)
+		since, unsure = max(since, f.musters.coldSince(d, state, shard)), unsure && (!polled || cold.(bool))
+	}
+	if doubt := state.Doubt(); !unsure && doubt.Open() {
+		return doubt.Since, true
+	}
+	return since, unsure
 }
 
 // heardByAll is the least that any shard has heard, since each can prove only its own loss.
@@ -73,7 +87,7 @@ func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err er
 // answer adds to an update what its shard must know before it deals.
 func (m *musters) answer(d *dirlog.Log, state *directory.State, poll poll, update *feed.Update) {
 	doubt, since := state.Doubt(), m.coldSince(d, state, poll.Shard)
-	if poll.Muster.Call == 0 {
+	if m.cold.Store(poll.Shard, poll.Muster.Call != 0); poll.Muster.Call == 0 {
 		m.warmAt.Store(poll.Shard, state.Version())
 	} else {
 		update.Muster.Newcomers = state.Newcomers(since)

@@ -56,10 +56,12 @@ func (s *Shard) judgeStamps(f *flight) (sound bool) {
 	return true
 }
 
+// confront takes no stamp for proof only because the shard has its number as another enrollment's. An old copy that served for
+// a moment may have given that number too, and a sound log then has the higher of what the two machines have spent.
 func (s *Shard) confront(machine ident.Machine, enrollment ident.Enrollment, stamp exchange.Stamp) bool {
-	forgotten := s.kernel.Lacks(machine, enrollment, stamp.Seq) && s.stamper.Genuine(s.id, machine, enrollment, stamp)
+	spent, _ := s.kernel.Seq(machine)
+	forgotten := stamp.Seq > spent && s.stamper.Genuine(s.id, machine, enrollment, stamp)
 	if forgotten {
-		spent, _ := s.kernel.Seq(machine)
 		s.gate.config.Logger.Warn("a machine shows a stamp that this replica lacks", "shard", s.id, "machine", machine, "stamped", stamp.Seq, "recorded", spent)
 		s.entry = s.entry.Confront(machine, enrollment, stamp.Seq)
 	}

@@ -62,6 +62,9 @@ func findSigns(machines []directory.Machine, sightings []sighting, merges []rost
 	var found []sign
 	byKey, byNetwork := map[ident.Hash][]ident.Enrollment{}, map[netip.Prefix][]ident.Enrollment{}
 	for i, machine := range machines {
+		if machine.Vacant() {
+			continue
+		}
 		owner := owners.Owner(machine.Enrollment)
 		byKey[machine.Key] = append(byKey[machine.Key], owner)
 		if i+1 >= len(sightings) {

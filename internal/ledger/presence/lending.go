@@ -118,7 +118,7 @@ func (p *presence) countCalls(state *directory.State, need callNeed) []float64 {
 	defer p.mu.Unlock()
 	p.machines = roster.Grow(p.machines, uint32(len(state.Machines())))
 	for i, machine := range state.Machines() {
-		if m := &p.machines[i+1]; m.heard.within(policy.LostAfter, now) && state.MayRead(need.readers, machine.Enrollment) {
+		if m := &p.machines[i+1]; !machine.Vacant() && m.heard.within(policy.LostAfter, now) && state.MayRead(need.readers, machine.Enrollment) {
 			byOwner[state.OwnerOf(machine.Enrollment)] += float64(max(0, min(int64(max(1, m.cores)), (int64(m.memoryMiB)<<20-need.data)/need.perCall)))
 		}
 	}

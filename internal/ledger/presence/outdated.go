@@ -74,6 +74,9 @@ func (p *presence) outdated(state *directory.State, at time.Time) (machines int,
 	}
 	byOwner := make([]struct{ outdated, working, seen bool }, len(accounts)+1)
 	for i, machine := range state.Machines() {
+		if machine.Vacant() {
+			continue
+		}
 		account := &accounts[machine.Enrollment-1]
 		if i+1 >= len(p.machines) || machine.Standing != directory.Active || account.Standing != directory.Active {
 			continue

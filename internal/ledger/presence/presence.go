@@ -10,6 +10,7 @@ import (
 	"time"
 	"unique"
 
+	"capline/internal/base/codec"
 	"capline/internal/base/sleep"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/clock"
@@ -63,8 +64,10 @@ type presence struct {
 	machineBars    map[ident.Machine]exchange.Bar
 	placers        exchange.Placers
 	mirrors        string
-	abandoned      exchange.Shards
-	placersDigest  uint32
+	// enrolledBy has the enrollment of each of the directory's machines.
+	enrolledBy    []ident.Enrollment
+	abandoned     exchange.Shards
+	placersDigest uint32
 	// provisional is set while the copies are of a restored directory that had yet to open, and so may be the backup's.
 	provisional bool
 	// turnedAway is the latest of any machine's.
@@ -109,6 +112,9 @@ func (t *Tracker) Heartbeat(machine ident.Machine, enrollment ident.Enrollment, 
 		return exchange.BeatReply{}, err
 	}
 	if p := t.heard.Load(); p != nil && p.answers() {
+		if p.isAnothers(machine, enrollment) {
+			return exchange.BeatReply{}, codec.ErrMalformed
+		}
 		reply := p.beat(machine, enrollment, beat, from, time.Now())
 		if t.Witness != nil {
 			reply.Watermark = t.Witness(enrollment, beat.Watermark)
@@ -116,6 +122,14 @@ func (t *Tracker) Heartbeat(machine ident.Machine, enrollment ident.Enrollment, 
 		return reply, nil
 	}
 	return exchange.BeatReply{}, mesh.ErrNotHere
+}
+
+// isAnothers reports a machine that got its number in a history which was given up. A refusal makes it enroll again.
+func (p *presence) isAnothers(machine ident.Machine, enrollment ident.Enrollment) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := int(machine) - 1
+	return at >= 0 && at < len(p.enrolledBy) && p.enrolledBy[at] != 0 && p.enrolledBy[at] != enrollment
 }
 
 // answers is false until the first scan after a restored directory opens, though machines can enroll before that scan.
@@ -231,6 +245,9 @@ func (p *presence) follow(state *directory.State) {
 			p.abandoned = p.abandoned.With(group.ID)
 		}
 	}
+	for _, m := range state.Machines()[len(p.enrolledBy):] {
+		p.enrolledBy = append(p.enrolledBy, m.Enrollment)
+	}
 	p.provisional = state.Closed()
 }
 
@@ -254,7 +271,9 @@ func (p *presence) copyBars(state *directory.State) {
 		setBar(p.enrollmentBars, ident.Enrollment(i+1), state.Accounts(directory.Owner)[i].Standing)
 	}
 	for i := range state.MachinesAfter(p.barred) {
-		setBar(p.machineBars, ident.Machine(i+1), state.Machines()[i].Standing)
+		if m := &state.Machines()[i]; !m.Vacant() { // Whoever has that number may yet prove a rollback.
+			setBar(p.machineBars, ident.Machine(i+1), m.Standing)
+		}
 	}
 }
 

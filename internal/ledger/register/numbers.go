@@ -35,6 +35,28 @@ func (r *Register) Reserve(ctx context.Context, used, more uint32) (directory.Nu
 	return reserved.Numbers, err
 }
 
+// FirstMachines numbers count as set aside in any store, so that a small fleet never waits for it.
+const FirstMachines = 1000
+
+func (r *Register) machines() cell[uint32] { return cellOf[uint32](r, "machines", "machines' numbers") }
+
+// ReserveMachines records that machines' numbers up to one, and some more, may have been given. It returns the last of them.
+func (r *Register) ReserveMachines(ctx context.Context, upTo ident.Machine) (ident.Machine, error) {
+	reserved, err := r.machines().update(ctx, func(last uint32) (uint32, error) {
+		if last < uint32(upTo) {
+			last = uint32(min(upTo+max(FirstMachines, upTo/8), ident.MaxMachine))
+		}
+		return last, nil
+	})
+	return ident.Machine(reserved), err
+}
+
+// ReservedMachines returns the last number that has been set aside.
+func (r *Register) ReservedMachines(ctx context.Context) (uint32, error) {
+	reserved, _, err := r.machines().load(ctx)
+	return max(reserved, FirstMachines), err
+}
+
 // A census is the owners and jobs in the pieces of one incarnation of an earlier release. That release gave a number again
 // after a restore if these pieces lacked it, so a job's record means nothing by any higher number than they have owners.
 type census struct {

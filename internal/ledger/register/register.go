@@ -139,7 +139,11 @@ func (r *Register) Pruned(key string) bool {
 // It yields only an error if the store lacks any that is expected.
 func (r *Register) Earlier(ctx context.Context, expected directory.Expected) iter.Seq2[[]directory.Fact, error] {
 	return func(yield func([]directory.Fact, error) bool) {
+		var tagsEnded uint64
 		spans, err := r.checked(ctx, expected)
+		if err == nil {
+			tagsEnded, err = r.tagsEndedAt(ctx)
+		}
 		if err != nil {
 			yield(nil, err)
 			return
@@ -153,7 +157,7 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 				stale, err = r.staleRulings(ctx, spans, s.incarnation)
 			}
 			for _, fact := range facts {
-				if s.returned {
+				if fact.ForgetTagsBefore(tagsEnded); s.returned {
 					fact.Postdate(expected.Life, stale)
 				} else if spans[0].returned {
 					fact.ForgetAttendance()

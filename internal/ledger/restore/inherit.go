@@ -30,8 +30,12 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err != nil || !restored {
 		return err
 	}
+	machines, err := k.Register.ReservedMachines(ctx)
+	if err != nil {
+		return err
+	}
 	h := &heir{Keeper: k, directory: d}
-	if err := h.take(ctx, directory.Inherit{First: true}); err != nil {
+	if err := h.take(ctx, directory.Inherit{First: true, Machines: machines}); err != nil {
 		return err
 	}
 	var count int
@@ -64,7 +68,7 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	}
 	superseded, err := k.earlierIncarnations(ctx)
 	if err == nil {
-		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted, Reach: reach})
+		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted, Reach: reach, Untag: expected.Waived})
 	}
 	if err == nil {
 		k.Logger.Info("the restored cluster has read the register", "facts", count)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
@@ -17,8 +18,9 @@ import (
 // A hearing weighs the watermarks that machines show one leader of a restored directory.
 type hearing struct {
 	directory.Inquest
-	life uint32
-	news chan struct{}
+	life  uint32
+	began time.Time
+	news  chan struct{}
 
 	mu sync.Mutex
 	// witnesses have shown one that the store had, since they were last counted. old is set by one that it lacked.
@@ -57,7 +59,7 @@ func (h *hearing) take() (witnesses []ident.Enrollment, old bool) {
 
 // holdInquest logs what the watermarks show, for as long as this node leads. A late machine may still prove a loss.
 func (k *Keeper) holdInquest(ctx context.Context, d *dirlog.Log) {
-	h := &hearing{news: make(chan struct{}, 1)}
+	h := &hearing{began: time.Now(), news: make(chan struct{}, 1)}
 	if d.Inspect(func(state *directory.State) { h.Inquest, h.life = state.Inquest(), state.CurrentLife() }); h.Reach == nil || h.Lacking > 0 {
 		return
 	}
@@ -71,8 +73,8 @@ func (k *Keeper) holdInquest(ctx context.Context, d *dirlog.Log) {
 		}
 		witnesses, old := h.take()
 		if old {
-			k.Logger.Error("a machine has shown that the cluster was restored on an old copy of its blob store, so no earlier upload runs again: " +
-				"repeat the merges, tags, suspensions, revocations and deletions that came after the copy, and tell customers")
+			k.Logger.Error("a machine has shown that the cluster was restored on an old copy of its blob store, so no earlier upload runs again, and earlier tags are void: " +
+				"give the tags again, repeat the merges, suspensions, revocations and deletions that came after the copy, and tell customers")
 			find(ctx, d, directory.Finding{Old: true})
 			return
 		}
@@ -84,6 +86,25 @@ func (k *Keeper) holdInquest(ctx context.Context, d *dirlog.Log) {
 			}
 		}
 	}
+}
+
+// returnWithin is the time that a fleet which is there takes to enroll again.
+const returnWithin = 15 * time.Second
+
+// AwaitInquest gives the machines that time to show an old store, before a new upload is judged by its lists.
+func (k *Keeper) AwaitInquest(ctx context.Context, d *dirlog.Log) error {
+	for h := k.hearing.Load(); h != nil && time.Since(h.began) < returnWithin; {
+		var expected int
+		d.Inspect(func(state *directory.State) {
+			if state.Inquest().Needed > 0 {
+				_, _, expected = state.Census()
+			}
+		})
+		if expected == 0 || !sleep.For(ctx, rpc.RetryPause) {
+			break
+		}
+	}
+	return ctx.Err()
 }
 
 // withOwners counts each owner once, as merges now have it, and only if it was known before the restore.

@@ -132,13 +132,18 @@ func (l *Layout) retire(id NodeID) error {
 		return fmt.Errorf("there is no ledger %d, or it is leaving already: see `capline cluster status`", id)
 	}
 	l.Nodes[i].Leaving = true
-	// A shard's first members must all create it alike, so they cannot change halfway.
+	l.abandonShardsOf(id)
+	return nil
+}
+
+// abandonShardsOf gives up those that a node was still to make. A shard's first members must all create it alike,
+// so neither they nor their addresses can change halfway.
+func (l Layout) abandonShardsOf(id NodeID) {
 	for i, group := range l.Groups {
 		if group.Creating && slices.Contains(group.Members, id) {
 			l.Groups[i].Members = nil
 		}
 	}
-	return nil
 }
 
 func (l Layout) staying() []Node {

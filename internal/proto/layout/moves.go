@@ -38,6 +38,13 @@ func (l Layout) Record(nodes []Node) (_ Layout, moved bool) {
 	if slices.Equal(next.Nodes, l.Nodes) {
 		return l, false
 	}
+	next = next.next()
+	for i, node := range next.Nodes {
+		if node != l.Nodes[i] {
+			next.abandonShardsOf(node.ID)
+		}
+	}
+	next.Version = l.Version
 	// A move has happened, whatever its zone. If the groups cannot be separated now, the status says so.
 	if separated := next.next(); separated.separate() == nil {
 		return separated, true

@@ -118,6 +118,16 @@ func (l Layout) SetZones(zones map[NodeID]string) (Layout, error) {
 	return next, nil
 }
 
+// CheckKeepsZones refuses a next layout that takes a ledger's zone away, as a program that knows no zones writes it.
+func (l Layout) CheckKeepsZones(next Layout) error {
+	for _, node := range next.Nodes {
+		if before, _ := l.Node(node.ID); before.Zone != "" && node.Zone == "" && node.Generation == before.Generation {
+			return fmt.Errorf("that would take the zone of ledger %d away: repeat the command with the program that the ledgers run", node.ID)
+		}
+	}
+	return nil
+}
+
 var errCreating = errors.New("that would move a shard that is still being made: wait until `capline cluster status` shows none")
 
 // separate moves replicas out of the zones that hold too many of a group, from the ledgers that hold most.
