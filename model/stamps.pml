@@ -8,8 +8,8 @@
  * Checked: a shard that has lost nothing never stops. And once both honest machines hold a stamp that a rollback
  * has lost, no key leaves again, so the cheat cannot add to what it has read.
  *
- * Assumed: the log is one history between rollbacks, as marks.pml shows; a rollback breaks every link; and the
- * muster's minute does not run out, which is the stated limit of placers that withhold all answers.
+ * Assumed: the log is one history between rollbacks, as marks.pml shows; a rollback breaks every link; and no
+ * new upload is dealt meanwhile, by which a placer could raise a machine's number past its stamp.
  *
  * Each of these removes one part of the rule, and must make the check fail.
  *   NO_MUSTER     a shard deals as soon as it starts
@@ -19,6 +19,7 @@
  *   NO_MAC        any stamp is believed
  *   LEADER_JUDGES a leader's own state, which may be out of date, gives the verdict
  *   EARLY_STAMP   a stamp leaves before its entry is committed
+ *   TIMER         time ends the wait of an earlier upload
  */
 
 #define MACHINES 3
@@ -116,6 +117,9 @@ active proctype shard() {
   do
   :: d_step { call != 0 && present[0] + present[1] + present[2] >= NEEDED -> call = 0 }
   :: d_step { calls <= STARTS -> coldStart() }
+#ifdef TIMER
+  :: d_step { call != 0 -> call = 0 }
+#endif
   :: d_step { !copied -> copied = true; for (m : 0 .. MACHINES - 1) { copy[m] = spent[m] }; m = 0 }
   :: d_step {   /* the ledgers and the store go back, and the verdict with them */
        copied && calls <= STARTS ->

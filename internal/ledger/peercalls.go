@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -44,6 +45,7 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+storeTrialPath, mesh.Handle(n.serveStoreTrial))
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
+	mux.Handle("POST "+mesh.CopiesPath, pki.Require(http.HandlerFunc(n.serveCopies), pki.Ledger))
 	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
 }
 
@@ -82,7 +84,7 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 		if err := json.Unmarshal(body, next); err != nil {
 			return nil, err
 		}
-		if err := next.Validate(); err != nil {
+		if err := cmp.Or(next.Validate(), n.mesh.Layout().CheckKeepsZones(*next)); err != nil {
 			return nil, err
 		}
 		if err := n.control.Room.CheckLayout(ctx, *next); err != nil {

@@ -81,11 +81,20 @@ func (w *world) expectRerunToWait(upload *client.Job) *client.Job {
 	return rerun
 }
 
+// expectStoppedOnce demands that the customer's next upload is refused, since the store has gone back.
+func (w *world) expectStoppedOnce() {
+	if _, err := w.submit(w.ctx, w.customer); client.CodeOf(err) != client.Refused {
+		w.failf("the first submit on an old store gives %v", err)
+	}
+}
+
 func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
 	play(t, 3, func(w *world) {
 		upload, back := w.restoreOnCopy(false)
 		w.restoreFrom(0) // The first restore's pieces are later than any watermark.
 		back()
+		w.expectStoppedOnce()
+		w.finish(w.customer)
 		for range 2 { // The second time, the machines' watermarks are those of a life that the store has.
 			time.Sleep(30 * time.Second)
 			if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {

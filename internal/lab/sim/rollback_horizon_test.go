@@ -137,6 +137,7 @@ func TestARollbackToJustBeforeARestoreIsProvedAndTheNextRestoreServes(t *testing
 		if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
 			w.failf("a rerun after the one that was lost gives %v", err)
 		}
+		w.expectStoppedOnce()
 		w.awaitEnd(w.finish(w.customer))
 		w.expectNoAlarm()
 	})

@@ -37,6 +37,7 @@ func TestALogThatLacksWhatAnotherHasHeardIsAVerdictAndARestoreReconcilesThem(t *
 				w.restoreFrom(0)
 				must.Get(w.operator.Merge(w.ctx, "bob", "cy"))
 				w.volunteer(3)
+				w.expectStoppedOnce()
 				w.finish(w.customer)
 				w.expectNoAlarm()
 			})

@@ -92,7 +92,10 @@ func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mes
 		}
 		ctx, cancel := headway.Within(ctx, groupPatience)
 		defer cancel()
-		return download(ctx, ledgers, f, group)
+		if err := download(ctx, ledgers, f, group); err != nil || group != layout.Directory {
+			return err
+		}
+		return f.downloadCopies(ctx, ledgers, health)
 	})
 	if label.LeftOut = leftOut; err == nil && len(leftOut) > 0 {
 		err = fmt.Errorf("%s has a backup of all but shards %v, which have no leader. A restore from it would lose their jobs that are not archived: "+

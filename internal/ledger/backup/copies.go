@@ -1,22 +1,37 @@
 package backup
 
 import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
+
+	"capline/internal/base/headway"
+	"capline/internal/base/must"
+	"capline/internal/proto/layout"
 
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/safefile"
 	"capline/internal/ledger/escrow"
+	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
 )
 
-// A store that loses its last writes may damage the marks too, and then the cluster must be restored. So a salvage
+// A store that loses its last writes may damage the marks too, and then the cluster must be restored. So a backup
 // takes along the ledgers' copies of recent blobs, and the restored ledgers write back those that their directory wants.
 
 const copyPrefix = "copy-"
+
+// copiesPatience is how long their download may make no headway. A ledger first reads them all.
+const copiesPatience = time.Minute
 
 func (f folder) copyNamed(name string) sealedFile {
 	return sealedFile{f.vault, filepath.Join(f.dir, copyPrefix+name), "backup " + f.ID + ", copy " + name}
@@ -44,6 +59,51 @@ func (f folder) saveCopies(disks []setup.LedgerConfig) error {
 		})
 	}
 	return saving.Wait()
+}
+
+// downloadCopies asks each ledger that answers. Two keep each copy, so one may fail.
+func (f folder) downloadCopies(ctx context.Context, ledgers *mesh.Mesh, health layout.Health) error {
+	had := map[string]bool{}
+	var failures []error
+	for _, node := range health.Nodes {
+		if node.Error != "" || node.Protocol < replica.Protocol { // An earlier release does not give them.
+			continue
+		}
+		if err := f.downloadCopiesOf(ctx, ledgers, node.Addr, had); err != nil {
+			failures = append(failures, fmt.Errorf("ledger %d does not give its copies of recent blobs: %w", node.ID, err))
+		}
+	}
+	if len(failures) > 1 {
+		return errors.Join(failures...)
+	}
+	return nil
+}
+
+func (f folder) downloadCopiesOf(ctx context.Context, ledgers *mesh.Mesh, addr string, had map[string]bool) error {
+	ctx, cancel := headway.Within(ctx, copiesPatience)
+	defer cancel()
+	stream, err := ledgers.Stream(ctx, addr, mesh.CopiesPath, must.Get(json.Marshal(had)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	for files := tar.NewReader(headway.Reader(ctx, stream)); ; {
+		header, err := files.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		file := f.copyNamed(filepath.Base(header.Name))
+		err = file.save(func(w io.Writer) error {
+			_, err := io.CopyN(w, files, header.Size)
+			return err
+		})
+		if err != nil {
+			return errors.Join(err, os.Remove(file.path))
+		}
+		had[header.Name] = true
+	}
 }
 
 // manyAtOnce lets files share the disk's syncs. Large results leave thousands of copies, and the cluster is down meanwhile.

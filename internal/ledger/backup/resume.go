@@ -35,15 +35,32 @@ func (f folder) tailsFile() sealedFile {
 	return sealedFile{f.vault, filepath.Join(f.dir, "tails.sealed"), fmt.Sprintf("backup %s, tails of %s", f.ID, f.vault.Incarnation())}
 }
 
+func (f folder) incarnationFile() sealedFile {
+	return sealedFile{f.vault, filepath.Join(f.dir, "incarnation.sealed"), "backup " + f.ID + ", incarnation"}
+}
+
 func (f folder) saveTails(t tails) error {
-	return f.tailsFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(t) })
+	return errors.Join(
+		f.tailsFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(t) }),
+		f.incarnationFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(f.vault.Incarnation()) }),
+	)
+}
+
+// asSalvaged returns a config of the salvage's own incarnation, since the operator's may be from before a restore.
+// A salvage of release c84e5ac0 does not name it.
+func (f folder) asSalvaged(config setup.LedgerConfig) setup.LedgerConfig {
+	var own ident.Hash
+	if f.incarnationFile().load(func(text io.Reader) error { return json.NewDecoder(text).Decode(&own) }) == nil {
+		config.Incarnation = own
+	}
+	return config
 }
 
 // reachedMarks returns the marks of the next layout's groups, or why the salvage cannot be shown to reach them.
 func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (map[ident.Shard]replica.Point, error) {
 	var held tails
 	if err := r.folder.tailsFile().load(func(text io.Reader) error { return json.NewDecoder(text).Decode(&held) }); err != nil {
-		return nil, errors.New("the salvage is damaged, or a restore has come between it and this config")
+		return nil, errors.New("the salvage is damaged, or a restore has come between it and this config, which a salvaged ledger's own config would mend")
 	}
 	if !r.directory.HasBegun() || r.directory.Closed() || r.directory.IsRolledBack() {
 		return nil, errStopped
@@ -57,7 +74,7 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	own := restore.Marks(store, config.Vault())
 	marks, err := setup.ReadMarks(ctx, own, next)
 	if errors.Is(err, replica.ErrRetired) {
-		return nil, errors.New("the cluster has been restored since this config was written")
+		return nil, errors.New("the cluster has been restored since these ledgers served")
 	} else if err != nil {
 		return nil, fmt.Errorf("the blob store does not show what was confirmed in %w", err)
 	}

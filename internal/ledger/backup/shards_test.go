@@ -112,3 +112,14 @@ func TestARehearsalRefusesAStoreThatHoldsAnything(t *testing.T) {
 		}
 	}
 }
+
+func TestASalvageGoesOnUnderAConfigFromBeforeARestore(t *testing.T) {
+	disks, salvage, dir := founded(t, 3, unchanged), t.TempDir(), t.TempDir()
+	must.Get(Salvage(salvage, disks))
+	earlier := disks[0]
+	earlier.Incarnation = ident.Hash{7}
+	restored := must.Get(Restore(dir, salvage, earlier, Options{}))
+	if !restored.Resumed || must.Get(setup.LoadLedger(filepath.Join(dir, "ledger-1"))).Incarnation != disks[0].Incarnation {
+		t.Errorf("it does not go on: %s", restored.NotResumed)
+	}
+}

@@ -5,6 +5,9 @@ import (
 	"sync"
 )
 
+// CopiesPath is where a ledger gives a backup its copies of recent blobs, but for those that the call names.
+const CopiesPath = "/v1/node/copies"
+
 // BackedUpPath is where a ledger hears that a backup is whole.
 const BackedUpPath = "/v1/node/backed-up"
 
