@@ -243,7 +243,7 @@ func anArchiveAheadOfTheRegisterOpensWhole(e *estate) {
 		e.ok("audit", id)
 		records, err := e.client().Transcript(t.Context(), ask[jobStatus](e.person, "status", id).ID)
 		must(t, err)
-		if merges := mergesIn(t, records.Records); merges != "[2 3][1 5]" {
+		if merges := mergesIn(t, records.Records); merges != "[2 3][1 30005]" {
 			t.Errorf("the transcript has the merges %s", merges)
 		}
 		e.restoreAndWait(backup)

@@ -125,6 +125,7 @@ func rehearse(p person, blobs string, watch func() (check func()), flags ...stri
 	if owners := p.ok("owners", "list"); strings.Contains(owners, "revoked") || strings.Contains(owners, "tester") {
 		t.Errorf("the real cluster's owners are\n%s", owners)
 	}
+	p.ok("cluster", "vouch") // The fleet from before the stop has gone.
 	p.addWorkers("later", 2)
 	p.awaitJob(running, archived)
 	p.ok("results", running)

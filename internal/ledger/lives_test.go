@@ -285,6 +285,9 @@ func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
+	for _, copied := range must.Get(filepath.Glob(filepath.Join(abandoned, "copy-*"))) { // as if the list were over ten minutes old
+		check(t, os.Remove(copied))
+	}
 	// On the way back the lists go, and the earlier release reads none of the later pieces.
 	check(t, errors.Join(os.RemoveAll(r.inStore("archives", "sent")), os.Rename(r.inStore("register"), aside)))
 	r.restore(before, "--register-lost")

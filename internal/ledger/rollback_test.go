@@ -26,6 +26,9 @@ func TestLedgersAndStoreThatAreRolledBackTogetherServeNothingUntilARestore(t *te
 	r.checkHalted(job, since, "a machine has proved")
 
 	r.salvageAndRestore()
+	if _, err := r.submit(t.Context()); client.CodeOf(err) != client.Refused {
+		t.Errorf("the first submit after a rollback gives %v", err)
+	}
 	if _, err := r.runJob(); err != nil || r.grantedSince(job.ID(), since) || r.status(job).State != client.Cancelled {
 		t.Errorf("the next job failed, or the old one went on: %v", err)
 	}

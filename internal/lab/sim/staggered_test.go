@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
+	"capline/internal/worker/agent"
 )
 
 // putBackSome puts the store back, with some of the ledgers. The others restart as they are.
@@ -43,4 +47,26 @@ func TestALogThatLacksWhatAnotherHasHeardIsAVerdictAndARestoreReconcilesThem(t *
 			})
 		})
 	}
+}
+
+func TestAWorkerDrainsAfterAnAddWasUndone(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		must.Get(w.changeLayout(func(l layout.Layout) (layout.Layout, error) {
+			l.Version, l.Groups = l.Version+1, append(l.Groups, layout.Group{ID: ident.Shard(len(l.Groups)), Creating: true})
+			return l, nil
+		}))
+		w.join(layout.Layout.Add).start()
+		w.awaitWhole()
+		token, _ := w.account(client.Owner, "ann")
+		line := w.visitor("machine")
+		identity := must.Get(agent.EnrollVia(w.ctx, line.dial, must.Get(agent.NewIdentity(token.Encode()))))
+		machine := must.Get(agent.New(identity, agent.Config{Loader: &w.loader, Dial: line.dial}))
+		time.AfterFunc(3*time.Second, machine.Drain)
+		ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+		defer cancel()
+		if err := machine.Run(ctx); err != nil || ctx.Err() != nil {
+			w.failf("the worker has not drained: %v", err)
+		}
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/lab/knownbugs"
+
 	"capline/internal/base/must"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
@@ -122,4 +124,19 @@ func TestASalvageGoesOnUnderAConfigFromBeforeARestore(t *testing.T) {
 	if !restored.Resumed || must.Get(setup.LoadLedger(filepath.Join(dir, "ledger-1"))).Incarnation != disks[0].Incarnation {
 		t.Errorf("it does not go on: %s", restored.NotResumed)
 	}
+}
+
+func TestASalvageThatFallsShortInAnIdleShard(t *testing.T) {
+	disks, dir := founded(t, 5, unchanged), t.TempDir()
+	_, _ = Salvage(dir, []setup.LedgerConfig{disks[0], disks[4]}) // It names the shards that it lacks.
+	restored := must.Get(Restore(t.TempDir(), dir, disks[0], Options{}))
+	knownbugs.Expect(t, "one-short-shard-ends-every-job", !restored.Resumed, restored.NotResumed)
+}
+
+func TestTheSecretInARehearsalsConfig(t *testing.T) {
+	disks, salvage, dir := founded(t, 3, unchanged), t.TempDir(), t.TempDir()
+	must.Get(Salvage(salvage, disks))
+	must.Get(Restore(dir, salvage, disks[0], Options{Addrs: []string{"t:1", "t:2", "t:3"}, Rehearsal: &setup.Plan{Placers: []string{"t:4"}}}))
+	trial := must.Get(setup.LoadLedger(filepath.Join(dir, "ledger-1")))
+	knownbugs.Expect(t, "rehearsal-holds-the-secret", trial.Secret == disks[0].Secret, "its config has the real cluster's secret")
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"capline/internal/lab/knownbugs"
+
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -94,4 +96,13 @@ func TestNewNumbersPassThoseThatALostHistoryMayHaveGiven(t *testing.T) {
 			t.Errorf("an owner gets number %d, and not %d", got, want)
 		}
 	}
+}
+
+func TestALostHistoryThatGaveMoreNumbersThanTheGap(t *testing.T) {
+	s := newSaga(t, 1)
+	backup := s.backUp()
+	lost := s.do(invitation(Owner, "ann", "bob", "cy")).IDs
+	s.restoreWith(backup, Inherit{})
+	given := s.OwnersGiven(Gaps{{Since: s.Version(), Size: 2}})
+	knownbugs.Expect(t, "lost-history-outruns-the-gap", slices.Contains(lost, given+1), "the next owner gets a lost one's number")
 }

@@ -44,7 +44,7 @@ func (f *Feed) Unsure(d *dirlog.Log, state *directory.State) (since uint64, unsu
 	if doubt := state.Doubt(); !unsure && doubt.Open() {
 		return doubt.Since, true
 	}
-	return since, unsure
+	return since, unsure && state.LastVouching() <= since
 }
 
 // heardByAll is the least that any shard has heard, since each can prove only its own loss.
