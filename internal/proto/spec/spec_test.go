@@ -7,6 +7,14 @@ import (
 	"testing"
 )
 
+func TestARepeatedCommandAsksForWhatItDidInTheEarlierFormat(t *testing.T) {
+	for now, earlier := range map[Format]Format{Matched: Current, MatchedOneByOne: OneByOne} {
+		if asked := (Spec{Module: Hash{1}, Format: now}).AsAsked(); asked != (Spec{Module: Hash{1}, Format: earlier}) {
+			t.Errorf("format %d is asked for as %d", now, asked.Format)
+		}
+	}
+}
+
 func TestJSONHasAModuleInHexAndOnlyWhenSet(t *testing.T) {
 	for want, s := range map[string]Spec{
 		`{"cost":3}`: {Cost: 3},
