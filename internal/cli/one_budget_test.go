@@ -1,16 +1,18 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"capline/client"
 	"capline/internal/base/must"
-	"capline/internal/base/words"
 	"capline/internal/lab/clustertest"
 )
 
@@ -123,6 +125,13 @@ func TestAKeptFamilyStaysKept(t *testing.T) {
 			expectKept(t, firm.colleague(), batchOf(t, 1000, 100, "17", 3), 3)
 			expectKept(t, firm, edited(t, batchOf(t, 2000, 100, "", 0), `"D17"`, `"17"`), 1)
 		},
+		"for its long records": func(t *testing.T, firm idleCustomer) {
+			terms := slices.Concat(keepingLarge, []string{"--function", familyModule(t), "--result-bytes", "1048576"})
+			first, next := firm.submit(append(terms, batchOf(t, 0, 300, "BOARD", 70))...), firm.submit(append(terms, batchOf(t, 1000, 100, "BOARD", 4))...)
+			if first.Local != 70 || next.Local != 4 {
+				t.Errorf("%d and %d were kept", first.Local, next.Local)
+			}
+		},
 		"by any parent": func(t *testing.T, firm idleCustomer) {
 			expectKept(t, firm, edited(t, batchOf(t, 0, 100, "D0", 50), `"family"`, `"parent_id"`), 50)
 			expectKept(t, firm, batchOf(t, 2000, 100, "", 0), 0)
@@ -198,12 +207,11 @@ func TestASubmitThatIsRefusedChangesNothing(t *testing.T) {
 				t.Errorf("exit code %d", code)
 			}
 		},
-		"other IDs or another name": func(t *testing.T, firm idleCustomer) {
+		"other IDs": func(t *testing.T, firm idleCustomer) {
 			input := edited(t, batchOf(t, 0, 100, "", 0), `"id":"D`, `"id":"1`)
 			id := firm.submit(input, "--cap", "40%").ID
 			firm.refuses("another type", edited(t, input, `"id":"`, `"id":" `), "--cap", "40%")
 			firm.refuses("another type", edited(t, input, `"id":"`, `"id":`, `","family`, `,"family`), "--cap", "40%")
-			firm.refuses(words.ShortID(id), input, "--cap", "40%", "--name", "matter-17")
 			if firm.submit(input, "--cap", "40%").ID != id {
 				t.Error("the repeat gave another job")
 			}
@@ -215,15 +223,95 @@ func TestAnUploadIsCarriedOnOnlyByACommandThatWouldSendItsRows(t *testing.T) {
 	t.Parallel()
 	firm, args := newIdleCustomer(t), sharingAText(t, 21)
 	flagged := slices.Concat([]string{"submit", "--send-copies-of", "D5"}, args)
-	// With a file in the place of its parts, the job opens and can upload nothing.
-	var parts string
-	firm.submitAround(func() {
-		parts = filepath.Join(must.Get(filepath.Glob(filepath.Join(firm.home, "jobs", "*")))[0], "parts")
-		noError(t, os.WriteFile(parts, nil, 0o600))
-	}, flagged[1:]...)
-	noError(t, os.Remove(parts))
+	firm.openOnly(flagged[1:]...)
 	firm.refuses("its upload has not ended", args...)
 	if firm.run(exitOK, flagged...); firm.countJobs() != 1 {
 		t.Errorf("there are %d jobs", firm.countJobs())
+	}
+}
+
+// openOnly leaves a profile's first job open with nothing uploaded, by a file in the place of its parts.
+func (c idleCustomer) openOnly(args ...string) (id string) {
+	var parts string
+	c.submitAround(func() {
+		parts = filepath.Join(must.Get(filepath.Glob(filepath.Join(c.home, "jobs", "*")))[0], "parts")
+		noError(c.t, os.WriteFile(parts, nil, 0o600))
+	}, args...)
+	noError(c.t, os.Remove(parts))
+	return filepath.Base(filepath.Dir(parts))
+}
+
+func TestADocumentThatChangedDuringTheUploadKeepsNoOtherFromItsRow(t *testing.T) {
+	t.Parallel()
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
+	id := firm.openOnly(input, "--cap", "40%", "--docs-per-group", "1")
+	firm.run(exitOK, "cancel", id)
+	firm.run(exitUsage, "finish", id, batchOf(t, 1000, 100, "", 0))
+	firm.run(exitIncomplete, "finish", id, edited(t, input, `"note 7"`, `"note 7, corrected"`))
+	want := sortedLines(firm.run(exitOK, "try", input))
+	got := sortedLines(firm.run(exitOK, "results", id, "--partial"))
+	if lacking := slices.DeleteFunc(slices.Clone(want), func(row string) bool { return slices.Contains(got, row) }); len(lacking) != 1 || !strings.HasPrefix(lacking[0], "D7,") {
+		t.Errorf("these rows are lacking: %q", lacking)
+	}
+	if !slices.Equal(sortedLines(firm.run(exitOK, "finish", id, input)), want) {
+		t.Error("the input as it was does not give the rest")
+	}
+}
+
+func TestKnownDocumentsInNewFamiliesAreNotLeftOut(t *testing.T) {
+	t.Parallel()
+	firm, terms := newIdleCustomer(t), []string{"--cap", "40%", "--only-new", "--function", familyModule(t)}
+	firm.submit(append(terms, batchOf(t, 0, 100, "F", 2))...)
+	firm.refuses("with other members", append(terms, batchOf(t, 0, 150, "F", 3))...)
+	firm.submit(append(terms, batchOf(t, 0, 150, "F", 2))...)
+}
+
+func TestANameOpensTheJobThatItWasAskedFor(t *testing.T) {
+	t.Parallel()
+	firm, args := newIdleCustomer(t), []string{batchOf(t, 0, 100, "", 0), "--cap", "40%"}
+	id := firm.openOnly(args...)
+	if other := firm.submit(append(args, "--fresh-budget", "--name", "other")...); other.ID.String() == id {
+		t.Error("a further budget under another name carried the upload on")
+	}
+	firm.run(exitOK, "cancel", "other")
+	for _, name := range []string{"carried-on", "repeated"} {
+		if firm.submit(append(args, "--name", name)...); !strings.Contains(firm.run(exitOK, "status", name, "--json"), id) {
+			t.Errorf("%q is not job %s", name, id)
+		}
+	}
+}
+
+func TestCopiesThatDifferInWhiteSpaceOrCaseAreCounted(t *testing.T) {
+	t.Parallel()
+	input := exportOf(t, 100, func(row int) (family, text string) {
+		if row%10 == 0 {
+			return fmt.Sprint("F", row/2), []string{"one", "ONE"}[row/10%2] + strings.Repeat(" ", 1+row) + "letter"
+		}
+		return fmt.Sprint("F", row/2), fmt.Sprint("note ", row)
+	})
+	if repeats := newIdleCustomer(t).submit(input, "--cap", "40%").Repeats; repeats.Texts != 1 || repeats.MostGroups != 10 {
+		t.Errorf("got %+v", repeats)
+	}
+}
+
+// A driftingIndex gives other texts at every reading.
+type driftingIndex struct{ readings atomic.Int64 }
+
+func (*driftingIndex) Measure(int) (int, int64) { return 1, 8 }
+
+func (d *driftingIndex) Reader(context.Context) func(int) ([]client.Document, error) {
+	return func(group int) ([]client.Document, error) {
+		return []client.Document{{ID: fmt.Sprint(group), Bytes: fmt.Appendf(nil, "%08d", d.readings.Add(1))}}, nil
+	}
+}
+
+func TestAProgramUploadsNothingThatItsListLacks(t *testing.T) {
+	t.Parallel()
+	c := must.Get(client.New(strings.TrimSpace(newIdleCustomer(t).run(exitOK, "login", "--share")), client.Options{}))
+	defer c.Close()
+	in := client.Input{Groups: 10, Index: new(driftingIndex), Fingerprint: [32]byte{1}}
+	job := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100)}))
+	if status, err := c.Submit(t.Context(), job, in, nil); err == nil || status.Stored > 0 {
+		t.Errorf("%d groups were stored: %v", status.Stored, err)
 	}
 }

@@ -125,6 +125,10 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 	case submit.MayHaveKept:
 		return exitErrorf(exitHeld, "nothing was sent, since job %s may have kept some of these documents, or their families, on this machine, and its folder does not tell: %v\n"+
 			"Restore the folder from a backup, or repeat that job's submit. If this input has none of its families, pass --other-matter %[1]s. --send-kept %[1]s sends them regardless", words.ShortID(e.Job), e.Problem)
+	case submit.Regrouped:
+		id, _, _ := n.in.Names(e[0].Rows[0])
+		return exitErrorf(exitHeld, "nothing was sent: you have sent the family of document %q with other members, so its rows were made without some of these, or beside others. Such families: %s. "+
+			"Take them out of the input. %s", id, words.Number(len(e)), tryHere(n.in))
 	case submit.MayBeUnlisted:
 		return exitErrorf(exitHeld, "nothing was sent: the folder of job %s is not whole, or its submit is not known to have succeeded, and this login cannot tell whether it has these documents. "+
 			"%s completes it. For a further budget, give this one a new --name", words.ShortID(e.Job), sameCommand)

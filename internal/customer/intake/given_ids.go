@@ -15,3 +15,9 @@ func (in *Input) GivenIDs() (func(id string) bool, error) {
 	slices.Sort(ids)
 	return func(id string) bool { return has(ids, DigestOfID([]byte(id))) }, nil
 }
+
+// GivenID reads one of them again.
+func (in *Input) GivenID(row uint32) (string, error) {
+	r, err := in.recordOf(in.source.newReader(), row)
+	return string(r.givenID()), err
+}

@@ -27,7 +27,7 @@ func (s Stamp) Fits(doc Document) bool {
 // AppendStamps appends those of a group's documents.
 func (in *Input) AppendStamps(dst []Stamp, group int) []Stamp {
 	for _, row := range in.layout.rowsOf(group) {
-		dst = append(dst, in.stamp(row))
+		dst = append(dst, in.Stamp(row))
 	}
 	return dst
 }
@@ -39,7 +39,7 @@ func (in *Input) StampReader(ctx context.Context) func([]Stamp) (docs []Document
 	return func(stamps []Stamp) ([]Document, bool, error) {
 		rows := make([]uint32, len(stamps))
 		for i, s := range stamps {
-			if rows[i] = s.Row; s.Row >= in.Rows() || in.stamp(s.Row) != s {
+			if rows[i] = s.Row; s.Row >= in.Rows() || in.Stamp(s.Row) != s {
 				return nil, false, nil
 			}
 		}
@@ -48,7 +48,8 @@ func (in *Input) StampReader(ctx context.Context) func([]Stamp) (docs []Document
 	}
 }
 
-func (in *Input) stamp(row uint32) Stamp {
+// Stamp returns a document's.
+func (in *Input) Stamp(row uint32) Stamp {
 	place := in.places.at(row)
 	return Stamp{row, place.size, place.checksum, in.Digest(row).Text}
 }

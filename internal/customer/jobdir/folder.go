@@ -13,7 +13,6 @@ import (
 	"capline/internal/customer/roll"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/worker/function"
 )
@@ -24,8 +23,6 @@ type Scanned struct {
 	Sent, Kept *intake.Input
 	// Fates has each row's. A document of Kept that is left out is only read beside its family.
 	Fates []sent.Fate
-	// Clear has jobs that are known to share no document with Sent.
-	Clear []ident.Job
 }
 
 // IsFor reports whether the job was made for this input, on these terms. An input with no Fingerprint fits none.

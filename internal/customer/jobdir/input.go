@@ -79,6 +79,8 @@ type Options struct {
 	FreshBudget bool
 	// SendKept are earlier jobs whose kept documents may be sent.
 	SendKept []ident.Job
+	// OtherMatters are jobs of earlier releases that have other documents under the same IDs, where their lists cannot tell.
+	OtherMatters []ident.Job
 }
 
 // Terms returns what the options ask of the cluster for a job of so many groups. It loads the module, if there

@@ -77,6 +77,7 @@ type Record struct {
 	DiscardIDs   bool        `json:"discard_ids,omitempty"`
 	FreshBudget  bool        `json:"fresh_budget,omitempty"`
 	SendKept     []ident.Job `json:"send_kept,omitempty"`
+	OtherMatters []ident.Job `json:"other_matters,omitempty"`
 	WiderReaders bool        `json:"wider_readers,omitempty"`
 	NoFamilies   bool        `json:"no_families,omitempty"`
 	// Params are the function's parameters.
@@ -117,6 +118,7 @@ func NewJob(root string, in Input, options Options) (*Job, error) {
 	}
 	record := Record{Name: options.Name, Terms: terms, Params: options.Params, Fingerprint: in.Fingerprint, DiscardIDs: options.DiscardIDs, FreshBudget: options.FreshBudget, SendKept: options.SendKept, Listed: true}
 	record.WiderReaders, record.NoFamilies = options.WiderReaders, options.NoFamilies
+	record.OtherMatters = options.OtherMatters
 	var course Course
 	if in.Scanned != nil {
 		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true
@@ -207,7 +209,7 @@ func FindUnsubmitted(root string, in Input, options Options) (found *Job, _ erro
 		case j.course.Opened:
 			return j, nil
 		// One that has yet to open goes by its own word on the budget.
-		case r.FreshBudget == options.FreshBudget && r.WiderReaders == options.WiderReaders && slices.Equal(r.SendKept, options.SendKept):
+		case r.FreshBudget == options.FreshBudget && r.WiderReaders == options.WiderReaders && slices.Equal(r.SendKept, options.SendKept) && slices.Equal(r.OtherMatters, options.OtherMatters):
 			if found == nil || j.Offered() {
 				found = j
 			}

@@ -1,7 +1,9 @@
 package jobdir
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"capline/internal/customer/intake"
 	"capline/internal/customer/roll"
@@ -9,7 +11,8 @@ import (
 )
 
 // Refill puts back the IDs that the folder lacks, if its roll shows an input to be the job's. It sends nothing.
-func (j *Job) Refill(ctx context.Context, scanned *intake.Input) error {
+// If the job isStranded, a few documents may have changed.
+func (j *Job) Refill(ctx context.Context, scanned *intake.Input, isStranded bool) error {
 	if j = j.Input(); !j.HasRoll() || j.checkParts() == nil {
 		return nil
 	}
@@ -17,8 +20,10 @@ func (j *Job) Refill(ctx context.Context, scanned *intake.Input) error {
 	if err != nil {
 		return err
 	}
+	r := rolled{groups, scanned, false}
+	r.standsIn = isStranded && r.isMostlyUnchanged()
 	return j.locked(func() error {
-		in := Input{Groups: int(j.record.Terms.Groups), Index: rolled{groups, scanned}, Fingerprint: j.record.Fingerprint}
+		in := Input{Groups: int(j.record.Terms.Groups), Index: r, Fingerprint: j.record.Fingerprint}
 		k, err := j.StartPacking(ctx, in, api.Prepared{})
 		if err != nil {
 			return err
@@ -32,6 +37,43 @@ func (j *Job) Refill(ctx context.Context, scanned *intake.Input) error {
 type rolled struct {
 	groups roll.Roll
 	input  *intake.Input
+	// standsIn lets blanks take the place of a changed document, in a pack that is never uploaded and is sealed only for its IDs.
+	standsIn bool
+}
+
+// IsStranded reports whether a job has ended before its upload did. Then only this machine can give the rest their rows,
+// so one document that has changed, as may be what stopped the upload, must not keep all the others from theirs.
+func IsStranded(status api.JobStatus) bool {
+	return status.Rerun == nil && status.State.Ended() && status.Stored < status.Terms.Groups
+}
+
+// isMostlyUnchanged is false for another input, and for one whose rows have moved.
+func (r rolled) isMostlyUnchanged() bool {
+	const oneIn = 10
+	var stamps []intake.Stamp
+	all, lost, found := 0, map[uint32]bool{}, []uint32(nil)
+	for group := range r.groups {
+		stamps = r.groups.AppendStamps(stamps[:0], group)
+		for _, stamp := range stamps {
+			if all++; stamp.Row >= r.input.Rows() {
+				return false
+			} else if now := r.input.Stamp(stamp.Row); now != stamp {
+				lost[stamp.Checksum], found = true, append(found, now.Checksum)
+			}
+		}
+	}
+	return oneIn*len(found) <= all && !slices.ContainsFunc(found, func(sum uint32) bool { return lost[sum] })
+}
+
+func (r rolled) blanks(stamps []intake.Stamp) (docs []intake.Document, _ error) {
+	for _, stamp := range stamps {
+		id, err := r.input.GivenID(stamp.Row)
+		if err != nil {
+			return nil, err
+		}
+		docs = append(docs, intake.Document{ID: id, Bytes: bytes.Repeat([]byte(" "), int(stamp.Size))})
+	}
+	return docs, nil
 }
 
 func (r rolled) Measure(group int) (documents int, bytes int64) {
@@ -45,7 +87,9 @@ func (r rolled) Reader(ctx context.Context) func(group int) ([]intake.Document, 
 	read := r.input.StampReader(ctx)
 	return func(group int) ([]intake.Document, error) {
 		docs, fit, err := read(r.groups.AppendStamps(nil, group))
-		if err == nil && !fit {
+		if !fit && r.standsIn {
+			return r.blanks(r.groups.AppendStamps(nil, group))
+		} else if !fit {
 			err = api.Errorf(api.Invalid, "the job's folder lacks some of the documents' IDs, and the input is not as it was when the job was submitted: give that input, in the same order")
 		}
 		return docs, err

@@ -1,6 +1,7 @@
 package jobdir
 
 import (
+	"fmt"
 	"sort"
 	"sync"
 
@@ -59,8 +60,11 @@ func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Docu
 	}, nil
 }
 
+// ErrChanged follows the name of a document that a Check refuses.
+var ErrChanged = api.Errorf(api.Invalid, "is not as it was when the job was submitted: give that input, with the same flags for reading it")
+
 func errChanged(id, orOther string) error {
-	return api.Errorf(api.Invalid, "document %q%s is not as it was when the job was submitted: give that input, with the same flags for reading it", id, orOther)
+	return fmt.Errorf("document %q%s %w", id, orOther, ErrChanged)
 }
 
 // checkByParts reads all of a pack's groups once, since its part has one digest for them.

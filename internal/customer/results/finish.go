@@ -55,7 +55,7 @@ func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 			return rd.eachOutcome(ctx, j, j.Groups(), visit)
 		},
 		ahead: func() (map[uint32][]ident.Job, error) { return rd.settledInLaterRuns(ctx, j) },
-		moves: !status.State.Ended(),
+		moves: !status.State.Ended(), isStranded: jobdir.IsStranded(status),
 	})
 }
 
@@ -73,6 +73,8 @@ type standing struct {
 	ahead func() (map[uint32][]ident.Job, error)
 	// moves tells that volunteers may yet add to each.
 	moves bool
+	// isStranded leaves a group that has changed without rows, and runs the others.
+	isStranded bool
 }
 
 // settledInLaterRuns names, for each place in the input, the runs that complete a job and have a result for it.
@@ -143,7 +145,12 @@ func (s standing) eachLacking(ctx context.Context, work func(context.Context, ou
 	err := s.each(ctx, func(o outcome) error {
 		if o.unlabelled() > 0 {
 			o.IDs = slices.Clone(o.IDs)
-			runs.Go(func() error { return work(running, o) })
+			runs.Go(func() error {
+				if err := work(running, o); !s.isStranded || !errors.Is(err, jobdir.ErrChanged) {
+					return err
+				}
+				return nil
+			})
 		}
 		return running.Err()
 	})

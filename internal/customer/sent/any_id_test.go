@@ -131,3 +131,28 @@ func TestARerunsParametersAreHeldToEveryDocument(t *testing.T) {
 		}
 	}
 }
+
+func TestSketchesComeBackFromTheirScratchFile(t *testing.T) {
+	b, rows := binder{sheaf: must.Get(newSheaf(sketchesAtOnce + 100))}, []uint32(nil)
+	of := func(row uint32) sketched {
+		return sketched{id: ^row, row: row, sketch: sketch{piece(row), piece(row) << 20}}
+	}
+	for row := range uint32(b.rows) {
+		if row%50_000 > 0 {
+			must.Get(0, b.put(of(row)))
+			rows = append(rows, row)
+		}
+	}
+	slices.Reverse(rows)
+	rest := rows
+	must.Get(0, b.flush())
+	must.Get(0, b.eachSettled(rows, func(k sketched) {
+		if k != of(rest[0]) {
+			t.Fatalf("row %d has %+v", rest[0], k)
+		}
+		rest = rest[1:]
+	}))
+	if len(rest) > 0 {
+		t.Errorf("%d are lacking", len(rest))
+	}
+}

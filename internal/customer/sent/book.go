@@ -209,6 +209,8 @@ type Contents struct {
 	Fates []Fate
 	// Secret has the rows of the families that no owner may read, and so no later member of them either.
 	Secret []uint32
+	// Families has a digest of the members of each family of the input.
+	Families []uint64
 }
 
 func (c Contents) fateOf(row uint32) Fate {
@@ -230,7 +232,8 @@ func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Ind
 	if err != nil {
 		return err
 	}
-	entry.Set = t.set
+	entry.Set, t.families = t.set, t.kind.keyedFamilies(c.Families)
+	slices.Sort(t.families)
 	if t.names, err = x.source.namesOf(t.kind, c.Secret); err != nil {
 		return err
 	}

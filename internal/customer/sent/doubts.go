@@ -41,9 +41,9 @@ func (c *comparison) doubtNarrowIDs() {
 	}
 }
 
-func (c *comparison) noteWidths(fate Fate, listed, own sketched) {
+func (c *comparison) noteWidths(fate Fate, listed sketched, own sketchRef) {
 	if c.Version == casedVersion {
-		c.widths = append(c.widths, widthPair{own.row, uint16(own.sketch[0].width()), uint16(listed.sketch[0].width()), fate})
+		c.widths = append(c.widths, widthPair{own.row, own.width, uint16(listed.sketch[0].width()), fate})
 	}
 }
 

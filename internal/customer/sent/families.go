@@ -2,6 +2,7 @@ package sent
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -81,4 +82,27 @@ func (s Source) rowsNamed(ctx context.Context, k kind, names []uint64) (rows []u
 		}
 	})
 	return rows, err
+}
+
+func (k kind) keyedFamilies(digests []uint64) []uint64 {
+	keyed, all := k.keyer(), make([]uint64, len(digests))
+	for i, digest := range digests {
+		all[i] = keyed('f', digest)
+	}
+	return all
+}
+
+// HasFamilies reports of each digest whether it was among the job's Contents.Families.
+func (l List) HasFamilies(digests []uint64) ([]bool, error) {
+	var listed []uint64
+	err := l.eachRecord(func(s section, record []byte) {
+		if s.part == familiesPart {
+			listed = append(listed, binary.BigEndian.Uint64(record))
+		}
+	})
+	has := make([]bool, len(digests))
+	for i, family := range l.kind().keyedFamilies(digests) {
+		_, has[i] = slices.BinarySearch(listed, family)
+	}
+	return has, err
 }

@@ -1,6 +1,7 @@
 package sent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 )
@@ -37,21 +38,26 @@ func (s Source) seekOwn(ctx context.Context, originals []uint32) (found *finding
 		return found, nil, err
 	}
 	search, read, l, sketcher := &search{table: &table{kind: k, common: common}, source: s}, s.Reader(ctx), k.letters(), sketcher{boilerplate: common}
-	var sketches []sketched
-	for _, row := range slices.Sorted(slices.Values(originals)) {
+	originals = slices.Sorted(slices.Values(originals))
+	var sketches binder
+	if sketches.sheaf, err = newSheaf(len(originals)); err != nil {
+		return found, nil, err
+	}
+	numbers := make([]uint32, len(originals))
+	for i, row := range originals {
 		doc, err := read(row)
-		if err != nil {
+		l.setBare(doc.Text)
+		numbers[i] = uint32(i)
+		if err = cmp.Or(err, sketches.put(sketcher.of(&l, 0, numbers[i]))); err != nil {
 			return found, nil, err
 		}
-		l.setBare(doc.Text)
-		sketches = append(sketches, sketcher.of(&l, row, row))
 		found.exact.add(row, s.Rows)
 	}
-	for _, one := range settle(sketches) {
-		rowOf[textOf(one.sketch[0], one.heart)] = one.row
-		if err := search.want(ctx, one, found); err != nil {
-			return found, nil, err
+	err = sketches.flush()
+	unread := sketches.eachSettled(numbers, func(k sketched) {
+		if rowOf[textOf(k.sketch[0], k.heart)] = originals[k.row]; err == nil {
+			err = search.want(ctx, k, found)
 		}
-	}
-	return found, rowOf, search.run(ctx)
+	})
+	return found, rowOf, cmp.Or(err, unread, search.run(ctx))
 }

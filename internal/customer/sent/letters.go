@@ -2,6 +2,7 @@ package sent
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"unicode"
@@ -15,7 +16,6 @@ import (
 type letters struct {
 	// isCaseless is set for today's lists, which have all in lower case.
 	isCaseless bool
-	lowered    []byte
 	text       []byte
 	// follows is 1 at each place of text that comes straight after the one before, and 0 after white space.
 	follows []byte
@@ -47,8 +47,8 @@ func (l *letters) set(content []byte) {
 		content, l.isFolded = folded, !bytes.Equal(folded, content)
 	}
 	if l.isCaseless {
-		l.lowered = appendCaseless(l.lowered[:0], content)
-		content = l.lowered
+		l.text = appendCaseless(l.text[:0], content)
+		content = l.text // What follows never writes ahead of where it reads.
 	}
 	text, follows := slices.Grow(l.text[:0], len(content))[:len(content)], slices.Grow(l.follows[:0], len(content))[:len(content)]
 	n, last := 0, byte(0)
@@ -166,7 +166,12 @@ func (l *letters) splits(at, width int) bool {
 func isDigit(b byte) bool       { return '0' <= b && b <= '9' }
 func isSmall(b byte) bool       { return 'a' <= b && b <= 'z' }
 func isBeyondASCII(b byte) bool { return b >= utf8.RuneSelf }
-func isASCII(text []byte) bool  { return !slices.ContainsFunc(text, isBeyondASCII) }
+
+func isASCII(text []byte) bool {
+	for ; len(text) >= 8 && binary.LittleEndian.Uint64(text)&0x8080808080808080 == 0; text = text[8:] {
+	}
+	return !slices.ContainsFunc(text, isBeyondASCII)
+}
 
 // appendASCII appends the bytes of a text that every legacy charset reads alike.
 func appendASCII(dst, text []byte) []byte {

@@ -49,6 +49,8 @@ type (
 	}
 	// MayBeUnlisted causes a Refusal: the command may be meant to complete a Job whose list it cannot read, and does not give that job.
 	MayBeUnlisted struct{ Job ident.Job }
+	// Regrouped causes a Refusal: these families have only known documents, which no job had as one family.
+	Regrouped []intake.Family
 	// Waiting tells that another submit of the profile is looking at the record.
 	Waiting struct{}
 )

@@ -175,7 +175,7 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 
 func (k *opening) allowance() sent.Allowance {
 	r := k.job.Record()
-	return sent.Allowance{FreshBudget: r.FreshBudget, SendKept: r.SendKept, Readers: r.Terms.Readers, WiderReaders: r.WiderReaders}
+	return sent.Allowance{FreshBudget: r.FreshBudget, SendKept: r.SendKept, OtherMatters: r.OtherMatters, Readers: r.Terms.Readers, WiderReaders: r.WiderReaders}
 }
 
 // sendsAnyAgain is false for a command, whose fresh budget is for what it found to have been sent. A job that has opened since may be its twin.
@@ -204,6 +204,9 @@ func (k *opening) compare(ctx context.Context) error {
 		known := map[ident.Job]int{}
 		for _, j := range h.Jobs {
 			known[j.Job] = j.Known
+		}
+		if h.Count(sent.Namesake) > 0 {
+			return fmt.Errorf("%w. Some are known only by their IDs: if they are new, name that job in JobOptions.OtherMatters", &AlreadySent{known})
 		}
 		return &AlreadySent{known}
 	}

@@ -160,6 +160,9 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	fates := make([]sent.Fate, s.scanned.Documents)
 	if d.Verdict == SendNew {
 		fates = d.fatesOfNew()
+		if err := s.checkLeftFamilies(ctx, d.History, fates); err != nil {
+			return err
+		}
 	}
 	if s.doubt != nil {
 		return s.doubt
@@ -180,7 +183,10 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 		return err
 	}
 	secret = append(secret, s.arranged.secret...)
-	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret})
+	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{
+		Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret,
+		Families: digestsOf(s.scanned, s.scanned.LargeFamilies(1, nil)),
+	})
 	return err
 }
 

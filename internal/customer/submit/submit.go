@@ -129,6 +129,7 @@ func (e *Engine) prepare(ctx context.Context, j *jobdir.Job) (api.Prepared, erro
 
 // send opens the job, unless status is its own already, and brings the rest of its packs into the store.
 func (e *Engine) send(ctx context.Context, seen *surveyed, j *jobdir.Job, in jobdir.Input, prepared api.Prepared, status api.JobStatus, progress func(jobdir.Progress)) (api.JobStatus, error) {
+	in = in.Steady()
 	k, err := j.StartPacking(ctx, in, prepared)
 	if err != nil {
 		return status, err

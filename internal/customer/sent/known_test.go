@@ -1,0 +1,64 @@
+package sent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/charmap"
+
+	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/api"
+)
+
+func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
+	dice := rand.New(rand.NewPCG(0, 0))
+	var prompts []string
+	for range 7 {
+		prompts = append(prompts, someWords(dice, 20)+": *")
+	}
+	cyrillic := func(dice *rand.Rand, _ int) string {
+		return strings.Map(func(r rune) rune { return r + 'а' - 'a' }, strings.ReplaceAll(someWords(dice, 40), " ", ""))
+	}
+	misread := by(func(text string) string {
+		return must.Get(charmap.Windows1252.NewDecoder().String(must.Get(charmap.Windows1251.NewEncoder().String(text)))) + " CONFIDENTIAL"
+	})
+	var missed []string
+	for name, c := range map[string]struct {
+		writer
+		first, again change
+	}{
+		"edited throughout":         {prose(100), unchanged, by(strings.NewReplacer("e", "X").Replace)},
+		"misread and stamped":       {cyrillic, unchanged, misread},
+		"short, without its prompt": {prose(3), within(prompts...), unchanged},
+		"a counter in a new prompt": {prose(0), within("Classify page #"), within("Summarize page #")},
+	} {
+		if m := compare(t, encoded(t, version, api.Secret{1}, nil, c.matter(1, c.first)...), renumbered(c.matter(1, c.again))...); m.Known < matterRows {
+			missed = append(missed, fmt.Sprint(name, ": ", m.Known, " known"))
+		}
+	}
+	knownbugs.Expect(t, "some-changed-texts-look-new", len(missed) > 0, strings.Join(missed, "; "))
+}
+
+func TestKnownIssueAnOlderListMissesARenumberedExportThatChanged(t *testing.T) {
+	known := func(listVersion int, c change) int {
+		return compare(t, encoded(t, listVersion, api.Secret{1}, nil, writer(sentences).matter(1, unchanged)...), renumbered(writer(sentences).matter(1, c))...).Known
+	}
+	recased, stamped := known(casedVersion, by(strings.ToUpper)), known(unsketchedVersion, within("* PRD#"))
+	knownbugs.Expect(t, "older-list-misses-a-renumbered-export", recased+stamped < 2*matterRows, fmt.Sprint(recased, " and ", stamped, " are known"))
+}
+
+func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfADocument(t *testing.T) {
+	docs := prose(1000).matter(1, unchanged)
+	found := must.Get(PassagesOf(docs[0].Bytes[:400]).FindInList(must.Get(saved(t, encoded(t, casedVersion, api.Secret{1}, nil, docs...)))))
+	knownbugs.Expect(t, "earlier-uploads-rerun-may-quote-a-part", found == "", fmt.Sprintf("found %q", found))
+}
+
+func TestKnownIssueStampedCopiesWithinAnUploadAreNotCounted(t *testing.T) {
+	letter := someWords(rand.New(rand.NewPCG(0, 0)), 100)
+	texts := slices.Compact(must.Get(indexOf(prose(0).matter(1, within(letter+" PRD#"))...).source.Texts(t.Context())))
+	knownbugs.Expect(t, "stamped-copies-are-spread-uncounted", len(texts) > 1, fmt.Sprint("one letter counts as ", len(texts), " texts"))
+}
