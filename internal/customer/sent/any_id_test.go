@@ -156,3 +156,19 @@ func TestSketchesComeBackFromTheirScratchFile(t *testing.T) {
 		t.Errorf("%d are lacking", len(rest))
 	}
 }
+
+func TestAFewWordsInCommonMakeNoOtherMatterKnown(t *testing.T) {
+	vocabulary := strings.Fields("attorney privileged invoice payment contract confidential birthday dinner meeting merger the a of report")
+	terse := func(dice *rand.Rand, _ int) (text string) {
+		for range 1 + dice.IntN(12) {
+			text += vocabulary[dice.IntN(len(vocabulary))] + " "
+		}
+		return text
+	}
+	list := encoded(t, version, api.Secret{1}, nil, writer(terse).matter(0, within("Memo: * number #"))...)
+	for seed := range uint64(10) {
+		if m := compare(t, list, renumbered(writer(terse).matter(1+seed, within("Memo: * number 1000#")))[:20+20*seed]...); m.Known != 0 {
+			t.Errorf("with seed %d, %d are known", seed, m.Known)
+		}
+	}
+}

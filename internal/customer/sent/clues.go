@@ -81,13 +81,17 @@ func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
 	}
 	text, common := r.letters.text, r.table.common
 	beside := common.countOwn(text[:s.start], runBytes) + common.countOwn(text[s.end:], runBytes)
-	isTelling := s.has(corePart) && width > shortBytes || width >= runBytes
+	// Any text may have a few words of another. They tell only if they are much of what the row has between its prompt and its stamp.
+	heart := common.heart(text, core)
+	further := max(0, s.start-heart.start) + max(0, heart.end-s.end)
+	isTelling := width >= runBytes || s.has(corePart) && width >= phraseBytes && further <= 2*width ||
+		further <= 2 && (s.has(corePart) && width > shortBytes || width >= 2*runBytes/3)
 	switch {
 	case isTelling && beside <= shortBytes && len(text)-width <= runBytes:
 		return bareClue
 	case isTelling && beside <= shortBytes, width > longestBoilerplate:
 		return wholeClue
-	case width >= runBytes, beside <= width && (isTelling || width >= phraseBytes):
+	case isTelling:
 		return sureClue
 	case beside <= width, width >= phraseBytes:
 		return faintClue
