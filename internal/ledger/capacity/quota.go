@@ -36,7 +36,7 @@ func (u use) plus(other use, times int64) use {
 // useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
 func useOf(order *job.Order) use {
 	memory := order.Reservation()
-	return use{1, memory, order.UploadedBytes() + memory + order.Terms.StoredRoom()}
+	return use{1, memory, order.UploadedBytes() + memory + order.StoredRoom()}
 }
 
 // An accounting is what every customer uses at one moment. It is valid only while its state does not change.
@@ -48,10 +48,11 @@ type accounting struct {
 	wanting       map[uint32]bool
 	shared, taken use
 	crowdedOut    map[uint32]time.Time
+	lists         map[uint32]listUse
 }
 
 func (r *Room) accounting(state *directory.State, now time.Time) accounting {
-	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}, crowdedOut: r.crowdedOut}
+	a := accounting{state: state, uses: maps.Clone(r.binding), wanting: map[uint32]bool{}, crowdedOut: r.crowdedOut, lists: r.lists}
 	a.shared.jobs = directory.MaxLiveJobs / 100 * sharedPercent
 	for j := range state.LiveJobs() {
 		a.uses[j.Customer] = a.uses[j.Customer].plus(useOf(&j.Order), 1)
@@ -84,7 +85,7 @@ func (r *Room) keepShare(customer uint32, now time.Time) {
 }
 
 func (a accounting) usedBy(customer uint32) use {
-	return a.uses[customer].plus(use{stored: a.state.StoredBy(customer)}, 1)
+	return a.uses[customer].plus(use{stored: a.state.StoredBy(customer) + a.lists[customer].bytes}, 1)
 }
 
 // quotaOf returns the most that a customer may use. By default that is an equal share, or all that the others leave if that is more.
@@ -108,6 +109,9 @@ func (a accounting) quotaOf(customer uint32) use {
 func (a accounting) refusal(customer uint32, needed use) error {
 	used, quota := a.usedBy(customer), a.quotaOf(customer)
 	switch after := used.plus(needed, 1); {
+	case needed.stored <= quota.stored && needed.stored+a.lists[customer].bytes > quota.stored:
+		return api.Errorf(api.Refused, "the job would store up to %s, and the lists of the documents that you have sent, which outlast their jobs, have %s of your quota of %s: "+
+			"ask the operator to raise the quota", size(needed.stored), size(a.lists[customer].bytes), size(quota.stored))
 	case after.stored > quota.stored:
 		return api.Errorf(api.Refused, "the job would store up to %s, and your other jobs have %s of your quota of %s: "+
 			"delete jobs that you no longer need, or ask the operator to raise the quota", size(needed.stored), size(used.stored), size(quota.stored))

@@ -77,6 +77,7 @@ type Room struct {
 	// ticketed has, by customer, the jobs that have had a ticket and may not be bound.
 	ticketed   map[uint32]map[ident.Job]bool
 	lastTicket map[uint32]time.Time
+	lists      map[uint32]listUse
 	// overgrown has the live jobs that take more than they reserved.
 	overgrown map[ident.Job]Overgrowth
 }
@@ -85,7 +86,7 @@ type Room struct {
 func New(config Config) *Room {
 	return &Room{
 		Config: config, memory: map[layout.NodeID]int64{}, hosting: map[layout.NodeID][]ident.Shard{}, binding: map[uint32]use{}, bound: map[*job.Order]ident.Shard{},
-		crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, lastTicket: map[uint32]time.Time{}, overgrown: map[ident.Job]Overgrowth{},
+		lists: map[uint32]listUse{}, crowdedOut: map[uint32]time.Time{}, ticketed: map[uint32]map[ident.Job]bool{}, lastTicket: map[uint32]time.Time{}, overgrown: map[ident.Job]Overgrowth{},
 	}
 }
 

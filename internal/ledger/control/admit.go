@@ -21,7 +21,7 @@ func (c *caller) admit(ctx context.Context, bind directory.Bind, params []byte, 
 	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
 	c.directory.Inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
 	var outcome directory.Outcome
-	err := c.Room.Admit(ctx, c.directory, order, func(ctx context.Context, shard ident.Shard) (err error) {
+	err := c.admitWithLists(ctx, order, func(ctx context.Context, shard ident.Shard) (err error) {
 		bind.Shard = shard
 		checkTenure, done := c.sweeper.NoteKeying(ctx, c.directory, order.ID)
 		defer done()

@@ -39,6 +39,11 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manif
 		return err
 	}
 	order.InputBytes = input.InputBytes
+	for group := range order.Terms.Groups {
+		if manifest.Skipped.Has(group) {
+			order.Skipped++
+		}
+	}
 	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, request.Params, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
 }
 

@@ -127,6 +127,8 @@ type Order struct {
 	InputBytes uint64 `json:"input_bytes"`
 	// HeaderBytes is the size of what was stored for the job before it was submitted: its manifests, module and data.
 	HeaderBytes uint64 `json:"header_bytes,omitempty"`
+	// Skipped counts the groups that a rerun leaves out. Only the quota goes by it.
+	Skipped uint32 `json:"skipped_groups,omitempty"`
 	// Owners is how many owners the cluster had numbered when the job reserved its memory.
 	Owners uint32 `json:"owners,omitempty"`
 	// WrappedSecret is the job secret under a key in the blob store, which is destroyed when the job ends.
