@@ -16,8 +16,9 @@ func (n *node) openEscrow() (err error) {
 	n.escrow, err = escrow.Open(escrow.Config{
 		Store: &n.writes, Folders: archive.Irreplaceable, Bulk: job.SegmentsFolder, Dir: n.config.CopiesDir(), Logger: n.log,
 		Node: n.config.Node, Client: n.credential.Client().HTTP(pki.Ledger),
-		Ledgers:  func() []layout.Node { return n.mesh.Layout().Nodes },
-		Replicas: func() int { return n.mesh.Layout().Replicas },
+		Ledgers:     func() []layout.Node { return n.mesh.Layout().Nodes },
+		Replicas:    func() int { return n.mesh.Layout().Replicas },
+		BeforeParts: func(ctx context.Context, key string) error { return archive.NoteLarge(ctx, n.escrow, key) },
 		Unwanted: func(ctx context.Context, keys []string) ([]string, error) {
 			return n.control.Archives.Unwanted(ctx, keys)
 		},

@@ -90,7 +90,7 @@ func (n *node) proveStore(ctx context.Context) error {
 // is about that slow for all, no ledger has a much better opinion than another.
 func (n *node) tryStore(ctx context.Context, folder string) time.Duration {
 	took := n.line.trying.DoChan(folder, func() (any, error) {
-		ctx, cancel := context.WithTimeout(ctx, 3*probeTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*probeTimeout) // Others may share it, and an asker that leaves is no failure.
 		defer cancel()
 		return n.timeRequest(ctx, folder), nil
 	})
@@ -109,14 +109,19 @@ func (n *node) timeRequest(ctx context.Context, folder string) time.Duration {
 		err = n.store.Check(ctx)
 	} else {
 		key := fmt.Sprintf("%s/trial-%.16s-%d", folder, n.config.Incarnation, n.config.Node)
-		if err = n.store.Put(ctx, key, strings.NewReader(key), int64(len(key))); err == nil {
-			defer func() { _ = n.store.Delete(ctx, key) }() // The next trial replaces one that stays.
-		}
+		defer n.removeTrial(ctx, key) // A write that fails may have been carried out.
+		err = n.store.Put(ctx, key, strings.NewReader(key), int64(len(key)))
 	}
 	if err != nil && time.Since(began) < probeTimeout {
 		return never
 	}
 	return min(time.Since(began), probeTimeout)
+}
+
+func (n *node) removeTrial(ctx context.Context, key string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+	defer cancel()
+	_ = n.store.Delete(ctx, key) // It holds only its name, and goes with the next trial.
 }
 
 func (n *node) serveStoreTrial(ctx context.Context, folder []byte) ([]byte, error) {

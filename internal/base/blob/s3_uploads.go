@@ -22,6 +22,9 @@ import (
 // A note's name is the blob's key, noteMark and a random word, which together are no key.
 const noteMark = "~uploading"
 
+// MaxWhole is the size of the largest blob that is written in one request, if its size is known.
+const MaxWhole = partBytes
+
 const abortTimeout = 5 * time.Second
 
 // keyOf returns the key of an object's name, or that which it is a note for.

@@ -47,14 +47,17 @@ func (s *Store) serveUnwanted(ctx context.Context, keys []string) (unwanted []st
 	return unwanted, err
 }
 
+func jobOf(key string) (id ident.Job, found bool) {
+	found = slices.ContainsFunc(strings.Split(key, "/"), func(name string) bool { return id.UnmarshalText([]byte(name)) == nil })
+	return id, found
+}
+
 // isUnwanted goes only by what can never change again, and wants every key that it does not know.
 func isUnwanted(state *directory.State, key string) bool {
-	names := strings.Split(key, "/")
-	var id ident.Job
-	at := slices.IndexFunc(names, func(name string) bool { return id.UnmarshalText([]byte(name)) == nil })
+	id, found := jobOf(key)
 	j, known := state.Job(id)
 	switch {
-	case at < 0 || !known:
+	case !found || !known:
 		return false
 	case strings.HasPrefix(key, Prefix(id)):
 		return j.Place.Gone() || j.Place == directory.Archived && j.Archive != nil && j.Archive.Key != key

@@ -3,11 +3,13 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 
 	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 )
 
 // No job can be audited without its manifest, of which the customer keeps only the hash. A placer stored that, so no ledger
@@ -24,20 +26,25 @@ func (s *Store) SaveSpareManifest(ctx context.Context, id ident.Job, hash ident.
 	return s.Blobs.Put(ctx, SpareKey(id, hash), bytes.NewReader(manifest), int64(len(manifest)))
 }
 
-// WithSpare returns a store for reading one manifest, which turns to the spare if that is lost.
+// WithSpare returns a store for reading one manifest, which turns to the spare if that is lost or damaged.
 func WithSpare(store blob.Store, id ident.Job, hash ident.Hash) blob.Store {
-	return withSpare{store, SpareKey(id, hash)}
+	return withSpare{store, id, hash}
 }
 
 type withSpare struct {
 	blob.Store
-	spare string
+	id   ident.Job
+	hash ident.Hash
 }
 
-func (w withSpare) Get(ctx context.Context, key string) (io.ReadCloser, error) {
-	body, err := w.Store.Get(ctx, key)
-	if errors.Is(err, blob.ErrNotFound) {
-		return w.Store.Get(ctx, w.spare)
+func (w withSpare) Get(ctx context.Context, _ string) (io.ReadCloser, error) {
+	data, err := pack.Manifests.Read(ctx, w.Store, w.id, w.hash)
+	if err == nil && sha256.Sum256(data) == w.hash {
+		return io.NopCloser(bytes.NewReader(data)), nil
 	}
-	return body, err
+	spare, lacking := w.Store.Get(ctx, SpareKey(w.id, w.hash))
+	if lacking != nil && err != nil && !errors.Is(err, blob.ErrNotFound) {
+		return nil, err // That may pass, and earlier releases' jobs have no spare.
+	}
+	return spare, lacking
 }

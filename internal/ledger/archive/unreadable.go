@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -48,6 +51,15 @@ type faultyArchive struct {
 	fault error
 	// restUntil spares the store another reading of a large archive.
 	restUntil time.Time
+	// segments tells that the fault is in the job's large results.
+	segments bool
+}
+
+func (f faultyArchive) key() string {
+	if f.segments {
+		return job.SegmentsOf(f.Job)
+	}
+	return f.Key
 }
 
 // noteReading takes the outcome of a reading of an archive that the directory has.
@@ -92,7 +104,7 @@ func (s *Store) Recheck(ctx context.Context) {
 		}
 		slices.SortFunc(due, func(a, b faultyArchive) int { return a.restUntil.Compare(b.restUntil) })
 		for failures := 0; len(due) > 0 && failures < mostFailedRechecks; due = due[1:] {
-			if mended := s.recheck(ctx, due[0].Archive); !mended {
+			if mended := s.recheck(ctx, due[0]); !mended {
 				failures++
 			}
 		}
@@ -100,17 +112,21 @@ func (s *Store) Recheck(ctx context.Context) {
 }
 
 // recheck rests by how long it read, and not by how long it waited, or a store that hung would be blamed long after its return.
-func (s *Store) recheck(ctx context.Context, archive *directory.Archive) (mended bool) {
+func (s *Store) recheck(ctx context.Context, f faultyArchive) (mended bool) {
 	var reading atomic.Int64
-	err := s.checkStored(ctx, archive)
-	if began := time.Now(); err == nil {
+	var err error
+	if f.segments {
+		err = s.checkSegments(ctx, f.Archive)
+	} else if err = s.checkStored(ctx, f.Archive); err == nil {
+		began := time.Now()
 		moved := func() { reading.Store(int64(time.Since(began))) }
-		err = s.streamArchive(headway.Listen(ctx, moved), archive, func(io.Reader) error { return nil })
+		err = s.streamArchive(headway.Listen(ctx, moved), f.Archive, func(io.Reader) error { return nil })
 	}
 	if err == nil {
-		s.unreadable.faulty.Delete(archive.Key)
+		s.unreadable.faulty.Delete(f.key())
 	} else {
-		s.unreadable.faulty.Store(archive.Key, faultyArchive{archive, err, time.Now().Add(lead.PauseAfter(time.Duration(reading.Load()), 0))})
+		f.fault, f.restUntil = err, time.Now().Add(lead.PauseAfter(time.Duration(reading.Load()), 0))
+		s.unreadable.faulty.Store(f.key(), f)
 	}
 	return err == nil
 }
@@ -147,11 +163,14 @@ func (s *Store) checkStored(ctx context.Context, archive *directory.Archive) err
 // SeekLost finds those that nobody has tried to read, for as long as this node leads the directory.
 func (s *Store) SeekLost(ctx context.Context, d *dirlog.Log) {
 	lead.Repeat(ctx, s.Logger, "cannot look for lost archives, and will keep trying", func() error {
-		unseen := map[string]*directory.Archive{}
+		unseen, inFolder := map[string]*directory.Archive{}, map[string]int64{}
+		var large []*directory.Archive
 		d.Inspect(func(state *directory.State) {
 			for j := range state.AllJobs() {
 				if j.Place == directory.Archived && j.Archive != nil && !state.Closed() {
-					unseen[j.Archive.Key] = j.Archive
+					if unseen[j.Archive.Key] = j.Archive; j.Archive.Results > 0 {
+						large = append(large, j.Archive)
+					}
 				}
 			}
 		})
@@ -163,6 +182,16 @@ func (s *Store) SeekLost(ctx context.Context, d *dirlog.Log) {
 				return err
 			} else if archive := unseen[info.Key]; archive != nil && archive.Bytes == info.Size {
 				delete(unseen, info.Key)
+			} else if strings.HasPrefix(info.Key, job.SegmentsFolder) {
+				inFolder[path.Dir(info.Key)] += info.Size
+			}
+		}
+		for _, archive := range large {
+			if inFolder[job.SegmentsOf(archive.Job)] < archive.Results {
+				s.DoubtSegments(ctx, archive, func() (deleted bool) {
+					d.Inspect(func(state *directory.State) { deleted = isUnwanted(state, archive.Key) })
+					return deleted
+				})
 			}
 		}
 		for _, archive := range unseen {

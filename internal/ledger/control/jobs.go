@@ -49,8 +49,9 @@ func (c *caller) nameLostManifest(ctx context.Context, status *api.JobStatus) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if _, err := c.Blobs.Stat(ctx, pack.Manifests.Key(status.ID, status.Manifest)); errors.Is(err, blob.ErrNotFound) {
-		status.Reason = "the blob store has lost the job's manifest, so its upload cannot go on: have the operator put that back, or cancel the job"
+	if info, err := c.Blobs.Stat(ctx, pack.Manifests.Key(status.ID, status.Manifest)); errors.Is(err, blob.ErrNotFound) || err == nil && info.Size == 0 {
+		status.ManifestLost = true
+		status.Reason = "the blob store has lost the job's manifest, so its upload cannot go on: have the operator put that back from its spare under archives/manifests/, or cancel the job"
 	}
 }
 

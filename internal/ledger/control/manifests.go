@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/ident"
@@ -38,7 +39,7 @@ type heldManifest struct {
 	giveRoom func()
 }
 
-func (s *Server) holdManifest(ctx context.Context, id ident.Job, hash ident.Hash) (m heldManifest, err error) {
+func (s *Server) holdManifest(ctx context.Context, from blob.Store, id ident.Job, hash ident.Hash) (m heldManifest, err error) {
 	weight, slots := pack.ManifestWeight(ctx, s.Blobs, id, hash), int64(lightInManifest)
 	if weight > 0 && weight < lightManifest { // One that the store lacked may have come since, in any size.
 		slots = 1
@@ -51,14 +52,14 @@ func (s *Server) holdManifest(ctx context.Context, id ident.Job, hash ident.Hash
 		return m, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
 	}
 	defer s.manifestRoom.Release(slots)
-	if m.Manifest, m.stored, err = pack.ReadManifest(ctx, s.Blobs, id, hash); err != nil {
+	if m.Manifest, m.stored, err = pack.ReadManifest(ctx, from, id, hash); err != nil {
 		m.giveRoom()
 	}
 	return m, err
 }
 
 func (s *Server) loadManifest(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error) {
-	m, err := s.holdManifest(ctx, id, hash)
+	m, err := s.holdManifest(ctx, archive.WithSpare(s.Blobs, id, hash), id, hash)
 	if err == nil {
 		m.giveRoom()
 	}

@@ -92,6 +92,11 @@ func (c *caller) segments(ctx context.Context, request api.SegmentsRequest) (api
 	if api.CodeOf(err) == api.Damaged { // A deletion removes segments, but only after the directory has recorded why.
 		err = cmp.Or(c.checkKept(request), err)
 	}
+	if api.CodeOf(err) == api.Damaged {
+		if bound, _, _ := c.find(request.Job); bound.Archive != nil {
+			c.Archives.DoubtSegments(ctx, bound.Archive, func() bool { return c.checkKept(request) != nil })
+		}
+	}
 	return api.SegmentBytes{Bytes: read}, err
 }
 

@@ -159,7 +159,7 @@ func sideBySide(steps ...func() error) error {
 }
 
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (heldManifest, error) {
-	manifest, err := c.holdManifest(ctx, id, hash)
+	manifest, err := c.holdManifest(ctx, c.Blobs, id, hash)
 	if err != nil {
 		return manifest, err
 	}

@@ -54,7 +54,9 @@ type Config struct {
 	// Unwanted returns those of the keys that have been deleted for good. Its answer must cover every deletion that was
 	// decided before the call, and it must fail once the cluster's incarnation has ended.
 	Unwanted func(ctx context.Context, keys []string) ([]string, error)
-	Logger   *slog.Logger
+	// BeforeParts, if set, must succeed before the store is given a blob that it may take in parts.
+	BeforeParts func(ctx context.Context, key string) error
+	Logger      *slog.Logger
 }
 
 // A Store is a blob store whose last writes to some folders outlast its losing them.
@@ -104,6 +106,14 @@ func (s *Store) Put(ctx context.Context, key string, r io.Reader, size int64) er
 		return err
 	}
 	defer d.close()
+	if size == blob.UnknownSize && d.refusal == nil {
+		size = d.Size
+	}
+	if (size == blob.UnknownSize || size > blob.MaxWhole) && s.config.BeforeParts != nil {
+		if err := s.config.BeforeParts(ctx, key); err != nil {
+			return err
+		}
+	}
 	if err := s.Store.Put(ctx, key, d.reader(), size); err != nil {
 		return err
 	}

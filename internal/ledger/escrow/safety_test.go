@@ -1,12 +1,16 @@
 package escrow
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"capline/internal/base/blob"
 	"capline/internal/base/must"
 )
 
@@ -89,4 +93,24 @@ func TestACopyThatIsDamagedAnywhereIsReplacedAtTheStart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABlobThatIsZeroedIsSoonWrittenAgain(t *testing.T) {
+	play(t, 3, func(s *site, _ *Store) {
+		s.put(s.store, key, string(make([]byte, len(text))))
+		time.Sleep(2 * sampleEvery)
+		synctest.Wait()
+		s.expect(s.store, text)
+	})
+}
+
+func TestABlobGoesInOneRequestOrItsKeyIsNotedFirst(t *testing.T) {
+	play(t, 3, func(s *site, writer *Store) {
+		errNoted := errors.New("noted")
+		writer.config.BeforeParts = func(context.Context, string) error { return errNoted }
+		s.put(writer, "kept/small", text)
+		if err := writer.Put(s.Context(), "kept/large", bytes.NewReader(make([]byte, blob.MaxWhole+1)), blob.UnknownSize); !errors.Is(err, errNoted) {
+			s.Errorf("a large write gave %v", err)
+		}
+	})
 }

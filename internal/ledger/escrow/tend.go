@@ -33,6 +33,8 @@ const (
 	atOnce, large = 4, 16 << 20
 	// A small blob costs little more to read than to ask for, so a check bySize reads it too.
 	small = 2 << 20
+	// A tiny one is read at each sample.
+	tiny = 64 << 10
 )
 
 // A check is how a copy is to be compared with the store.
@@ -137,7 +139,7 @@ func (t *tender) sample(ctx context.Context) {
 	var failures error
 	for _, h := range own {
 		if slices.Contains(sampled, h.Key) {
-			failures = errors.Join(failures, t.checkSize(ctx, h.label))
+			failures = errors.Join(failures, t.checkCheaply(ctx, h.label))
 		}
 	}
 	if time.Since(t.suspected) >= settleEvery && t.renewed.Swap(false) || errors.Is(failures, errLost) {
@@ -146,6 +148,16 @@ func (t *tender) sample(ctx context.Context) {
 	} else if failures == nil {
 		t.lastNewest = newest.Key
 	}
+}
+
+// checkCheaply reads a tiny blob, since a power cut may keep a blob's size and leave zeros.
+func (t *tender) checkCheaply(ctx context.Context, l label) error {
+	if l.Size > tiny {
+		return t.checkSize(ctx, l)
+	}
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	return t.checkDigest(ctx, l)
 }
 
 // start runs work on a copy, unless other work is running on it. A removal of the copy ends the work.

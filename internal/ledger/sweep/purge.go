@@ -3,7 +3,6 @@ package sweep
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/archive"
@@ -146,6 +144,10 @@ func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job) (left []api.Rem
 	}
 	note(api.JobKey, s.destroyEveryKey(ctx, id))
 	note(api.Documents, s.removeUpload(ctx, id))
+	if err := archive.AbortLarge(ctx, s.Blobs, id); err != nil { // Its notes must stay for the next try.
+		note(api.Archive, err)
+		return left, failure
+	}
 	segments := s.Blobs.DeletePrefix(ctx, job.SegmentsOf(id))
 	note(api.Archive, cmp.Or(segments, s.Blobs.DeletePrefix(ctx, archive.Prefix(id)), s.Blobs.DeletePrefix(ctx, archive.ChargesPrefix(id)), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id))))
 	return left, failure
@@ -158,7 +160,7 @@ func (s *Sweeper) removeUpload(ctx context.Context, id ident.Job) error {
 	if home.IsShared() {
 		err = home.Copy.Leave(ctx, s.Blobs, id)
 	}
-	if err != nil && !errors.Is(err, blob.ErrRange) {
+	if err != nil {
 		return err
 	}
 	return s.Blobs.DeletePrefix(ctx, pack.Prefix(id))

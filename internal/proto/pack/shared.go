@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -48,13 +49,18 @@ func openKey(index ident.Hash) string { return openFolder + index.String() }
 // JoinedKey holds the copy that a job has joined.
 func JoinedKey(job ident.Job) string { return Prefix(job) + "/data-copy" }
 
-func (c Copy) isOpen(ctx context.Context, store blob.Store) (bool, error) {
-	var name ident.Hash
-	err := store.ReadAt(ctx, openKey(c.Index), name[:], 0)
-	if errors.Is(err, blob.ErrNotFound) {
-		return false, nil
+var errDamagedPointer = errors.New("the blob that names the open copy is cut or zeroed")
+
+// openName returns zero if no copy is open.
+func openName(ctx context.Context, store blob.Store, index ident.Hash) (name ident.Hash, _ error) {
+	switch err := store.ReadAt(ctx, openKey(index), name[:], 0); {
+	case errors.Is(err, blob.ErrNotFound):
+		return ident.Hash{}, nil
+	case errors.Is(err, blob.ErrRange), err == nil && name == ident.Hash{}:
+		return ident.Hash{}, errDamagedPointer
+	default:
+		return name, err
 	}
-	return name == c.Name, err
 }
 
 // A DataHome is where the store has a job's data.
@@ -81,7 +87,7 @@ func (h DataHome) Key(kind Kind, hash ident.Hash) string { return h.folder(kind)
 func FindData(ctx context.Context, store blob.Store, job ident.Job) (DataHome, error) {
 	var joined [2 * len(ident.Hash{})]byte
 	err := store.ReadAt(ctx, JoinedKey(job), joined[:], 0)
-	if errors.Is(err, blob.ErrNotFound) {
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) {
 		return DataHome{Job: job}, nil
 	} else if err != nil {
 		return DataHome{Job: job}, err
@@ -99,8 +105,17 @@ func JoinCopy(ctx context.Context, store blob.Store, job ident.Job, index ident.
 	}
 	c := Copy{Index: index}
 	_, _ = rand.Read(c.Name[:]) // It never fails.
+	alone := false
 	if err = store.Create(ctx, openKey(index), slices.Clone(c.Name[:])); errors.Is(err, blob.ErrExists) {
-		err = store.ReadAt(ctx, openKey(index), c.Name[:], 0)
+		var name ident.Hash
+		switch name, err = openName(ctx, store, index); {
+		case errors.Is(err, errDamagedPointer): // A placer may not replace it. The job takes a copy that no other joins.
+			alone, err = true, nil
+		case err == nil && name == ident.Hash{}:
+			err = errCopyClosed
+		default:
+			c.Name = name
+		}
 	}
 	if err != nil {
 		return home, err
@@ -108,10 +123,10 @@ func JoinCopy(ctx context.Context, store blob.Store, job ident.Job, index ident.
 	if err := store.Create(ctx, c.users()+job.String(), job[:]); err != nil && !errors.Is(err, blob.ErrExists) {
 		return home, err
 	}
-	if open, err := c.isOpen(ctx, store); err != nil {
-		return home, err
-	} else if !open {
-		return home, errCopyClosed
+	if !alone {
+		if name, err := openName(ctx, store, index); err != nil || name != c.Name {
+			return home, cmp.Or(err, errCopyClosed)
+		}
 	}
 	if err = store.Create(ctx, JoinedKey(job), slices.Concat(c.Index[:], c.Name[:])); errors.Is(err, blob.ErrExists) {
 		return FindData(ctx, store, job)
@@ -132,8 +147,8 @@ func (c Copy) RemoveIfUnused(ctx context.Context, store blob.Store) error {
 	if used, err := c.isUsed(ctx, store); used || err != nil {
 		return err
 	}
-	open, err := c.isOpen(ctx, store)
-	if open && err == nil {
+	name, err := openName(ctx, store, c.Index)
+	if err == nil && name == c.Name || errors.Is(err, errDamagedPointer) {
 		err = store.Delete(ctx, openKey(c.Index))
 	}
 	if err != nil {
