@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"capline/guest/tensor"
 	"capline/internal/base/must"
 	"capline/internal/inference/header"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/worker/tensorhost"
 )
 
@@ -100,6 +102,37 @@ func TestADocumentCannotEndTheUsersTurn(t *testing.T) {
 	if ends := slices.DeleteFunc(tokens, func(token uint32) bool { return !slices.Contains(p.Chat.Ends, token) }); len(ends) != 1 {
 		t.Errorf("the turn ends %d times", len(ends))
 	}
+}
+
+func TestAMessageIsTrimmedWholeWhenItsDocumentIsBlank(t *testing.T) {
+	for _, prompt := range []string{`Well?\n\n{document}`, `{document}\n\nWell?`} {
+		p := open("prompt", `{"prompt": "`+prompt+`", "labels": ["Q", "Z"]}`).task.(*prompter)
+		for _, blank := range []string{"", " \r\n\x1c"} {
+			if got, _ := p.tokenize(blank); !slices.Equal(got, p.encode(p.Chat.BeforeUser+"Well?"+p.Chat.BeforeAnswer)) {
+				t.Errorf("%q in %s has the tokens %v", blank, prompt, got)
+			}
+		}
+	}
+}
+
+func TestAWordOfInvalidBytesTakesLittleMemory(t *testing.T) {
+	m, document := open("prompt", question+"}"), strings.Repeat("\x80", MostBytes)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	line(t, m, document)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 64<<20 {
+		t.Errorf("it took %d MiB", (after.TotalAlloc-before.TotalAlloc)>>20)
+	}
+}
+
+func TestARowSaysThatOnlyAMailsHeadersWereRead(t *testing.T) {
+	m, body := open("classify", ""), strings.Repeat("The body. ", 300)
+	shape := func(mail string) (row []any) {
+		_ = json.Unmarshal([]byte(line(t, m, mail)), &row)
+		return row[2:] // All but its label and score.
+	}
+	unread, begun := shape(strings.Repeat("Received: from a.example by b.example\n", 40)+"\n"+body), shape("Subject: Hello\n\n"+body)
+	knownbugs.Expect(t, "mail-headers-fill-a-models-tokens", slices.Equal(unread, begun), "the row of a mail whose body was never reached is like that of any long one")
 }
 
 func TestALongerLabelTakesItsScoreOnlyFromTheOneThatBeginsIt(t *testing.T) {

@@ -1,42 +1,28 @@
 package inference
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
-	"unicode"
 
 	"capline/internal/inference/tokenizer"
 )
-
-// A chat is the model's template for a conversation, as the texts around the messages.
-type chat struct {
-	// BeforeUser opens a conversation, unless it has a system message, which goes between the next two.
-	BeforeUser                string
-	BeforeSystem, AfterSystem string
-	// BeforeAnswer follows the user's message, and AfterAnswer leads to the user's next.
-	BeforeAnswer, AfterAnswer string
-	// Trims drops the white space around a message.
-	Trims bool
-	// Ends are the tokens after which nothing follows.
-	Ends []uint32
-}
 
 // A prompter asks a language model which label answers a prompt. A label's score is the probability that the answer
 // begins with all of its tokens and with no longer label's, as a share of the sum for all labels.
 type prompter struct {
 	*contents
 	params params
-	// before and after are the text of the conversation around the document. The latter ends with the first label.
+	// The conversation is opening, the user's message and ending, which ends with the first label.
+	opening, ending string
+	// The message is before, the document and after, as user trims them.
 	before, after string
-	// opens and closes tell that nothing but white space is on that side of the document in the user's message.
-	opens, closes bool
-	// closing are the tokens of after, up to where the labels differ, and answers those of each label from there.
+	user          message
+	// closing are the tokens after the document, up to where the labels differ, and answers those of each label from there.
 	closing []uint32
 	answers [][]uint32
-	// firstAnswer counts the tokens of after that are not closing.
+	// firstAnswer counts the tokens after the document that are not closing.
 	firstAnswer int
 	// room is the most tokens before an answer.
 	room int
@@ -49,20 +35,23 @@ const leastDocument = 16
 
 func newPrompter(model *contents, given params) (*prompter, error) {
 	p := &prompter{contents: model, params: given}
-	if given.System != "" && p.Chat.AfterSystem == "" {
-		return nil, errors.New(`this model takes no "system" message: put it in "prompt"`)
+	p.Tokenizer.ReserveSpecial()
+	if err := p.Chat.checkMarks(&p.Tokenizer); err != nil {
+		return nil, err
 	}
-	p.layOut()
+	if err := p.layOut(); err != nil {
+		return nil, err
+	}
 	if err := p.findAnswers(); err != nil {
 		return nil, err
 	}
-	p.after += given.Labels[0]
+	p.ending = p.Chat.BeforeAnswer + given.Labels[0]
 	p.room = p.Decoder.Tokens - len(slices.MaxFunc(p.answers, func(a, b []uint32) int { return len(a) - len(b) }))
 	if given.Reason {
 		p.why = p.encode(p.Chat.AfterAnswer + whyQuestion + p.Chat.BeforeAnswer + because)
 		p.room -= len(p.why) + reasonTokens
 	}
-	opening := p.encode(p.before)
+	opening := p.encode(p.opening + p.before)
 	if len(opening)+leastDocument+len(p.closing) > p.room {
 		return nil, fmt.Errorf("the prompt leaves no room for a document in this model's %d tokens: shorten it, or convert the model with more --max-tokens", p.Decoder.Tokens)
 	}
@@ -77,28 +66,25 @@ func (p *prompter) encode(text string) []uint32 {
 	return tokens
 }
 
-func (p *prompter) layOut() {
+func (p *prompter) layOut() (err error) {
 	before, after, found := strings.Cut(p.params.Prompt, placeholder)
 	if !found {
 		before += "\n\n"
 	}
-	system, opening := p.params.System, p.Chat.BeforeUser
-	if p.Chat.Trims {
-		system, before, after = strings.TrimSpace(system), strings.TrimLeftFunc(before, unicode.IsSpace), strings.TrimRightFunc(after, unicode.IsSpace)
-		p.opens, p.closes = before == "", after == ""
+	if p.opening, p.user, err = p.Chat.open(p.params.System); err != nil {
+		return err
 	}
-	if system != "" {
-		opening = p.Chat.BeforeSystem + system + p.Chat.AfterSystem
-	}
-	p.before, p.after = opening+before, after+p.Chat.BeforeAnswer
+	p.before, p.after = strings.TrimLeft(before, p.user.TrimsLeft), strings.TrimRight(after, p.user.TrimsRight)
+	return p.user.check("prompt", before+after)
 }
 
 // findAnswers tokenizes each label where it will stand, since it may join the white space before it.
 func (p *prompter) findAnswers() error {
-	p.closing = p.encode(p.after)
+	after := p.after + p.Chat.BeforeAnswer
+	p.closing = p.encode(after)
 	var wholes [][]uint32
 	for _, label := range p.params.Labels {
-		whole := p.encode(p.after + label)
+		whole := p.encode(after + label)
 		p.closing, wholes = p.closing[:sharedLength(p.closing, whole)], append(wholes, whole)
 	}
 	p.firstAnswer = len(wholes[0]) - len(p.closing)
@@ -140,15 +126,14 @@ func (p *prompter) run(text string) (a answer) {
 
 // tokenize returns the conversation up to the answer. It is the document that gives way, and never the prompt.
 func (p *prompter) tokenize(text string) (tokens []uint32, truncated bool) {
-	if p.opens {
-		text = strings.TrimLeftFunc(text, unicode.IsSpace)
-	}
-	if p.closes {
-		text = strings.TrimRightFunc(text, unicode.IsSpace)
-	}
+	// The whole message is trimmed, so a blank document takes the white space beside it along.
+	whole := p.before + text + p.after
+	begun := strings.TrimLeft(whole, p.user.TrimsLeft)
+	kept := strings.TrimRight(begun, p.user.TrimsRight)
+	place := func(inWhole int) int { return len(p.opening) + min(max(inWhole-(len(whole)-len(begun)), 0), len(kept)) }
 	// A document must not be able to end the user's turn.
-	plain := tokenizer.Span{Start: len(p.before), End: len(p.before) + len(text)}
-	if tokens, truncated = p.Tokenizer.Encode(p.before+text+p.after, plain, p.room+p.firstAnswer); truncated {
+	plain := tokenizer.Span{Start: place(len(p.before)), End: place(len(p.before) + len(text))}
+	if tokens, truncated = p.Tokenizer.Encode(p.opening+kept+p.ending, plain, p.room+p.firstAnswer); truncated {
 		return append(tokens[:p.room-len(p.closing)], p.closing...), true
 	}
 	return tokens[:len(tokens)-p.firstAnswer], false

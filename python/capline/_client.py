@@ -98,6 +98,8 @@ class Client:
             model = self.converted(model, task=task)
         elif model is None and task is not None:
             raise BadInput("task= says what to convert a model for, so it needs model=")
+        elif model is not None and task is not None:
+            _models.check_task(model, task)
         if isinstance(params, Mapping):  # The same parameters are the same job, in any order.
             params = call.path_of_bytes(json.dumps(dict(params), sort_keys=True, ensure_ascii=False).encode())
         return {"model": model, "params": params}

@@ -6,14 +6,22 @@ import os
 from pathlib import Path
 from typing import Literal, TypeAlias, get_args
 
-from ._errors import Refusal
+from ._errors import BadInput, Refusal
+from .modelfile import task_in
 
 Task: TypeAlias = Literal["classify", "embed", "prompt"]
+# This rises when a converter is found to have written wrong files, so that none of those is taken from the cache.
+CONVERTER = 2
 
 
 def is_converted(model: str | os.PathLike[str]) -> bool:
     """Whether it is meant as a file, so that a mistyped one is not sought at Hugging Face."""
     return not os.path.isdir(model) and (not isinstance(model, str) or os.path.exists(model) or model.endswith(".model") or os.path.isabs(model))
+
+
+def check_task(model: str | os.PathLike[str], task: Task) -> None:
+    if (own := task_in(Path(model))) not in (None, task):
+        raise BadInput(f"{model} was converted to {own}, and task= is {task!r}: leave task= out, or convert the original for that task")
 
 
 def converted(source: str, program: str, task: Task | None, max_tokens: int | None, prefix: str | None, bits: int | None) -> Path:
@@ -24,7 +32,7 @@ def converted(source: str, program: str, task: Task | None, max_tokens: int | No
     if os.path.isdir(source):
         source = os.path.abspath(source)
         files = [(str(file), file.stat().st_size, file.stat().st_mtime_ns) for file in sorted(Path(source).rglob("*")) if file.is_file()]
-    digest = hashlib.sha256(json.dumps([source, files, task, max_tokens, prefix, bits]).encode()).hexdigest()
+    digest = hashlib.sha256(json.dumps([CONVERTER, source, files, task, max_tokens, prefix, bits]).encode()).hexdigest()
     folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "capline", "models")
     path = folder / f"{Path(source).name}-{digest[:16]}.model"
     if not path.exists():

@@ -1,10 +1,12 @@
 """Finds the texts that a chat template puts around messages, by filling it in."""
 
+import re
 from typing import Any
 
 import jinja2
 
 from . import Refusal
+from .messages import WORD, Message, probe
 from .modelfile import Json
 
 # This serves a model that has no template of its own.
@@ -15,7 +17,8 @@ PLAIN_TEMPLATE = (
     "{% else %}{{ ' ' + m.content + '.\n' }}{% endif %}"
     "{% endfor %}"
 )
-MARK = "CaplineMessage"
+BRACKETED = re.compile(r"<\S*\w\S*>|\[\S*\w\S*\]")
+OPENS_REASONING = re.compile(r"[<\[](?![^>\]]*(/|end))[^<>\[\]\s]*(think|thought|reason)[^<>\[\]\s]*[>\]](?=\s*$)", re.IGNORECASE)
 
 
 class Chat:
@@ -24,17 +27,21 @@ class Chat:
         if not tokenizer.chat_template:
             begins = tokenizer.encode("a")[0] == tokenizer.bos_token_id
             tokenizer.chat_template = "{{ bos_token }}" * begins + PLAIN_TEMPLATE
+        parts = jinja2.Environment().lexer.tokenize(tokenizer.get_chat_template())
+        self.literals: list[str] = sorted({part.value for part in parts if part.type in ("string", "data") and part.value})
 
     def render(self, *messages: tuple[str, str]) -> str:
+        """Returns nothing if the template does not take these messages."""
         turns = [{"role": role, "content": content} for role, content in messages]
-        return str(self.tokenizer.apply_chat_template(turns, tokenize=False, add_generation_prompt=True, enable_thinking=False))
+        try:
+            text = self.tokenizer.apply_chat_template(turns, tokenize=False, add_generation_prompt=True, enable_thinking=False)
+        except jinja2.TemplateError:
+            return ""
+        return str(text)
 
     def around(self, *roles: str) -> list[str]:
         """Returns the texts around messages of these roles, or nothing if the template does not take them."""
-        try:
-            texts = self.render(*((role, MARK) for role in roles)).split(MARK)
-        except jinja2.TemplateError:
-            return []
+        texts = self.render(*((role, WORD) for role in roles)).split(WORD)
         return texts if len(texts) == len(roles) + 1 else []
 
     def space_before_answer(self) -> str:
@@ -44,17 +51,44 @@ class Chat:
         more = conversation[1].removeprefix(question[1])
         return more if more.isspace() else ""
 
+    def message(self, place: int, *roles: str) -> Message | None:
+        return probe(lambda text: self.render(*((role, text if i == place else "Another") for i, role in enumerate(roles))), self.literals)
+
+    def marks(self) -> set[int]:
+        """Returns the tokens with which the template sets messages and their parts off, whether or not they are flagged as special."""
+        conversations = [("user",), ("system", "user"), ("user", "assistant", "user"), ("user", "assistant", "tool")]
+        written = [text for roles in conversations for text in self.render(*((role, WORD) for role in roles)).split(WORD)]
+        added, found = self.tokenizer.added_tokens_decoder, set()
+        for text in written + self.literals:
+            for token in self.tokenizer.encode(text, add_special_tokens=False):
+                name = added[token].content if token in added else self.tokenizer.convert_ids_to_tokens(token)
+                # A bare word that is not written is the name of a key or a role.
+                if BRACKETED.fullmatch(name) or (token in added and name.strip() and (text in written or not name.isalnum())):
+                    found.add(token)
+        return found
+
     def describe(self, ends: list[int]) -> Json:
         space, question, conversation = self.space_before_answer(), self.around("user"), self.around("user", "assistant", "user")
-        system = self.around("system", "user") or ["", ""]
+        if opened := OPENS_REASONING.search(question[1]):
+            raise Refusal(f"its chat template begins every reply with {opened[0]}, so labels would be scored as its reasoning, and not as its answer")
+        user = self.message(0, "user")
+        if user is None or user.switches:
+            which = f" that has {min(user.switches, key=len)!r}" if user else ""
+            raise Refusal(f"its chat template edits a user's message{which}, and Capline can only trim one")
         answer, ended = (self.tokenizer.encode("a" + text, add_special_tokens=False) for text in ("", conversation[2].lstrip(" ")))
         stop = ended[len(answer)]
-        return {
+        return self.describe_system(question[1]) | {
             "BeforeUser": question[0],
-            "BeforeSystem": system[0],
-            "AfterSystem": system[1],
+            "User": user.describe(),
             "BeforeAnswer": question[1] + space,
             "AfterAnswer": conversation[2],
-            "Trims": self.render(("user", f" {MARK} ")) == self.render(("user", MARK)),
+            "Trims": " " in user.left and " " in user.right,
             "Ends": sorted({*ends, *({stop} & self.tokenizer.added_tokens_decoder.keys())}),
         }
+
+    def describe_system(self, after_user: str) -> Json:
+        """Returns nothing unless Capline can write a system message as the template does."""
+        texts = self.around("system", "user")
+        if texts[2:] != [after_user] or not (system := self.message(0, "system", "user")) or not (user := self.message(1, "system", "user")) or user.switches:
+            return {}
+        return {"BeforeSystem": texts[0], "System": system.describe(), "AfterSystem": texts[1], "UserAfterSystem": user.describe()}

@@ -17,9 +17,6 @@ class Classifier:
         self.params: Json = {"scores": True}
         self.model, tokenizer = read_model(source, "classify", KINDS, transformers.AutoModelForSequenceClassification, torch.float32)
         self.encoder, config = Encoder(self.model.base_model, tokenizer, max_tokens, prefix or ""), self.model.config
-        # A head that labels each word, or weighs choices, has weights of the same names.
-        if config.architectures and not any(name.endswith("SequenceClassification") for name in config.architectures):
-            raise Refusal(f"it was not trained to classify a whole text: its config.json says {', '.join(config.architectures)}")
         self.labels = [str(config.id2label[i]) for i in range(config.num_labels)]
         if not all(label.isprintable() and 0 < len(label.encode()) <= MOST_LABEL_BYTES for label in self.labels):
             raise Refusal(f"each label in its id2label must be 1 to {MOST_LABEL_BYTES} bytes of printable text")

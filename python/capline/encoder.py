@@ -25,6 +25,8 @@ class Encoder:
             raise Refusal("it has relative positions or causal attention, which Capline's encoders lack")
         if tokenizer.truncation_side != "right":
             raise Refusal("it reads the end of a long text, and Capline reads the beginning")
+        if any(tokenizer("a").get("token_type_ids", [])):
+            raise Refusal("its tokenizer gives a single text token_type_ids other than 0, which Capline's encoders lack")
         self.distilled = self.config.model_type == "distilbert"
         self.layers = model.transformer.layer if self.distilled else model.encoder.layer
         self.inner: int = self.config.hidden_dim if self.distilled else self.config.intermediate_size

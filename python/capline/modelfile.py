@@ -2,6 +2,7 @@
 
 import json
 import struct
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -15,6 +16,18 @@ ALIGNMENT = 64
 def is_model(path: Path) -> bool:
     with path.open("rb") as file:
         return file.read(len(FAMILY)) == FAMILY
+
+
+def task_in(path: Path) -> str | None:
+    """Returns None for what is no whole model. The program says why, when it is given that."""
+    if not path.is_file() or not is_model(path):
+        return None
+    with path.open("rb") as file, suppress(struct.error, ValueError, KeyError):
+        _, offset, size = START.unpack(file.read(START.size))
+        if offset + size == path.stat().st_size:
+            file.seek(offset)
+            return str(json.load(file)["Task"])
+    return None
 
 
 class Writer:

@@ -40,18 +40,20 @@ class Prompter:
                 parametrize.register_parametrization(module, name, Widened(), unsafe=True)
         self.chat = Chat(self.tokenizer)
         self.space = self.chat.space_before_answer()
+        ends = self.model.generation_config.eos_token_id
+        ends = [self.tokenizer.eos_token_id, *(ends if isinstance(ends, list) else [ends])]
+        self.template = self.chat.describe([token for token in ends if token is not None])
         self.tokens = choose_tokens(max_tokens, USUAL_TOKENS, most_tokens(self.model.config))
 
     def needs(self) -> tuple[int, int]:
         return decoder_needs(self.model, self.tokens)
 
     def write(self, weights: Weights) -> Json:
-        ends = self.model.generation_config.eos_token_id
-        ends = [self.tokenizer.eos_token_id, *(ends if isinstance(ends, list) else [ends])]
         smoothing = Smoothing(self.model, self.encode(self.chat.render(("user", PUBLIC_TEXT))))
+        marks = self.chat.marks() | set(self.template["Ends"]) & self.tokenizer.added_tokens_decoder.keys()
         return {
-            "Chat": self.chat.describe([token for token in ends if token is not None]),
-            "Tokenizer": write_tokenizer(weights.out, self.tokenizer.backend_tokenizer, spelled=self.model.lm_head.out_features),
+            "Chat": self.template,
+            "Tokenizer": write_tokenizer(weights.out, self.tokenizer.backend_tokenizer, spelled=self.model.lm_head.out_features, marks=marks),
             "Decoder": write_decoder(weights, smoothing, self.model, self.tokens),
         }
 

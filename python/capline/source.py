@@ -1,5 +1,6 @@
 """What every kind of model offers the converter, and how one is read."""
 
+import re
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -12,11 +13,17 @@ from numpy.typing import NDArray
 
 from . import Refusal
 from .modelfile import Json
+from .saved import check_files
 from .weights import Weights
 
 Numbers = NDArray[np.float64]
 
 LEAST_TOKENS = 8
+# What an encoder may keep from its pretraining, and no class of the library uses in a classifier or an embedder.
+IDLE_WEIGHTS = re.compile(
+    r"((bert|roberta)\.)?(pooler\.dense\.(weight|bias)|embeddings\.token_type_ids)"
+    r"|(cls\.(predictions|seq_relationship)|lm_head|vocab_(transform|layer_norm|projector))\..*"
+)
 
 
 @dataclass(frozen=True)
@@ -55,25 +62,20 @@ def reading(source: str) -> Iterator[None]:
         raise Refusal(f"cannot read {source}: {problem}") from problem
 
 
-def check_kind(config: transformers.PretrainedConfig, task: str, kinds: Collection[str]) -> None:
-    if config.model_type not in kinds:
-        raise Refusal(f"its architecture is {config.model_type}, and for --task {task} Capline has only {', '.join(kinds)}")
-    if getattr(config, "quantization_config", None):
-        raise Refusal("its weights are quantized already: convert the model that they were made from")
-
-
 def read_model(source: str, task: str, kinds: Collection[str], loader: Any, dtype: Any) -> tuple[Any, Any]:
     """Returns a model and its tokenizer. It runs no code of the model's own."""
     with reading(source):
-        check_kind(transformers.AutoConfig.from_pretrained(source, trust_remote_code=False), task, kinds)
+        check_files(source, task, kinds)
         return read_weights(source, task, loader, dtype=dtype), transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
 
 
 def read_weights(source: str, task: str, loader: Any, unused: tuple[str, ...] = (), **options: Any) -> Any:
-    """The library makes up missing weights at random. The comparison would not show that, since both sides have the same."""
+    """The library makes up missing weights, and drops others. The comparison would not show that, since both sides have the same."""
     model, report = loader.from_pretrained(source, output_loading_info=True, trust_remote_code=False, **options)
     if missing := sorted(name for name in report["missing_keys"] if not name.startswith(unused)):
         raise Refusal(f"it was not trained for --task {task}: it lacks {', '.join(missing[:4])}")
+    if extra := sorted(name for name in report["unexpected_keys"] if task == "prompt" or not IDLE_WEIGHTS.fullmatch(name)):
+        raise Refusal(f"it has weights that {type(model).__name__} does not use, so it is another model: {', '.join(extra[:4])}")
     return model
 
 

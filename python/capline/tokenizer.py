@@ -1,9 +1,10 @@
 """Translates a tokenizer for internal/inference/tokenizer."""
 
 import json
+from collections.abc import Collection
 
 import numpy as np
-from tokenizers import Tokenizer
+from tokenizers import AddedToken, Tokenizer
 
 from . import Refusal
 from .modelfile import Json, Writer
@@ -15,28 +16,51 @@ BYTE_NAMES = [f"<0x{byte:02X}>" for byte in range(256)]
 UNKNOWN_PENALTY = 10
 
 
-def write_tokenizer(out: Writer, tokenizer: Tokenizer, spelled: int = 0) -> Json:
-    """For a model that writes, spelled is the number of tokens that it chooses from."""
+def write_tokenizer(out: Writer, tokenizer: Tokenizer, spelled: int = 0, marks: Collection[int] = ()) -> Json:
+    """For a model that writes, spelled is the number of tokens that it chooses from, and marks are those of its chat template."""
     setting = json.loads(tokenizer.to_str())
     writers = {"WordPiece": write_word_piece, "BPE": write_bpe, "Unigram": write_unigram}
     kind = setting["model"]["type"]
     if kind not in writers:
         raise Refusal(f"its tokenizer is {kind}, and Capline has only {', '.join(writers)}")
     splitters = write_splitter(out, setting["pre_tokenizer"])
+    byte_level = any("Alphabet" in step for step in splitters)
+    added = tokenizer.get_added_tokens_decoder()
+    if tokenizer.encode_special_tokens:
+        # The library still finds a special token, and then skips it with any other that overlaps it.
+        if spelled or not all(token.special for token in added.values()):
+            raise Refusal("its tokenizer has split_special_tokens, which Capline lacks for a prompt, or beside added tokens that are not special")
+        added = {}
+    for mark in marks:
+        token = added.get(mark) or AddedToken(tokenizer.id_to_token(mark))
+        if token.content.strip():
+            check_mark(token.content, setting["model"], tokenizer, byte_level)
+            token.special, added[mark] = True, token
     return {
-        "Added": added_tokens(tokenizer, normalized=False, chats=spelled > 0),
-        "AddedLater": added_tokens(tokenizer, normalized=True, chats=spelled > 0),
+        "Added": added_tokens(tokenizer, added, normalized=False, chats=spelled > 0),
+        "AddedLater": added_tokens(tokenizer, added, normalized=True, chats=spelled > 0),
         "Normalizers": write_normalizer(out, setting["normalizer"]),
         "Splitters": splitters,
         kind: writers[kind](out, setting["model"]),
-        "Spellings": write_texts(out, spellings(tokenizer, spelled, byte_level=any("Alphabet" in step for step in splitters))),
+        "Spellings": write_texts(out, spellings(tokenizer, spelled, byte_level)),
     }
 
 
-def added_tokens(tokenizer: Tokenizer, normalized: bool, chats: bool) -> Json:
+def check_mark(text: str, model: Json, tokenizer: Tokenizer, byte_level: bool) -> None:
+    """A document's text must have some way to be read without the mark."""
+    token = tokenizer.model.token_to_id(text)
+    if token is None or model.get("byte_fallback"):
+        return
+    if len(text) == 1:
+        raise Refusal(f"its chat template has the mark {text!r}, and its tokenizer has no other token for that character in a document")
+    if not byte_level and (text == model.get("unk_token") or token == model.get("unk_id")):
+        raise Refusal(f"its chat template has the mark {text!r}, which any character that its tokenizer lacks would become")
+
+
+def added_tokens(tokenizer: Tokenizer, added: dict[int, AddedToken], normalized: bool, chats: bool) -> Json:
     """In a chat, special tokens are found before normalizing, while it is still known which text is the document's."""
     tokens = []
-    for number, token in sorted(tokenizer.get_added_tokens_decoder().items()):
+    for number, token in sorted(added.items()):
         if token.single_word:
             raise Refusal(f"its tokenizer's {token.content!r} has single_word, which Capline lacks")
         text = tokenizer.normalizer.normalize_str(token.content) if normalized and tokenizer.normalizer else token.content

@@ -221,6 +221,9 @@ def test_a_model_is_converted_once_for_what_it_was_saved_for(kind, task, field, 
     [kept] = (tmp_path / "capline/models").iterdir()
     written = kept.stat().st_mtime_ns
     assert capline.converted(folder) == kept and kept.stat().st_mtime_ns == written
+    assert field in capline.run_locally(documents("models", 2), model=kept, task=task, params=params).column_names
+    with pytest.raises(capline.BadInput, match=f"was converted to {task}"):
+        capline.run_locally(documents("models", 2), model=kept, task="classify" if task == "embed" else "embed", params=params)
 
 
 def test_the_example(cluster, logged_in, tmp_path):

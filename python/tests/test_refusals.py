@@ -1,12 +1,15 @@
+import json
+
 import pytest
 import tiny
+import torch
 import transformers
 from capline import convert, weights
 from capline.__main__ import main
 from safetensors.torch import load_file, save_file
-from sentence_transformers import SentenceTransformer
+from sentence_transformers import SentenceTransformer, SparseEncoder
 from sentence_transformers.sentence_transformer import modules
-from tokenizers import Regex, pre_tokenizers
+from tokenizers import Regex, pre_tokenizers, processors
 
 
 @pytest.fixture
@@ -23,7 +26,7 @@ def refused(tmp_path, capsys):
 @pytest.mark.parametrize(
     "kind, made_for, task, settings, words",
     [
-        ("bert", "embed", "classify", {}, "lacks classifier.bias"),
+        ("bert", "embed", "classify", {}, "its class is BertModel"),
         ("bert", "classify", "prompt", {}, "architecture is bert"),
         ("mpnet", "embed", "embed", {}, "architecture is mpnet"),
         ("bert", "classify", "classify", {"is_decoder": True}, "causal attention"),
@@ -108,3 +111,91 @@ def test_only_a_converted_model_is_replaced(tmp_path, capsys):
     assert notes.read_text() == "mine" and "--overwrite" in capsys.readouterr().err
     convert.write(convert.read(source, "classify"), "classify", notes, 8)
     assert main(["convert", source, "--task", "classify", "-o", str(notes)]) == 0
+
+
+def amend(file, **settings):
+    file.write_text(json.dumps((json.loads(file.read_text()) if file.exists() else {}) | settings))
+
+
+EVERY_TASK = pytest.mark.parametrize("kind, task", [("bert", "classify"), ("bert", "embed"), ("llama", "prompt")])
+
+
+@EVERY_TASK
+@pytest.mark.parametrize(
+    "file, settings, words",
+    [
+        ("config.json", {"auto_map": {"AutoModel": "modeling_own.Pooled"}}, "modeling_own.Pooled"),
+        ("config.json", {"architectures": ["PooledBertForSequenceClassification"]}, "its class is PooledBert"),
+        ("tokenizer_config.json", {"auto_map": {"AutoTokenizer": [None, "own.Reader"]}}, "own.Reader"),
+        ("tokenizer_config.json", {"tokenizer_class": "OwnTokenizer"}, "class, OwnTokenizer"),
+        ("adapter_config.json", {"peft_type": "LORA"}, "merge_and_unload"),
+    ],
+)
+def test_what_the_library_would_leave_out_is_named(kind, task, file, settings, words, tmp_path, refused):
+    source = tiny.save(tmp_path, kind, task)
+    amend(tmp_path / file, **settings)
+    assert words in refused(source, task)
+
+
+@EVERY_TASK
+def test_attention_that_is_turned_round(kind, task, tmp_path, refused):
+    assert "is_causal" in refused(tiny.save(tmp_path, kind, task, is_causal=task != "prompt"), task)
+
+
+def test_a_head_is_not_made_up_for_a_model_that_names_no_class(tmp_path, refused):
+    source = tiny.save(tmp_path, "bert", "embed")
+    amend(tmp_path / "config.json", architectures=None)
+    assert "lacks classifier.bias" in refused(source, "classify")
+
+
+def add_weight(folder, name):
+    file = folder / "model.safetensors"
+    save_file({key: weight.clone() for key, weight in load_file(file).items()} | {name: torch.ones(48)}, file)
+
+
+@EVERY_TASK
+def test_weights_that_are_left_over(kind, task, tmp_path, refused):
+    source = tiny.save(tmp_path, kind, task)
+    add_weight(tmp_path, "hidden.bias")
+    assert "hidden.bias" in refused(source, task)
+
+
+@pytest.mark.parametrize("kind, task, name", [("roberta", "classify", "roberta.pooler.dense.bias"), ("bert", "embed", "cls.predictions.bias")])
+def test_what_is_left_from_pretraining_is_no_reason_to_refuse(kind, task, name, tmp_path):
+    source = tiny.save(tmp_path, kind, task)
+    without = convert.read(source, task).expect("Hello.").numbers
+    add_weight(tmp_path, name)
+    assert (convert.read(source, task).expect("Hello.").numbers == without).all()
+
+
+def test_a_sparse_embedder(tmp_path, refused):
+    transformers.BertForMaskedLM.from_pretrained(tiny.save(tmp_path / "base", "bert", "classify")).save_pretrained(tmp_path / "words")
+    tiny.byte_tokenizer().save_pretrained(tmp_path / "words")
+    SparseEncoder(str(tmp_path / "words")).save(str(tmp_path / "whole"), create_model_card=False)
+    assert "SpladePooling" in refused(str(tmp_path / "whole"), "embed")
+
+
+@pytest.mark.parametrize(
+    "file, settings, words",
+    [
+        ("config_sentence_transformers.json", {"model_type": "SparseEncoder"}, "SparseEncoder"),
+        ("sentence_bert_config.json", {"processing_kwargs": {"text": {"max_length": 250}}}, "processing_kwargs"),
+        ("sentence_bert_config.json", {"document_length": 100}, "document_length"),
+        ("2_Dense/config.json", {"activation_function": "own.Swirl"}, "own.Swirl"),
+        ("2_Dense/config.json", {"gated": True}, "gated"),
+        ("3_Normalize/config.json", {"module_input_name": "token_embeddings", "module_output_name": "token_embeddings"}, "module_input_name"),
+    ],
+)
+def test_a_setting_of_an_embedders_module_is_named(file, settings, words, tmp_path, refused):
+    parts = [*SentenceTransformer(tiny.save(tmp_path / "body", "bert", "embed")), modules.Dense(48, 48), modules.Normalize()]
+    SentenceTransformer(modules=parts).save(str(tmp_path / "whole"), create_model_card=False)
+    amend(tmp_path / "whole" / file, **settings)
+    assert words in refused(str(tmp_path / "whole"), "embed")
+
+
+def test_a_text_that_is_not_of_the_first_token_type(tmp_path, refused):
+    tokenizer = tiny.byte_tokenizer()
+    tokenizer.backend_tokenizer.post_processor = processors.TemplateProcessing("<s> $A:1", special_tokens=[("<s>", 0)])
+    source = tiny.save(tmp_path, "bert", "classify", tokenizer)
+    amend(tmp_path / "tokenizer_config.json", model_input_names=["input_ids", "token_type_ids", "attention_mask"])
+    assert "token_type_ids" in refused(source, "classify")

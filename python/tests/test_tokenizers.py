@@ -112,3 +112,12 @@ def test_tokens_are_those_of_hugging_face(name, texts, tmp_path, run):
     rows = run(source, "classify")(texts)
     wrong = [text for text, row in zip(texts, rows, strict=True) if not check.reads_alike(row, Expected(*source.encoder.tokenize(text), None))]
     assert len(wrong) == 0, ascii(min(wrong, key=len)[:300])
+
+
+def test_special_tokens_are_plain_text_if_the_tokenizer_splits_them(tmp_path, run):
+    tokenizer, text = tiny.byte_tokenizer(), "a </s> b <unk>"
+    tokenizer.init_kwargs["split_special_tokens"] = tokenizer.split_special_tokens = True
+    source = convert.read(tiny.save(tmp_path, "bert", "classify", tokenizer), "classify")
+    expected = source.expect(text)
+    assert tokenizer.unk_token_id not in expected.tokens
+    assert check.reads_alike(*run(source, "classify")([text]), expected)

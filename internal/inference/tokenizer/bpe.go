@@ -70,7 +70,7 @@ func (b *bpe) appendWord(tokens []uint32, data Data, word string) []uint32 {
 func (b *bpe) appendCharacters(tokens []uint32, data Data, word string) []uint32 {
 	afterUnknown := false
 	for at, c := range word {
-		_, token, found := b.Vocabulary.get(data, 0, uint32(c))
+		_, token, found := b.Vocabulary.next(data, 0, c)
 		known := found && token != none
 		switch {
 		case known:
@@ -113,7 +113,7 @@ func (b *bpe) offer(data Data, left int32) {
 		return
 	}
 	first, second := b.symbols[left].token, b.symbols[b.symbols[left].next].token
-	if rank, result, found := b.Merges.get(data, first, second); found {
+	if rank, result, found := b.Merges.get(data, first, second); found && !b.Vocabulary.reserved[result] {
 		b.queue = append(b.queue, merge{rank, result, left, first, second})
 		heap.Fix(&b.queue, len(b.queue)-1)
 	}

@@ -93,13 +93,25 @@ func (p *pairs) get(data Data, a, b uint32) (x, y uint32, found bool) {
 }
 
 // A vocabulary is a trie, whose root is node 0. A node and a character give the next node, and the token that ends there or none.
-type vocabulary struct{ pairs }
+type vocabulary struct {
+	pairs
+
+	// reserved are the tokens that no word may become.
+	reserved map[uint32]bool
+}
+
+func (v *vocabulary) next(data Data, node uint32, c rune) (next, token uint32, found bool) {
+	if next, token, found = v.get(data, node, uint32(c)); v.reserved[token] {
+		token = none
+	}
+	return next, token, found
+}
 
 // prefixes yields the size and the token of each beginning of text that leads from the node to a token, shortest first.
 func (v *vocabulary) prefixes(data Data, node uint32, text string) iter.Seq2[int, uint32] {
 	return func(yield func(int, uint32) bool) {
 		for i, c := range text {
-			next, token, found := v.get(data, node, uint32(c))
+			next, token, found := v.next(data, node, c)
 			if !found || token != none && !yield(i+utf8.RuneLen(c), token) {
 				return
 			}

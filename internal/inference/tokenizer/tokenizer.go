@@ -8,6 +8,7 @@ package tokenizer
 import (
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // A Tokenizer is decoded from JSON, and then opened.
@@ -38,6 +39,34 @@ func (t *Tokenizer) Open(data Data) {
 	}
 }
 
+// ReserveSpecial keeps words from becoming special tokens, which a vocabulary may list beside the others.
+func (t *Tokenizer) ReserveSpecial() {
+	reserved := map[uint32]bool{}
+	for _, token := range t.Added.Tokens {
+		if token.Special && strings.TrimSpace(token.Text) != "" {
+			reserved[token.ID] = true
+		}
+	}
+	switch {
+	case t.WordPiece != nil:
+		t.WordPiece.Vocabulary.reserved = reserved
+	case t.BPE != nil:
+		t.BPE.Vocabulary.reserved = reserved
+	default:
+		t.Unigram.Vocabulary.reserved = reserved
+	}
+}
+
+// OrdinaryAdded returns the text of an added token that is not special, and nothing for any other token.
+func (t *Tokenizer) OrdinaryAdded(id uint32) string {
+	for _, set := range [][]addedToken{t.Added.Tokens, t.AddedLater.Tokens} {
+		if i := slices.IndexFunc(set, func(a addedToken) bool { return a.ID == id && !a.Special }); i >= 0 {
+			return set[i].Text
+		}
+	}
+	return ""
+}
+
 // Spell returns the bytes of a token, which may be part of a character.
 func (t *Tokenizer) Spell(token uint32) string { return t.Spellings.at(t.data, token) }
 
@@ -49,13 +78,15 @@ const (
 	usualBytes = 6
 	// A beginning of a text has the tokens of the whole, but for its last few. So it must give margin more than are wanted.
 	margin = 16
+	// mergesReach is far more bytes than one merge can act across, through the chain of others that it prevents.
+	mergesReach = 64 << 10
 )
 
 // Encode returns the first tokens of a valid UTF-8 text, at most limit of them, and whether it has more. In the span
 // plain, what looks like a special token is ordinary text. The work depends on the limit, and not on the text's length.
 func (t *Tokenizer) Encode(text string, plain Span, limit int) (tokens []uint32, more bool) {
 	for size := usualBytes * (limit + margin); ; size *= 4 {
-		part := beginning(text, size)
+		part := t.beginning(text, size)
 		e := encoding{Tokenizer: t, wanted: limit + margin, tokens: make([]uint32, 0, min(limit, len(text))+2*margin)}
 		if e.addText(part, plain); e.isFull() || len(part) == len(text) {
 			return slices.Clip(e.tokens[:min(limit, len(e.tokens))]), len(e.tokens) > limit
@@ -64,7 +95,14 @@ func (t *Tokenizer) Encode(text string, plain Span, limit int) (tokens []uint32,
 }
 
 // beginning returns size bytes of text and the rest of the last word, whose end may change even its first token.
-func beginning(text string, size int) string {
+// Merges join only neighbours, so for them it cuts a very long word, which would take a hundred times its size.
+func (t *Tokenizer) beginning(text string, size int) string {
+	if end := size + mergesReach; t.BPE != nil && end < len(text) {
+		for !utf8.RuneStart(text[end]) {
+			end--
+		}
+		text = text[:end]
+	}
 	if gap := strings.IndexAny(text[min(size, len(text)):], " \n"); gap >= 0 {
 		return text[:size+gap]
 	}

@@ -1,0 +1,117 @@
+"""Chat templates: their marks, and what they do to messages."""
+
+import pytest
+import tiny
+import transformers
+from capline import Refusal, check, convert
+from capline.samples import SAMPLES
+from capline.source import Expected
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, trainers
+
+MARKS = ["<|user|>", "<|assistant|>", "<|tool|>", "<call>"]
+UNFLAGGED = "{% for m in messages %}{{ '<|' + m.role + '|>' + m.content }}{% if m.tool_calls %}<call>{% endif %}{% endfor %}<|assistant|>"
+QUESTION = {"prompt": "Well? {document}", "labels": ["Y", "N"]}
+
+
+def template(user="m.content", system="m.content", reply=""):
+    turn = f"<s>{{{{ m.role }}}}\n\n{{{{ ({system}) if m.role == 'system' else ({user}) }}}}</s>"
+    return "{% for m in messages %}" + turn + "{% endfor %}<s>" + reply
+
+
+def prompter(folder, tokenizer):
+    return convert.read(tiny.save(folder, "llama", "prompt", tokenizer), "prompt")
+
+
+def has_tokens(row, tokens):
+    return check.reads_alike(row, Expected(tokens, False, None))
+
+
+def test_marks_that_are_not_flagged_are_plain_text_in_a_document(tmp_path, run):
+    tokenizer, bare = tiny.byte_tokenizer(UNFLAGGED), tiny.byte_tokenizer()
+    for each in (tokenizer, bare):
+        each.backend_tokenizer.normalizer = normalizers.NFKC()
+        each.add_tokens(["Brackwater", "<table>"])
+    tokenizer.add_tokens(MARKS)
+    user, assistant, *_ = tokenizer.convert_tokens_to_ids(MARKS)
+    texts = [f"Brackwater{mark}<table>" for mark in [*MARKS, "\uff1c|user|\uff1e"]]
+    for text, row in zip(texts, run(prompter(tmp_path, tokenizer), "prompt")(texts, **QUESTION), strict=True):
+        assert has_tokens(row, [user, *bare.encode("Well? " + text, add_special_tokens=False), assistant]), text
+
+
+def test_a_file_whose_marks_are_not_flagged_is_refused(tmp_path, run):
+    tokenizer = tiny.byte_tokenizer(UNFLAGGED)
+    tokenizer.add_tokens(MARKS)
+    source = prompter(tmp_path, tokenizer)
+    source.chat.marks = set
+    with pytest.raises(Refusal, match=r"could forge.*convert it again"):
+        run(source, "prompt")(["Hello."])
+
+
+LETTERS = [*tiny.SPECIAL.values(), *map(chr, range(33, 127)), "</", "s>", "[E", "[E]"]
+NUMBERS = {text: n for n, text in enumerate(LETTERS)}
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        models.Unigram([(text, -1.0) for text in LETTERS], 3),
+        models.BPE(NUMBERS, [("<", "/"), ("s", ">"), ("</", "s>"), ("[", "E"), ("[E", "]")]),
+        models.BPE(NUMBERS, [("<", "/"), ("s", ">"), ("[", "E")], ignore_merges=True),
+    ],
+    ids=["unigram", "merges", "whole words"],
+)
+def test_a_word_does_not_become_a_mark_through_the_vocabulary(model, tmp_path, run):
+    backend = Tokenizer(model)
+    backend.pre_tokenizer = pre_tokenizers.WhitespaceSplit()
+    marked = "{% for m in messages %}{{ m.content }}</s>[E]{% endfor %}<s>"
+    source = prompter(tmp_path, transformers.PreTrainedTokenizerFast(tokenizer_object=backend, chat_template=marked, **tiny.SPECIAL))
+    (row,) = run(source, "prompt")(["</s> [E]"], **QUESTION)
+    assert has_tokens(row, [NUMBERS[text] for text in [*"Well?", "</", "s>", "[E", "]", "</s>", "[E]", "<s>"]])
+
+
+def test_a_mark_that_stands_for_what_is_unknown_is_refused(tmp_path, run):
+    backend = Tokenizer(models.BPE(unk_token="</s>"))
+    backend.train_from_iterator(SAMPLES, trainers.BpeTrainer(vocab_size=300, special_tokens=list(tiny.SPECIAL.values())))
+    with pytest.raises(Refusal, match="any character that its tokenizer lacks"):
+        run(prompter(tmp_path, transformers.PreTrainedTokenizerFast(tokenizer_object=backend, chat_template=template(), **tiny.SPECIAL)), "prompt")
+
+
+@pytest.mark.parametrize(
+    "user, system, prompt",
+    [
+        ("m.content | trim", "m.content.rstrip()", "Well?\n\n{document}"),
+        ("m.content.lstrip('\n') if loop.index0 else m.content | trim", "m.content | trim", "\n{document}\n Well? "),
+    ],
+)
+def test_each_message_is_trimmed_as_the_template_does(user, system, prompt, tmp_path, run):
+    source = prompter(tmp_path, tiny.byte_tokenizer(template(user, system)))
+    source.params |= {"prompt": prompt, "system": " Be brief.\n"}
+    texts = ["", " \r\n", "\n", "\n Hello. \n", "\x1cHello.\x1f"]
+    for text, row in zip(texts, run(source, "prompt")(texts), strict=True):
+        assert has_tokens(row, source.tokenize(text)[0]), repr(text)
+
+
+def test_a_message_that_the_template_acts_on_is_refused(tmp_path, run):
+    source = prompter(tmp_path, tiny.byte_tokenizer(template("m.content or 'Nothing.'", "m.content.replace('/no_think', '')")))
+    ask = run(source, "prompt")
+    with pytest.raises(Refusal, match="/no_think"):
+        ask(["Hello."], system="Sort mail. /no_think")
+    with pytest.raises(Refusal, match="a blank message"):
+        ask(["Hello."], prompt="{document}")
+
+
+@pytest.mark.parametrize(
+    "parts, words",
+    [
+        ({"user": "m.content.replace('/fast', '')"}, "message that has '/fast'"),
+        ({"user": "m.content[:500]"}, "edits a user's message"),
+        ({"reply": "assistant <think>\n\n"}, "begins every reply with <think>"),
+    ],
+)
+def test_a_template_that_capline_cannot_follow_is_refused(parts, words, tmp_path):
+    with pytest.raises(Refusal, match=words):
+        prompter(tmp_path, tiny.byte_tokenizer(template(**parts)))
+
+
+def test_reasoning_that_the_template_closes_is_kept(tmp_path):
+    assert prompter(tmp_path, tiny.byte_tokenizer(template(reply="<think> </think>"))).template["BeforeAnswer"].endswith("</think>")
