@@ -120,6 +120,10 @@ func (w *world) install(from string) {
 	if w.restoredAt.IsZero() {
 		w.restoredAt = time.Now()
 	}
+	w.mount(dir)
+}
+
+func (w *world) mount(dir string) {
 	for _, p := range w.ledgers {
 		p.config = must.Get(setup.LoadLedger(filepath.Join(dir, p.name)))
 		p.volume = &volume{replicasim.NewDisk(w.plan.seed), p.config.Data}

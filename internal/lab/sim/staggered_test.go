@@ -2,11 +2,17 @@ package sim
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/ledger/backup"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
@@ -68,5 +74,40 @@ func TestAWorkerDrainsAfterAnAddWasUndone(t *testing.T) {
 		if err := machine.Run(ctx); err != nil || ctx.Err() != nil {
 			w.failf("the worker has not drained: %v", err)
 		}
+	})
+}
+
+// restoreWithout restores the first backup with --register-lost, on a store that has lost all under some prefixes.
+func (w *world) restoreWithout(prefixes ...string) {
+	restart, dir := killAll(w.ledgers), filepath.Join(w.newFolder(), "restored")
+	for _, prefix := range prefixes {
+		w.changeStore(func(blobs map[string][]byte) {
+			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
+		})
+	}
+	must.Get(backup.Restore(dir, w.backups[0], w.ledgers[0].config, backup.Options{RegisterLost: true}))
+	w.mount(dir)
+	restart()
+}
+
+func TestAnArchivedJobOutlastsTheRegisterAndAMissingArchiveIsNamedAtOnce(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(3)
+		first := w.finish(w.customer)
+		w.awaitEnd(first)
+		w.backUp()
+		for _, copied := range must.Get(filepath.Glob(filepath.Join(w.backups[0], "copy-*"))) {
+			w.demand(os.Remove(copied), "ageing the backup")
+		}
+		later := w.finish(w.customer)
+		w.awaitEnd(later)
+		w.restoreWithout("register/", "archives/"+first.ID().String())
+		for len(w.health().Problems()) > 0 && !strings.Contains(fmt.Sprint(w.health().Problems()), first.ID().String()) {
+			time.Sleep(200 * time.Millisecond)
+		}
+		w.expectProblem(first.ID().String())
+		w.awaitEnd(later)
+		w.demand(w.customer.Delete(w.ctx, later.ID()), "deleting the later job")
 	})
 }

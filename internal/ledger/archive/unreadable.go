@@ -39,6 +39,8 @@ type unreadable struct {
 	awaited sync.Map
 	// faulty has a faultyArchive under each key that could not be read, until it has been, or its job is deleted.
 	faulty sync.Map
+	// unsought is set from a restore until its store has been searched for every archive.
+	unsought atomic.Bool
 }
 
 type awaitedArchive struct {
@@ -75,6 +77,9 @@ func (u *unreadable) noteReading(archive *directory.Archive, err error) {
 func (s *Store) Unreadable() (sentences []string) {
 	say := func(id ident.Job, why any) {
 		sentences = append(sentences, fmt.Sprintf("the results of job %s cannot be read: %v", id, why))
+	}
+	if s.unreadable.unsought.Load() {
+		sentences = append(sentences, "the restored cluster has yet to see that the blob store has every archive")
 	}
 	for id, value := range s.unreadable.awaited.Range {
 		if a := value.(awaitedArchive); a.failure != nil {
@@ -162,47 +167,57 @@ func (s *Store) checkStored(ctx context.Context, archive *directory.Archive) err
 
 // SeekLost finds those that nobody has tried to read, for as long as this node leads the directory.
 func (s *Store) SeekLost(ctx context.Context, d *dirlog.Log) {
-	lead.Repeat(ctx, s.Logger, "cannot look for lost archives, and will keep trying", func() error {
-		unseen, inFolder := map[string]*directory.Archive{}, map[string]int64{}
-		var large []*directory.Archive
-		d.Inspect(func(state *directory.State) {
-			for j := range state.AllJobs() {
-				if j.Place == directory.Archived && j.Archive != nil && !state.Closed() {
-					if unseen[j.Archive.Key] = j.Archive; j.Archive.Results > 0 {
-						large = append(large, j.Archive)
-					}
+	// The operator checks a restore at once, while the better copy of a poor store may still be there.
+	s.unreadable.unsought.Store(d.Closed())
+	for s.unreadable.unsought.Load() && (d.Closed() || s.seekLost(ctx, d) != nil) && sleep.For(ctx, seekRetry) {
+	}
+	s.unreadable.unsought.Store(false)
+	lead.Repeat(ctx, s.Logger, "cannot look for lost archives, and will keep trying", func() error { return s.seekLost(ctx, d) })
+}
+
+const seekRetry = 250 * time.Millisecond
+
+// seekLost looks for a real job's archive only as a rehearsal opens, since the real cluster may delete it at any time.
+func (s *Store) seekLost(ctx context.Context, d *dirlog.Log) error {
+	unseen, inFolder := map[string]*directory.Archive{}, map[string]int64{}
+	var large []*directory.Archive
+	d.Inspect(func(state *directory.State) {
+		for j := range state.AllJobs() {
+			if j.Place == directory.Archived && j.Archive != nil && !state.Closed() && (s.unreadable.unsought.Load() || !state.IsReal(j)) {
+				if unseen[j.Archive.Key] = j.Archive; j.Archive.Results > 0 {
+					large = append(large, j.Archive)
 				}
 			}
-		})
-		if len(unseen) == 0 {
-			return nil
 		}
-		for info, err := range s.Escrow.Store.List(ctx, "archives") {
-			if err != nil {
-				return err
-			} else if archive := unseen[info.Key]; archive != nil && archive.Bytes == info.Size {
-				delete(unseen, info.Key)
-			} else if strings.HasPrefix(info.Key, job.SegmentsFolder) {
-				inFolder[path.Dir(info.Key)] += info.Size
-			}
-		}
-		for _, archive := range large {
-			if inFolder[job.SegmentsOf(archive.Job)] < archive.Results {
-				s.DoubtSegments(ctx, archive, func() (deleted bool) {
-					d.Inspect(func(state *directory.State) { deleted = isUnwanted(state, archive.Key) })
-					return deleted
-				})
-			}
-		}
-		for _, archive := range unseen {
-			if err := s.checkStored(ctx, archive); api.CodeOf(err) == api.Damaged {
-				d.Inspect(func(state *directory.State) {
-					if !isUnwanted(state, archive.Key) { // It may have been deleted during the listing.
-						s.unreadable.noteReading(archive, err)
-					}
-				})
-			}
-		}
-		return nil
 	})
+	if len(unseen) == 0 {
+		return nil
+	}
+	for info, err := range s.Escrow.Store.List(ctx, "archives") {
+		if err != nil {
+			return err
+		} else if archive := unseen[info.Key]; archive != nil && archive.Bytes == info.Size {
+			delete(unseen, info.Key)
+		} else if strings.HasPrefix(info.Key, job.SegmentsFolder) {
+			inFolder[path.Dir(info.Key)] += info.Size
+		}
+	}
+	for _, archive := range large {
+		if inFolder[job.SegmentsOf(archive.Job)] < archive.Results {
+			s.DoubtSegments(ctx, archive, func() (deleted bool) {
+				d.Inspect(func(state *directory.State) { deleted = isUnwanted(state, archive.Key) })
+				return deleted
+			})
+		}
+	}
+	for _, archive := range unseen {
+		if err := s.checkStored(ctx, archive); api.CodeOf(err) == api.Damaged {
+			d.Inspect(func(state *directory.State) {
+				if !isUnwanted(state, archive.Key) { // It may have been deleted during the listing.
+					s.unreadable.noteReading(archive, err)
+				}
+			})
+		}
+	}
+	return nil
 }

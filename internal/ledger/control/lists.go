@@ -15,6 +15,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/escrow"
+	"capline/internal/ledger/restore"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -43,7 +44,7 @@ func (s *Server) shelfOf(d *dirlog.Log, customer uint32) shelf {
 func (s *Server) accountOf(d *dirlog.Log, customer uint32) ident.Hash {
 	var name string
 	d.Inspect(func(state *directory.State) { name = state.InvitedAs(customer) })
-	return api.Secret(s.Vault.Derive("lists of " + name)).Hash()
+	return restore.ShelfName(s.Vault, name)
 }
 
 func (c *caller) shelf() shelf { return c.shelfOf(c.directory, c.id) }

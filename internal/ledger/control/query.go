@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -150,6 +151,8 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 		return found, true, api.Errorf(api.NotFound, "job %s was deleted", q.Job)
 	case bound.Place == directory.Lost && q.statusOnly():
 		return finding{Status: job.Status{State: job.Cancelled, Reason: lostReason, Terms: bound.Order.Terms}}, true, nil
+	case bound.Place == directory.Lost && (q.Results != nil || q.Settled != nil): // It has none, and `finish` can run every group.
+		return finding{Reached: *cmp.Or(q.Settled, new(api.Position))}, true, nil
 	case bound.Place == directory.Lost:
 		return found, true, api.Errorf(api.NotFound, lostReason)
 	// An earlier release kept the status of a broken upload as if nobody were over its share.

@@ -44,8 +44,8 @@ func (c *caller) checkWarned(ctx context.Context) error {
 		return nil
 	}
 	_, err := c.directory.Commit(ctx, directory.Command{Warn: c.id}, nil)
-	return cmp.Or(err, error(api.Errorf(api.Refused, "nothing was sent, since the cluster was restored on an old copy of its blob store, and no longer knows what you or a colleague sent after that copy. "+
-		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once")))
+	return cmp.Or(err, api.Errorf(api.Refused, "nothing was sent, since the cluster was restored on an old copy of its blob store, and no longer knows what you or a colleague sent after that copy. "+
+		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once"))
 }
 
 // doubtTroubles says nothing while no job waits, since owners may stay away for good.

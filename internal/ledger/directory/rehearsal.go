@@ -15,19 +15,19 @@ func (s *State) Rehearse(operator ident.Hash) {
 // CheckAuditable refuses the proof and the checkpoint of a real job that only a rehearsal has ended. The job may still be running
 // under that seed, and the real cluster's key would sign an end that it never had.
 func (s *State) CheckAuditable(j *Job) error {
-	if s.isReal(j) && (j.Place == Live || j.Dropped > s.Inherited) {
+	if s.IsReal(j) && (j.Place == Live || j.Dropped > s.Inherited) {
 		return errorf(ErrRefused, "this cluster only rehearses a restore, and job %s may still be running in the real one: audit it there", j.Order.ID)
 	}
 	return nil
 }
 
-// isReal reports a job that a rehearsal has from the real cluster.
-func (s *State) isReal(j *Job) bool { return s.Rehearsal && j != nil && j.Bound <= s.Inherited }
+// IsReal reports a job that a rehearsal has from the real cluster.
+func (s *State) IsReal(j *Job) bool { return s.Rehearsal && j != nil && j.Bound <= s.Inherited }
 
 // spareRealJobs keeps a rehearsal's callers from changing what the real cluster answers for. A rerun would show owners real
 // documents at no charge there. After a deletion the customer's command destroys its own copy of the job's secret.
 func (s *State) spareRealJobs(c Command) error {
-	if c.Delete != nil && s.isReal(s.job(c.Delete.Job)) || c.Bind != nil && s.isReal(s.job(c.Bind.Order.Input())) {
+	if c.Delete != nil && s.IsReal(s.job(c.Delete.Job)) || c.Bind != nil && s.IsReal(s.job(c.Bind.Order.Input())) {
 		return errorf(ErrRefused, "this cluster only rehearses a restore, so it neither runs nor deletes the real cluster's documents")
 	}
 	return nil

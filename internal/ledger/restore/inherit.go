@@ -51,6 +51,9 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 		if err := h.remakeCustomers(ctx); err != nil {
 			return err
 		}
+		if err := h.findForgotten(ctx); err != nil {
+			return err
+		}
 	}
 	if err := h.takeResults(ctx); err != nil {
 		return err
