@@ -6,3 +6,5 @@
 - **Open.** No fix was built. The directory's word that an owner is away would serve, but a new leader cannot tell whether an outage has just ended, and would raise the limit for machines that are on their way back.
   Leaving each machine's silence in the job's note is the likelier way. An error in either costs the margin for good, where this costs time while the fault lasts.
 - **Test:** `TestKnownElectionsPutOffTheLossOfAnAttempt`, expected to fail.
+- **Mended in part:** If the directory says that the owner is unreachable, a new leader waits 25 s. `TestElectionsDoNotPutOffTheLossOfAnUnreachableOwnersAttempts` shows it.
+- **Open:** A dead machine whose owner has another online. The directory tells shards nothing of single machines' silence.

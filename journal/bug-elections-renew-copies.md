@@ -1,7 +1,7 @@
-# Each election renewed the budgets for copies
+# Elections in an overload earn more copies
 
-**Found** as a lead in the code. An overload with elections could cost more than its hundredth of a read a group.
-
-**Fix.** What copies have taken is in the job's note, at most half a second old.
-
-**Test.** `TestElectionsRenewNoBudgetForCopies`.
+- **Found by:** a model that compared releases.
+- **Showed:** On its earlier workload, `TestElectionsRenewNoBudgetForCopies` failed 7 seeds of 12, with up to 4.074 reads a group.
+- **Cause:** A copy that overtakes an abandoned attempt earns two more. A new leader cannot know how long the input of inherited attempts has waited, so it took them for abandoned, and each copy earned the next.
+- **Fix:** A copy of an inherited attempt earns nothing.
+- **Test:** That test, which now runs both workloads.

@@ -14,3 +14,4 @@
   Among a third of hoarders, a tight job was then held for owners in 3 of 100 seeds, where it was in 1.
 - **In CI:** Seeds 1 to 32 have no overload. Seeds 51 and 76 do, and passed 223 and 203 runs, with at most 7 copies of groups where 32 are allowed.
 - **Test:** `TestKnownASuddenOverloadIsTakenForAbandonment`, which is expected to fail.
+- **At `c84e5ac0`:** Seeds 112, 9140, 2030 and 539 each passed 100 runs of 100. The rates above are from before the third way was mended.

@@ -47,6 +47,7 @@ func (c *combiner) chooseFanIn(owners, usualRoom int64) {
 // form makes combines, as many as an entry can well take. The last may be small, and does not wait for so many tasks that are stuck.
 func (c *combiner) form(stuck int) {
 	for most := mostEffort / exchange.MaxFanIn; most > 0 && c.fanIn > 0 && len(c.pool) > 0 && (len(c.pool) >= c.fanIn || c.job.unfinishedGroups() <= stuck); most-- {
+		c.job.spill()
 		n := min(c.fanIn, len(c.pool))
 		*c.job.commands, c.pool = c.job.commands.FormCombine(c.job.order.ID, c.pool[:n]), c.pool[n:]
 	}

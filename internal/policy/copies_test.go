@@ -1,10 +1,12 @@
 package policy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/lab/knownbugs"
 )
 
 // No task here is out for four long ones, so every copy is on its machine's word.
@@ -79,7 +81,7 @@ func TestLotsAreAmongThoseWhoHaveAJobsDataWhileTheySuffice(t *testing.T) {
 func TestCopiesOfSlowAttemptsLeaveATightJobTheReadsForItsLosses(t *testing.T) {
 	t.Parallel()
 	const jobs = 96 // The mean of twelve moves by 0.07 with any change in the order of draws.
-	var reads float64
+	reads, raised := 0.0, 0
 	for seed := range uint64(jobs) {
 		f := newFleet(t, seed)
 		f.step = time.Second
@@ -95,9 +97,14 @@ func TestCopiesOfSlowAttemptsLeaveATightJobTheReadsForItsLosses(t *testing.T) {
 		}
 		j := f.submit(withLimit(terms(400, 40), 3600))
 		f.ends(j, 3*time.Hour)
-		reads += f.readsPerGroup(j) / jobs
+		if reads += f.readsPerGroup(j) / jobs; f.largestExposure(j) > 20 {
+			raised++
+		}
 	}
 	if t.Logf("they took %.2f reads a group", reads); reads > 4.8 {
 		t.Fail()
 	}
+	t.Run("known", func(t *testing.T) {
+		knownbugs.Expect(t, "copies-leave-a-tight-job-short", raised > 0, fmt.Sprint("the limit rose in ", raised, " of ", jobs, " jobs"))
+	})
 }

@@ -111,21 +111,35 @@ func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
 	knownbugs.Expect(t, "k29-most-machines-fail", f.status(j).Parked > 0, f.status(j).Reason)
 }
 
-func TestKnownElectionsPutOffTheLossOfAnAttempt(t *testing.T) {
-	t.Parallel()
+// stallsUnderElections has some machines die with their hands full, and a new leader every 100 s.
+func stallsUnderElections(t *testing.T, theirOwners roster.Presence) (stalled bool, evidence string) {
 	f, j := handsFull(t, 1)
 	f.eachStep = nil
 	dead := f.machines[:4]
 	cutOff(dead)
 	for round := 0; round < 10 && !f.runUntil(100*time.Second, j.Ended); round++ {
 		if round == 1 {
-			f.setPresence(dead, roster.Seen)
+			f.setPresence(dead, theirOwners)
 		}
 		f.failOver()
 	}
 	stalled, s := !j.Ended(), f.status(j)
+	f.setPresence(dead, roster.Seen)
 	f.ends(j, 10*time.Minute)
-	knownbugs.Expect(t, "elections-put-off-lost-attempts", stalled, fmt.Sprint("after ten elections it was ", s.State, " with ", s.Accepted, " groups accepted"))
+	return stalled, fmt.Sprint("after ten elections it was ", s.State, " with ", s.Accepted, " groups accepted")
+}
+
+func TestElectionsDoNotPutOffTheLossOfAnUnreachableOwnersAttempts(t *testing.T) {
+	t.Parallel()
+	if stalled, evidence := stallsUnderElections(t, roster.Seen); stalled {
+		t.Error(evidence)
+	}
+}
+
+func TestKnownElectionsPutOffTheLossOfAnAttempt(t *testing.T) {
+	t.Parallel()
+	stalled, evidence := stallsUnderElections(t, roster.Reachable)
+	knownbugs.Expect(t, "elections-put-off-lost-attempts", stalled, evidence)
 }
 
 func TestKnownAPlacerThatDropsChosenBidsHoldsAJob(t *testing.T) {
@@ -195,7 +209,7 @@ func TestKnownASuddenOverloadIsTakenForAbandonment(t *testing.T) {
 	knownbugs.Expect(t, "sudden-overload-makes-copies", j.Counts().Reads > 121, fmt.Sprint(j.Counts().Reads, " reads, where 120 and one copy would do"))
 }
 
-func TestKnownAKeyThatIsLongMissingSpendsSpareReads(t *testing.T) {
+func TestAKeyThatIsLongMissingSpendsNoReads(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.step = 200 * time.Millisecond
@@ -207,7 +221,9 @@ func TestKnownAKeyThatIsLongMissingSpendsSpareReads(t *testing.T) {
 	f.runFor(5 * time.Second)
 	f.loseKey(j, 140*time.Second)
 	f.ends(j, 10*time.Minute)
-	knownbugs.Expect(t, "long-missing-key-spends-spare-reads", j.Counts().Reads > 44, fmt.Sprint(j.Counts().Reads, " reads, where 40 would do"))
+	if j.Counts().Reads > 40 {
+		t.Error(j.Counts().Reads, "reads, where 40 would do")
+	}
 }
 
 func TestKnownOnePlacersLastingDelayKeepsAJobWaitingForOwnersWhoNeverBid(t *testing.T) {
@@ -224,4 +240,13 @@ func TestKnownOnePlacersLastingDelayKeepsAJobWaitingForOwnersWhoNeverBid(t *test
 		t.Fatal("it stands with no delay too")
 	}
 	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !ends(3*time.Second), "it has not ended after three hours")
+}
+
+func TestKnownAQueueOfOverAnHourCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	f, j := tightJob(t)
+	f.inputDelay, f.coy = 70*time.Minute, true
+	f.runFor(65 * time.Minute)
+	p, _ := f.p.Progress(j.View())
+	knownbugs.Expect(t, "wait-of-over-an-hour-counts-as-lost", p.Awaited < int(j.Counts().Grants), fmt.Sprint(p.Awaited, " of ", j.Counts().Grants, " attempts are awaited"))
 }

@@ -71,6 +71,8 @@ type holding struct {
 	expectedUntil Moment
 	// takenUpAt is when its machine came back to it after an interruption, and may have had to start it over.
 	takenUpAt Moment
+	// Until keylessUntil its machine may have been kept from it by the ledger's lack of the job's key.
+	keylessUntil Moment
 	// calledUntil is set once its machine has been called back to it.
 	calledUntil Moment
 	// Before remindAt its machine is not told again that it holds the task.

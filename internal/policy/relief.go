@@ -54,7 +54,7 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 	// Input that waits, with no word from its placer, makes attempts overdue. It makes no machine silent, and none seem slow beforehand.
 	known := told || last && (away || !e.overdue)
 	switch {
-	case w.isExcused(m, h):
+	case w.isExcused(m, h), !away && h.isUploading(f.now):
 		return delayed
 	case away && (m.gone || h.neglected):
 		return disowned

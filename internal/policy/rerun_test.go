@@ -111,3 +111,26 @@ func TestARerunOfManyFailedGroupsFinishesOnTheFleetThatItsPlanAsksFor(t *testing
 	}
 	f.finish(second, time.Minute)
 }
+
+func TestAnOwnerWithManyMachinesGetsOnlyItsShareOfASmallRerunUnlessOthersStayAway(t *testing.T) {
+	t.Parallel()
+	const groups, limit, redone = 2000, 360, 80
+	for _, othersCome := range []bool{true, false} {
+		f := newFleet(t, 1)
+		others := f.enroll(30, 1)
+		asked := terms(groups, 2*limit)
+		asked.Combine = false
+		first := f.submit(asked)
+		f.finish(first, 5*time.Minute)
+		greedy, got := f.enroll(1, 24), 0
+		f.vary(greedy, [2]int{16, 16}, [2]float64{1, 1})
+		away(f, others[1:], !othersCome)
+		f.finish(f.rerun(first, func(group uint32) bool { return group >= redone }), 2*time.Minute)
+		for _, m := range greedy {
+			got += m.dealt
+		}
+		if othersCome && got > (redone*2*limit+groups-1)/groups {
+			t.Errorf("it got %d of %d groups", got, redone)
+		}
+	}
+}

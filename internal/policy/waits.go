@@ -94,7 +94,13 @@ func (m *machine) mostWait(h *holding) time.Duration {
 
 // isInUsualWait reports whether a machine cannot tell when an attempt's wait will end, and the job's tasks are usually out for about as long. A copy would wait too.
 func (h *holding) isInUsualWait(now Moment) bool {
-	return h.waiting != notWaiting && h.saidDueAt == 0 && now-h.dealtAt-h.seenWait < copyGain*seconds(h.job.timeOut.Value)+exchange.StillEvery
+	mayWait := h.waiting != notWaiting || h.job.terms.Function.Large && h.toldAt == 0 && now-h.dealtAt < silentAfter
+	return mayWait && h.saidDueAt == 0 && now-h.dealtAt-h.seenWait < copyGain*seconds(h.job.timeOut.Value)+exchange.StillEvery
+}
+
+// isUploading reports whether an attempt's result waits only for a line that the ledger sees move.
+func (h *holding) isUploading(now Moment) bool {
+	return h.isSending(now) && seconds(float64(h.moved)/exchange.LeastRate) >= h.saidWait
 }
 
 // NoteResults tells whether the ledger keeps a job's large results waiting. That wait makes no attempt late.

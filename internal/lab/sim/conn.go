@@ -96,8 +96,12 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.sentLast {
 		return 0, net.ErrClosed
 	}
-	if len(p) > 0 {
-		c.send(segment{data: slices.Clone(p)})
+	size := max(1, len(p))
+	if c.process.host.line.slowed+c.peer.process.host.line.slowed > 0 {
+		size = packetBytes
+	}
+	for packet := range slices.Chunk(p, size) {
+		c.send(segment{data: slices.Clone(packet)})
 	}
 	return len(p), nil
 }
@@ -108,6 +112,7 @@ func (c *conn) send(s segment) {
 	}
 	from, to := c.process.host, c.peer.process.host
 	s.at = time.Now().Add(c.process.network.journey(from, to) + from.backlog(len(s.data)) + to.backlog(len(s.data)))
+	s.at = s.at.Add(from.line.queue(&from.line.upUntil, len(s.data)) + to.line.queue(&to.line.downUntil, len(s.data)))
 	if c.peer.inbox = append(c.peer.inbox, s); len(c.peer.inbox) == 1 {
 		c.peer.nudge()
 	}

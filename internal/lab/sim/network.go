@@ -45,6 +45,7 @@ type host struct {
 	storeFails, storeHangs int
 	storeFlaky             int
 	listener               *listener
+	line                   line
 	// clockOff is how far its wall clock is ahead.
 	clockOff atomic.Int64
 }

@@ -3,7 +3,9 @@ package sim
 import (
 	"context"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/proto/api"
 	jobs "capline/internal/proto/job"
+	"capline/internal/worker/agent"
 )
 
 // slowDown leaves so many of the hosts whose names begin alike a line of 48 kbit/s.
@@ -26,7 +29,7 @@ func (w *world) slowDown(name string, most int) (undo func()) {
 			}
 		}
 		for _, h := range slowed {
-			h.overloaded += count
+			h.line.slowed += count
 		}
 	})
 }
@@ -34,9 +37,14 @@ func (w *world) slowDown(name string, most int) (undo func()) {
 func TestALargeResultArrivesOverALineThatHasSlowed(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
-		w.volunteer(2)
+		var dials atomic.Int32
+		w.volunteerWith(2, agent.Hooks{WrapConn: func(conn net.Conn) net.Conn { dials.Add(1); return conn }})
 		w.awaitFinished(w.submitLarge(4, 1<<20))
 		w.slowDown("machine", 1)
+		dials.Store(0)
+		if w.awaitFinished(w.submitLarge(1, 300<<10)); dials.Load() > 0 {
+			w.failf("machines made %d more connections, for a letter of under a minute", dials.Load())
+		}
 		if status := w.awaitFinished(w.submitLarge(1, 1<<20)); status.Grants != 2 {
 			w.failf("it took %d grants", status.Grants)
 		}
@@ -61,8 +69,8 @@ func TestMegabytesOfResultsThatWaitForTheStoreStopNoOtherJob(t *testing.T) {
 	})
 }
 
-// waitsCostOnlyTime has a job with large groups and results, and no reads to spare, meet a slowness of ten minutes. Another customer's goes on meanwhile.
-func waitsCostOnlyTime(t *testing.T, slow func(*world) (undo func())) {
+// waitsCostOnlyTime has a job with large groups and results, and few reads to spare, meet a slowness of ten minutes. Another customer's goes on meanwhile.
+func waitsCostOnlyTime(t *testing.T, mostReads uint64, slow func(*world) (undo func())) {
 	play(t, 3, func(w *world) {
 		w.open()
 		w.volunteer(12)
@@ -75,7 +83,7 @@ func waitsCostOnlyTime(t *testing.T, slow func(*world) (undo func())) {
 			}
 			docs[i] = []client.Document{{ID: fmt.Sprint(i), Bytes: text}}
 		}
-		input, function := client.InputOf(docs), client.Function{Large: true, ResultBytes: 300 << 10}
+		input, function := client.InputOf(docs), client.Function{Large: true, ResultBytes: 300 << 10, Seconds: 10}
 		j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(44), NoCombine: true, Function: function}))
 		undo := slow(w)
 		_, err := w.customer.Submit(w.ctx, j, input, nil)
@@ -89,18 +97,19 @@ func waitsCostOnlyTime(t *testing.T, slow func(*world) (undo func())) {
 			}
 		}
 		undo()
-		if status := w.awaitFinished(j); status.Limit != 13 {
-			w.failf("the limit rose to %d", status.Limit)
+		if status := w.awaitFinished(j); status.Limit != 13 || status.Reads > mostReads {
+			w.failf("the job took %d reads, at a limit of %d", status.Reads, status.Limit)
 		}
 	})
 }
 
+// Copies of attempts that are only delayed may take one read.
 func TestSlowLinesCostOnlyTime(t *testing.T) {
-	waitsCostOnlyTime(t, func(w *world) func() { return w.slowDown("machine", 10) })
+	waitsCostOnlyTime(t, 121, func(w *world) func() { return w.slowDown("machine", 10) })
 }
 
 func TestAStoreThatTakesNoResultsCostsOnlyTime(t *testing.T) {
-	waitsCostOnlyTime(t, func(w *world) func() { return w.refuse(refusal{prefix: jobs.SegmentsFolder}) })
+	waitsCostOnlyTime(t, 120, func(w *world) func() { return w.refuse(refusal{prefix: jobs.SegmentsFolder}) })
 }
 
 // A slowReader takes two minutes over each read of results.

@@ -17,7 +17,7 @@ import (
 const (
 	slotBytes = exchange.MaxSealedResult
 
-	leastLetter, firstLetter = 2 * slotBytes, 16 * slotBytes
+	leastLetter, firstLetter = 2 * slotBytes, 3 * slotBytes
 	quickLetter, slowLetter  = 1500 * time.Millisecond, 3 * time.Second
 	// A letter that is still leaving after longestLetter is given up for smaller ones, well before its shard would take the machine for silent.
 	longestLetter = 75 * time.Second

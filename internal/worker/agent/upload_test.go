@@ -19,7 +19,7 @@ func TestSmallResultsLeaveInLettersThatFitTheLine(t *testing.T) {
 		l.tasks = append(l.tasks, done)
 		a.settle(done, exchange.Report{Sealed: make([]byte, 16<<10)}, 0)
 	}
-	a.uplink.noteAnswer(firstLetter, 16*time.Second, true)
+	a.uplink.noteAnswer(256<<10, 16*time.Second, true)
 	var letter exchange.Request
 	a.enclose(&letter, l, false, exchange.MaxGrants)
 	if left := len(a.progress(l, 0)); len(letter.Reports) != 2 || left != exchange.MaxGrants-2 || !a.isBacklogged() {
