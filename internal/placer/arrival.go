@@ -13,7 +13,7 @@ const roomEvery = 100 * time.Millisecond
 
 var errNoRoomYet = errors.New("a large request must wait to be read")
 
-// An arrival is a frame that did not come at once. The zero value stands for none.
+// An arrival is a frame on its way in. The zero value stands for none.
 type arrival struct {
 	since    bids.Moment
 	admitted bool
@@ -31,12 +31,7 @@ func (s *session) Read(p []byte) (int, error) {
 			return 0, errOverloaded
 		}
 	}
-	before := s.socket.received.Load()
-	n, err := s.conn.Read(p)
-	if s.socket.received.Load() > before && (n == 0 || s.arrival.admitted) {
-		s.noteArriving()
-	}
-	return n, err
+	return s.conn.Read(p)
 }
 
 // mustWait reports whether a request would find no room among those that wait for a ledger. An owner who has none there does not wait for one who has more than is fair.

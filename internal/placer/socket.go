@@ -35,7 +35,8 @@ type socket struct {
 	// handshaking is set while it has one of the door's turns.
 	handshaking atomic.Bool
 	backlogs    *capacity
-	// received counts the bytes that have come, under TLS, of which one record can take seconds.
+	// A session hears of bytes as they come, since one TLS record can take seconds. received counts them.
+	heard    func()
 	received atomic.Int64
 
 	mu sync.Mutex
@@ -59,7 +60,10 @@ func (s *socket) unblock(poller *poll.Poller) {
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
-	s.received.Add(int64(n))
+	if n > 0 && s.heard != nil {
+		s.received.Add(int64(n))
+		s.heard()
+	}
 	return n, err
 }
 
