@@ -18,7 +18,7 @@ type search struct {
 	wanted []wanted
 	// entries are sorted. Each has the top of a hash, above the number of a wanted text and the part of it that has that hash.
 	entries []uint64
-	// sieve has a bit for the top of each hash that is sought at every place, and widths has those stretches' widths.
+	// sieve has three bits, in one word, for each hash that is sought at every place, and widths has those stretches' widths.
 	sieve      []uint64
 	sieveShift int
 	widths     []int
@@ -152,7 +152,7 @@ func (s *search) index() {
 			}
 			if s.entries = append(s.entries, hash&^entryMask|uint64(number<<partBits|part)); width >= leastCore {
 				widths[width] = true
-				s.sieve[hash>>s.sieveShift/64] |= 1 << (hash >> s.sieveShift % 64)
+				s.sieve[hash>>s.sieveShift/64] |= holesOf(hash)
 			}
 		}
 	}
@@ -183,6 +183,12 @@ func (s *search) index() {
 		leads[l] = true
 		return isRepeat
 	})
+}
+
+// holesOf goes only by the bits that an anchor has.
+func holesOf(hash uint64) uint64 {
+	mixed := hash >> 32 * 0x9e3779b97f4a7c15
+	return 1<<(mixed>>58) | 1<<(mixed>>52%64) | 1<<(mixed>>46%64)
 }
 
 func splitEntry(entry uint64) (number, part int) {
@@ -232,7 +238,7 @@ func (r *rowSearch) look(content []byte) {
 		for _, width := range widths {
 			power, sums, sieve, shift := base.toThe(width), r.sums[start-r.from:], r.sieve, uint(r.sieveShift)%64
 			for i := range min(lettersAtOnce, len(sums)-width) {
-				if hash := sums[i+width] - sums[i]*power; sieve[hash>>shift/64]>>(hash>>shift%64)&1 == 1 {
+				if hash := sums[i+width] - sums[i]*power; holesOf(hash)&^sieve[hash>>shift/64] == 0 {
 					r.follow(hash, stretch{start + i, start + i + width})
 				}
 			}
