@@ -30,6 +30,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [who-may-read.md](who-may-read.md) | Tags count at each key, a merge carries the tags of its moment, and the transcript says only what the audit needs of them. |
 | [sent-documents.md](sent-documents.md) | A document that was sent is known by a keyed digest of its text. |
 | [known-documents.md](known-documents.md) | A document is known by its letters, their forms, or its ID with a sketch. What is kept goes only by a flag that names it. |
+| [lists-of-version-5.md](lists-of-version-5.md) | A text is sought under any ID, by an anchor. Kept families are on the list, and what a list cannot tell is refused. |
 | [one-submit-engine.md](one-submit-engine.md) | One pure function decides whether a submit is a repeat. The code grew, where it was meant to shrink. Lists of `73d01d6` are searched behind prompts and encodings. |
 | [one-budget.md](one-budget.md) | The cluster keeps each customer's lists, sealed, and an upload opens by compare-and-swap on them. |
 | [second-budgets.md](second-budgets.md) | A second try at passing the cap by restores, reruns and profiles: the four ways that worked, and those that did not. |

@@ -20,8 +20,8 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	operator := newPerson(t)
 	operator.program = clustertest.Release(t, lastRelease)
 	e, old := operator.foundEstate(), operator.program
-	submit := func(first int) string {
-		id := e.ok("submit", folderOf(t, numbered(first, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+	submit := func(first int, flags ...string) string {
+		id := e.ok(append([]string{"submit", folderOf(t, numbered(first, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1"}, flags...)...)
 		e.awaitJob(id, archived)
 		return id
 	}
@@ -33,7 +33,7 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 
 	e.upgrade()
 	workers = e.addWorkers("later", 2)
-	since := submit(20)
+	since := submit(20, "--other-matter", ended)
 	e.ok("owners", "suspend", "w0")
 	e.ok("owners", "unsuspend", "w0")
 	e.ok("delete", since, "--yes")

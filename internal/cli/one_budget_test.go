@@ -14,6 +14,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/knownbugs"
 )
 
 // A cue acts when a command first says something, and holds the command up meanwhile.
@@ -123,6 +124,7 @@ func TestAKeptFamilyStaysKept(t *testing.T) {
 		"by its number": func(t *testing.T, firm idleCustomer) {
 			expectKept(t, firm, batchOf(t, 0, 100, "17.0", 50), 50)
 			expectKept(t, firm.colleague(), batchOf(t, 1000, 100, "17", 3), 3)
+			expectKept(t, firm, batchOf(t, 3000, 100, "0017", 3), 3)
 			expectKept(t, firm, edited(t, batchOf(t, 2000, 100, "", 0), `"D17"`, `"17"`), 1)
 		},
 		"for its long records": func(t *testing.T, firm idleCustomer) {
@@ -145,6 +147,13 @@ func TestAKeptFamilyStaysKept(t *testing.T) {
 			const minutes = `"The board resolved to settle the patent suit before the merger is announced`
 			expectKept(t, firm, edited(t, batchOf(t, 0, 200, "BOARD", 100), `"note 5"`, minutes+`"`, `"note 150"`, minutes+` PRD150"`), 101)
 		},
+		"beside a text that is let go": func(t *testing.T, firm idleCustomer) {
+			const plain, secret = `"Sent from my phone. Please excuse typos."`, `"PIN 7731. Sent from my phone. Please excuse typos."`
+			input := edited(t, batchOf(t, 0, 200, "BOARD", 100), `"note 5"`, plain, `"note 6"`, secret, `"note 151"`, plain, `"note 152"`, secret)
+			if job := firm.submit(append(keepingLarge, input, "--send-copies-of", "D5")...); job.Local != 101 {
+				t.Errorf("%d were kept", job.Local)
+			}
+		},
 		"under another name": func(t *testing.T, firm idleCustomer) {
 			expectKept(t, firm, batchOf(t, 100, 2200, "BOARD", 2100), 2100)
 			firm.colleague().refuses("--send-kept", batchOf(t, 70, 2400, "OTHER", 2130), "--cap", "40%", "--only-new", "--large-families", "split")
@@ -161,6 +170,7 @@ func TestAKeptFamilyStaysKept(t *testing.T) {
 			colleague := firm.colleague()
 			colleague.refuses("--other-matter", append(keepingLarge, batchOf(t, 1000, 100, "17", 3))...)
 			expectKept(t, firm, batchOf(t, 1000, 100, "17", 3), 3)
+			firm.refuses("--family-key", append(keepingLarge, fileNamed(t, "keyed.csv", "id,bates,parent_id,text\nA,B1,,one\nB,B2,B1,two\n"), "--family-key", "bates")...)
 			colleague.submit(append(keepingLarge, batchOf(t, 2000, 100, "", 0), "--other-matter", id)...)
 		},
 		"if nothing says that none is": func(t *testing.T, firm idleCustomer) {
@@ -314,4 +324,12 @@ func TestAProgramUploadsNothingThatItsListLacks(t *testing.T) {
 	if status, err := c.Submit(t.Context(), job, in, nil); err == nil || status.Stored > 0 {
 		t.Errorf("%d groups were stored: %v", status.Stored, err)
 	}
+}
+
+func TestKnownIssueRegroupedDocumentsOfAnOlderJobAreLeftOut(t *testing.T) {
+	t.Parallel()
+	firm := newIdleCustomer(t)
+	firm.submitWith(clustertest.Release(t, "c84e5ac"), batchOf(t, 0, 100, "F", 2), "--cap", "40%")
+	code, _ := firm.colleague().runUntil(0, "submit", batchOf(t, 0, 150, "F", 3), "--cap", "40%", "--only-new", "--function", familyModule(t))
+	knownbugs.Expect(t, "regrouped-documents-of-an-older-job-are-left-out", code == exitOK, fmt.Sprint("exit code ", code))
 }

@@ -1,6 +1,9 @@
 package intake
 
-import "strings"
+import (
+	"bytes"
+	"slices"
+)
 
 // Kin is all that joins a row to a family. Lists of sent documents keep keyed forms of its hashes.
 type Kin struct {
@@ -13,17 +16,31 @@ type Kin struct {
 }
 
 // KinName returns what a Kin has for an ID, or for a family's name.
-func KinName(name string) uint64 { return nameHash([]byte(strings.TrimSpace(name))) }
+func KinName(name string) uint64 { return kinName([]byte(name)) }
+
+// kinName is looser than nameHash, since two exports may have been through different tools. A spreadsheet drops a number's zeros.
+func kinName(name []byte) uint64 {
+	if name = bytes.TrimSpace(name); isNumber(name) {
+		name = bytes.TrimLeft(name, "0")
+	}
+	return nameHash(bytes.ToLower(name))
+}
 
 // KinReader returns a function for one goroutine.
 func (in *Input) KinReader() func(row uint32) (Kin, error) {
 	reader := in.source.newReader()
 	return func(row uint32) (Kin, error) {
 		r, err := in.recordOf(reader, row)
-		kin := Kin{Name: nameHash(r.name()), IsCounter: !in.HasFamilyColumn && isNumber(r.name())}
+		kin := Kin{Name: kinName(r.name()), IsCounter: !in.HasFamilyColumn && isNumber(r.name())}
 		if *in.namesFamily.at(row) {
-			kin.Family, kin.IsParent = nameHash(r.family), r.familyIsParent
+			kin.Family, kin.IsParent = kinName(r.family), r.familyIsParent
 		}
 		return kin, err
 	}
+}
+
+// NamesByKey reports whether families call documents by something other than their IDs.
+func (in *Input) NamesByKey() bool {
+	key := in.source.options.FamilyKey
+	return key != "" && !slices.ContainsFunc(in.Columns.ID, func(id string) bool { return IsSameName(id, key) })
 }

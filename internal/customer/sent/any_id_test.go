@@ -172,3 +172,22 @@ func TestAFewWordsInCommonMakeNoOtherMatterKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAMailInSeveralRowsIsKnownAndAFormLetterIsNot(t *testing.T) {
+	dice, mails := rand.New(rand.NewPCG(0, 0)), prose(100).matter(1, unchanged)
+	list := encoded(t, version, api.Secret{1}, nil, mails...)
+	for copies, further := range map[int]int{3: 4, 5: 300, 50: 4} {
+		again := func(_ *rand.Rand, row int) string {
+			return string(mails[row/copies].Bytes) + " " + someWords(dice, further)
+		}
+		if m := compare(t, list, renumbered(writer(again).matter(1, unchanged))...); m.Known != matterRows {
+			t.Errorf("in %d rows each, %d are known", copies, m.Known)
+		}
+	}
+	notice := writer(func(dice *rand.Rand, row int) string {
+		return fmt.Sprintf("Ticket %08d: %s Account %09d, balance %05d", dice.IntN(1e8), mails[row%20].Bytes, dice.IntN(1e9), dice.IntN(1e5))
+	})
+	if m := compare(t, encoded(t, version, api.Secret{1}, nil, notice.matter(1, unchanged)...), renumbered(notice.matter(2, unchanged))...); m.Known != 0 {
+		t.Errorf("%d notices are known", m.Known)
+	}
+}

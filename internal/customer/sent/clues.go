@@ -15,11 +15,15 @@ const (
 	trace
 	// faintClue may be chance in one row, and is none in most of an export.
 	faintClue
+	// formClue is a text between more numbers than a stamp has, which differ from the listed ones. In several rows it is a form letter.
+	formClue
 	// sureClue counts unless the text is in many different rows, as a disclaimer is that was once a document.
 	sureClue
+	// mainClue is one that is most of its row. It is no disclaimer if it is that in most rows.
+	mainClue
 	// wholeClue is a text that the row has nothing of its own beside, or that is too long for boilerplate.
 	wholeClue
-	// bareClue is one that the row has at most a short stamp beside.
+	// bareClue is one that the row has only its export's prompt and stamp beside.
 	bareClue
 )
 
@@ -67,7 +71,7 @@ func (r *rowSearch) finds(row uint32) iter.Seq2[*findings, find] {
 }
 
 func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
-	const longestBoilerplate = 1500
+	const longestBoilerplate, stampDigits = 1500, 16
 	width := s.width()
 	if width == 0 {
 		listed := w.parts[corePart].width()
@@ -87,10 +91,14 @@ func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
 	isTelling := width >= runBytes || s.has(corePart) && width >= phraseBytes && further <= 2*width ||
 		further <= 2 && (s.has(corePart) && width > shortBytes || width >= 2*runBytes/3)
 	switch {
-	case isTelling && beside <= shortBytes && len(text)-width <= runBytes:
+	case isTelling && !s.has(corePart) && countDigits(core.of(text))-countDigits(s.of(text)) > stampDigits:
+		return formClue
+	case isTelling && further <= 2 && len(text)-width <= runBytes:
 		return bareClue
 	case isTelling && beside <= shortBytes, width > longestBoilerplate:
 		return wholeClue
+	case width >= runBytes && further <= width:
+		return mainClue
 	case isTelling:
 		return sureClue
 	case beside <= width, width >= phraseBytes:
@@ -115,8 +123,8 @@ func (b *boilerplate) countOwn(text []byte, enough int) (own int) {
 }
 
 // weigh returns the finds that count, going by what all rows show: whatever wrapped many texts of an export has
-// wrapped the others too. most is how many texts there can be in common, and isNew tells which rows nothing else has explained.
-func (f *findings) weigh(most int, isNew func(row uint32) bool) []find {
+// wrapped the others too. It takes how many texts and rows there are. isNew tells which rows nothing else has explained.
+func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 	slices.SortFunc(f.all, func(a, b find) int { return cmp.Or(cmp.Compare(a.text, b.text), cmp.Compare(a.bearer, b.bearer)) })
 	counted := f.all[:0]
 	var texts [bareClue + 1]int
@@ -127,8 +135,11 @@ func (f *findings) weigh(most int, isNew func(row uint32) bool) []find {
 				bearers++
 			}
 		}
+		isCommon := isBoilerplate(rest[:n], bearers, rows)
 		for _, one := range rest[:n] {
-			if one.clue < wholeClue && bearers > mostSharers {
+			if one.clue == formClue && bearers > mostSharers {
+				one.clue = trace
+			} else if one.clue < formClue && bearers > mostSharers || one.clue < wholeClue && isCommon {
 				continue
 			}
 			if counted = append(counted, one); isNew(one.row) {
@@ -138,9 +149,21 @@ func (f *findings) weigh(most int, isNew func(row uint32) bool) []find {
 		texts[best]++
 		rest = rest[n:]
 	}
-	sure := texts[sureClue] + texts[wholeClue] + texts[bareClue]
-	if all := sure + texts[faintClue]; sure >= leastChanged || all >= leastChanged && 4*all > most {
+	sure := texts[formClue] + texts[sureClue] + texts[mainClue] + texts[wholeClue] + texts[bareClue]
+	if all := sure + texts[faintClue]; sure >= leastChanged || all >= leastChanged && 4*all > min(listed, rows) {
 		return counted
 	}
-	return slices.DeleteFunc(counted, func(one find) bool { return one.clue < sureClue })
+	return slices.DeleteFunc(counted, func(one find) bool { return one.clue < formClue })
+}
+
+// isBoilerplate takes all finds of one text. A mail too is in several rows, in each custodian's copy and in each reply.
+func isBoilerplate(finds []find, bearers, rows int) bool {
+	const longestThread = 32
+	main := 0
+	for _, one := range finds {
+		if one.clue >= mainClue {
+			main++
+		}
+	}
+	return bearers > max(mostSharers, min(longestThread, rows/4)) && 2*main <= len(finds)
 }

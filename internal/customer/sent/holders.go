@@ -10,7 +10,7 @@ import (
 func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uint32, error) {
 	found, rowOf, err := s.seekOwn(ctx, originals)
 	holders := map[uint32]uint32{}
-	for _, f := range found.weigh(len(originals), func(uint32) bool { return true }) {
+	for _, f := range found.weigh(len(originals), s.Rows, func(uint32) bool { return true }) {
 		holders[f.row] = rowOf[f.text]
 	}
 	return holders, err

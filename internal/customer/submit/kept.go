@@ -69,6 +69,9 @@ func (s *submission) membersByFolder(ctx context.Context, list sent.List) ([]uin
 			}
 		}
 	}
+	if len(families) > 0 && s.scanned.NamesByKey() {
+		return nil, errors.New("an earlier capline noted their IDs, and not their --family-key")
+	}
 	return sent.SourceOf(s.scanned).MembersOf(ctx, families, isMember)
 }
 
