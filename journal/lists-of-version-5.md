@@ -28,8 +28,8 @@ Whether a shared text is a document or boilerplate is a judgement, by thresholds
 | submit | `c84e5ac0` | now |
 |---|---|---|
 | the customer's first | 83 s of processor, 42 s, 379 MiB | 113 s of processor, 70 s, 358 MiB |
-| another matter, after that one | 80 s of processor, 43 s, 386 MiB | 531 s of processor, 204 s, 400 MiB |
+| another matter, after that one | 80 s of processor, 43 s, 386 MiB | 479 s of processor, 474 s, 389 MiB |
 
-The second figure is from before the sieve had three bits for each hash. It grows with the input's size times all that the customer has sent.
+With one bit for each hash in the sieve, in place of three, the second took 531 s of processor, and 204 s under a lighter load. It grows with the input's size times all that the customer has sent.
 
 A list has 60 bytes a document, where it had 40. Memory did not grow, since sketches wait in a scratch file, of 44 bytes a document. The 529 MiB that one submit once took did not come back.
