@@ -239,11 +239,13 @@ func anArchiveAheadOfTheRegisterOpensWhole(e *estate) {
 
 	// The archive takes this merge, though it has the place of the one that was lost.
 	e.ok("owners", "merge", "w0", "yuri")
+	owners := ask[struct{ Owners []client.Account }](e.person, "owners", "list").Owners
+	yuri := owners[len(owners)-2]
 	for range 2 {
 		e.ok("audit", id)
 		records, err := e.client().Transcript(t.Context(), ask[jobStatus](e.person, "status", id).ID)
 		must(t, err)
-		if merges := mergesIn(t, records.Records); merges != "[2 3][1 30005]" {
+		if merges := mergesIn(t, records.Records); merges != fmt.Sprintf("[2 3][1 %d]", yuri.ID) {
 			t.Errorf("the transcript has the merges %s", merges)
 		}
 		e.restoreAndWait(backup)

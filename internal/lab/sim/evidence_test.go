@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ func TestNoTimeOrNewcomerFreesAnUploadThatALostHistoryMayHaveRun(t *testing.T) {
 		fleet[0].identity.Store(forgetful)
 		first()
 		newcomers := w.addKeepers("newcomer", 8)
+		killAll(w.ledgers)() // within the first minute
 		must.Get(w.customer.Rerun(w.ctx, archived, client.RerunOptions{}))
 		for range 2 { // At the second start the newcomers are most of the fleet.
 			time.Sleep(muster.Patience + 15*time.Second)
@@ -102,6 +104,7 @@ func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
 			}
 			w.restoreFrom(0)
 		}
+		w.expectStoppedOnce() // The backup is from before the finding.
 	})
 }
 
@@ -149,6 +152,34 @@ func TestAMachineThatEnrolledWithAnOldCopyDoesNotStopTheLatest(t *testing.T) {
 		w.awaitEnd(w.finish(w.customer))
 		if w.expectNoAlarm(); stray.Identity().Machine == fleet[0].identity.Load().Machine {
 			w.failf("two machines have one number")
+		}
+	})
+}
+
+func TestVersionsAndNumbersThatAreCountedAgainAfterARollbackPassForNoLostOnes(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 3)
+		upload := w.finish(w.customer)
+		w.awaitEnd(upload)
+		before, back := w.takeImage(), fleet.kill()
+		w.putBack(before)()
+		lost := must.Get(w.operator.Invite(w.ctx, client.Owner, "rival"))[0].Enrollment
+		back()
+		w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
+		back = fleet.kill()
+		w.putBack(before)()
+		for i := range 20 {
+			if must.Get(w.operator.Invite(w.ctx, client.Owner, fmt.Sprint("other", i)))[0].Enrollment == lost {
+				w.failf("number %d is given twice", lost)
+			}
+		}
+		w.backUp()
+		w.restoreFrom(0)
+		back()
+		time.Sleep(20 * time.Second)
+		if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
+			w.failf("a rerun gives %v", err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/worker/agent"
@@ -69,4 +70,32 @@ func TestAShardWithNoLeaderAfterAColdStart(t *testing.T) {
 		}
 	})
 	knownbugs.Expect(t, "leaderless-shard-holds-every-job", strings.Contains(failure, "job was held"), "another shard's job is held")
+}
+
+func TestAPlainRestoreOnACopyOfTheStore(t *testing.T) {
+	failure := perform(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 2)
+		original, _ := w.idleImage(fleet)
+		w.restoreFrom(0)
+		fleet.order((*agent.Agent).Resume)
+		time.Sleep(10 * time.Second)
+		inTurn(killAll(w.placers), w.putBack(original))()
+		time.Sleep(20 * time.Second)
+		w.expectNoAlarm()
+	})
+	knownbugs.Expect(t, "restore-on-a-copy-stops-the-original", strings.Contains(failure, "false alarm"), "the original cluster stops")
+}
+
+func TestAJobWithNoArchiveThatALostRegisterForgot(t *testing.T) {
+	failure := perform(t, 3, func(w *world) {
+		w.open()
+		w.backUp()
+		j := must.Get(w.submit(w.ctx, w.customer))
+		w.restoreWithout("register/")
+		if w.awaitWhole(); client.CodeOf(w.customer.Delete(w.ctx, j.ID())) == client.NotFound {
+			w.failf("the job cannot be deleted")
+		}
+	})
+	knownbugs.Expect(t, "forgotten-upload-stays-in-the-store", strings.Contains(failure, "cannot be deleted"), "the job cannot be deleted")
 }

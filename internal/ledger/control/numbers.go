@@ -15,13 +15,18 @@ import (
 // Tables are indexed by these numbers, which is why the gap after a mere restart is the smaller.
 const gapAfterColdStart, gapAfterRestore = 2000, 30_000
 
+// A lost history may have left a gap from the same number. So each is longer by some numbers for each second of a cycle.
+const gapPerSecond, gapCycleSeconds = 16, 509
+
 func (c *caller) gaps() (gaps directory.Gaps) {
+	now, _ := c.Clock.Now()
+	more := uint32(now.Latest.Unix()) % gapCycleSeconds * gapPerSecond
 	c.directory.Inspect(func(state *directory.State) {
 		if state.StoreMayBeOld() {
-			gaps = append(gaps, directory.Gap{Since: state.LastInheriting(), Size: gapAfterRestore})
+			gaps = append(gaps, directory.Gap{Since: state.LastInheriting(), Size: gapAfterRestore + more})
 		}
 		if since, unsure := c.feed.Unsure(c.directory, state); unsure {
-			gaps = append(gaps, directory.Gap{Since: since, Size: gapAfterColdStart})
+			gaps = append(gaps, directory.Gap{Since: since, Size: gapAfterColdStart + more})
 		}
 	})
 	return gaps

@@ -7,15 +7,15 @@ import (
 	"capline/internal/proto/exchange"
 )
 
-func (v *Vault) watermarkAt(version uint64) exchange.Watermark {
-	proof := v.Derive(fmt.Sprint("watermark ", version, v.salt))
-	return exchange.Watermark{Version: version, Proof: exchange.Proof(proof[:])}
+func (v *Vault) watermarkAt(version, epoch uint64) exchange.Watermark {
+	proof := v.Derive(fmt.Sprint("watermark ", version, epoch, v.salt))
+	return exchange.Watermark{Version: version, Epoch: epoch, Proof: exchange.Proof(proof[:])}
 }
 
 // RaiseWatermark takes a version that the register has reached.
-func (v *Vault) RaiseWatermark(version uint64) {
+func (v *Vault) RaiseWatermark(version, epoch uint64) {
 	for last := v.watermark.Load(); version > v.Watermark().Version; last = v.watermark.Load() {
-		v.watermark.CompareAndSwap(last, new(v.watermarkAt(version)))
+		v.watermark.CompareAndSwap(last, new(v.watermarkAt(version, epoch)))
 	}
 }
 
@@ -29,6 +29,6 @@ func (v *Vault) Watermark() (w exchange.Watermark) {
 
 // IsWatermark reports whether any incarnation of the cluster gave it out.
 func (v *Vault) IsWatermark(w exchange.Watermark) bool {
-	genuine := v.watermarkAt(w.Version)
+	genuine := v.watermarkAt(w.Version, w.Epoch)
 	return hmac.Equal(genuine.Proof[:], w.Proof[:])
 }

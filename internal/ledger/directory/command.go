@@ -36,6 +36,7 @@ type Command struct {
 	Heard    *Heard         `json:"heard,omitempty"`
 	Finding  *Finding       `json:"finding,omitempty"`
 	Warn     uint32         `json:"warn,omitempty"`
+	Start    *Start         `json:"start,omitempty"`
 	Vouch    *Vouch         `json:"vouch,omitempty"`
 	Inherit  *Inherit       `json:"inherit,omitempty"`
 	Reissue  *Reissue       `json:"reissue,omitempty"`
@@ -151,6 +152,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.find(c.Finding)
 	case c.Warn != 0:
 		return s.warn(c.Warn)
+	case c.Start != nil:
+		return s.start(*c.Start)
 	case c.Vouch != nil:
 		return s.vouch(c.Vouch)
 	case c.Inherit != nil:

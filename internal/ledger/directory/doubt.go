@@ -12,6 +12,30 @@ import (
 // Time is no evidence. If too few owners answer the muster after a cold start, the cluster may have been rolled back unseen.
 // It then serves uploads that are new, and holds each earlier one until enough of the owners whom it knew have shown their stamps.
 
+// A Start is Cold until its muster ends. Only owners who were known by the version Since count in that, whoever comes to lead meanwhile.
+type Start struct {
+	Cold  bool   `json:"cold,omitempty"`
+	Since uint64 `json:"since,omitempty"`
+}
+
+func (s *State) start(c Start) Outcome {
+	if c.Cold != s.Starting.Cold {
+		s.Starting = c
+	}
+	return Outcome{}
+}
+
+// IsCold reports whether the log has a start whose muster has not ended.
+func (s *State) IsCold() bool { return s.Starting.Cold }
+
+// knownBy returns the version by which a witness of a start must have joined.
+func (s *State) knownBy(since uint64) uint64 {
+	if s.Starting.Cold {
+		return min(since, s.Starting.Since)
+	}
+	return since
+}
+
 // A Doubt is that of the last such start.
 type Doubt struct {
 	// Raised is the version that recorded it, and Since the last before the start.
@@ -39,12 +63,13 @@ func (s *State) raiseDoubt(c *RaiseDoubt) Outcome {
 		return Outcome{}
 	}
 	next, owners := Doubt{Raised: s.nextPressingVersion(), Since: c.Since}, map[ident.Enrollment]bool{}
-	if s.Doubting.Open() { // A second start must not forget those who have been away since the first.
+	again := s.Doubting.Open() // Those who came after the first start cannot speak for it at a second.
+	if again {
 		next.Witnesses = slices.Clone(s.Doubting.Witnesses)
 	}
 	for i := range s.accounts[Owner] {
 		a, e := &s.accounts[Owner][i], ident.Enrollment(i+1)
-		if next.Witnesses.Has(e) || a.Presence != roster.Absent && !a.Standing.final() && a.Joined <= c.Since {
+		if next.Witnesses.Has(e) || !again && a.Presence != roster.Absent && !a.Standing.final() && a.Joined <= s.knownBy(c.Since) {
 			next.Witnesses.Add(e)
 			owners[s.owners.Owner(e)] = true
 		}
@@ -70,6 +95,7 @@ func (s *State) heard(c *Heard) Outcome {
 
 // Newcomers lists the enrollments that were not known at a version, and may be now.
 func (s *State) Newcomers(since uint64) (newcomers feed.Enrollments) {
+	since = s.knownBy(since)
 	for i := range s.AccountsAfter(Owner, since) {
 		if s.accounts[Owner][i].Joined > since {
 			newcomers.Add(ident.Enrollment(i + 1))

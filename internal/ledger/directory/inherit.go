@@ -26,7 +26,8 @@ type Inherit struct {
 	Superseded []ident.Hash `json:"superseded,omitempty"`
 	Unlisted   []ident.Job  `json:"unlisted,omitempty"`
 	// Reach comes with it too, and opens an Inquest. Earlier releases' commands lack it.
-	Reach []uint64 `json:"reach,omitzero"`
+	Reach   []uint64 `json:"reach,omitzero"`
+	History History  `json:"history,omitzero"`
 	// Untag takes every tag with the Last.
 	Untag bool `json:"untag,omitempty"`
 }
@@ -106,7 +107,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 			j.RunsForgotten, j.Unheard, j.Copied = j.RunsForgotten || j.Unheard, false, 0
 		}
 		if c.Reach != nil && !s.Rehearsal {
-			s.openInquest(c.Reach)
+			s.openInquest(c.Reach, c.History)
 		}
 		merges = append(merges, s.Merges()...)
 	}

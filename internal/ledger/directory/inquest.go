@@ -15,6 +15,8 @@ import (
 type Inquest struct {
 	// Reach has the last version of each earlier life that the store knew of.
 	Reach []uint64 `json:"reach,omitempty"`
+	// Epochs has the last version of each, as far as the pieces go. It is never changed in place.
+	Epochs map[uint64]uint64 `json:"epochs,omitempty"`
 	// Needed is how many owners must show a watermark. It is zero once the question is settled.
 	Needed int `json:"needed,omitempty"`
 	// Lacking is the version at which a watermark showed that the store was old, if one has.
@@ -23,15 +25,57 @@ type Inquest struct {
 
 // Weigh reports whether the store had come as far as a watermark of an earlier life, or surely had not.
 // It knows neither of a life whose pieces were given up at an earlier restore.
-func (q Inquest) Weigh(watermark uint64) (had, lacked bool) {
+func (q Inquest) Weigh(watermark, epoch uint64) (had, lacked bool) {
 	lacked = true
 	for _, reached := range q.Reach {
 		if LifeOf(reached) == LifeOf(watermark) {
-			return reached >= watermark, reached < watermark
+			had = reached >= watermark && !q.branched(watermark, epoch)
+			return had, !had
 		}
 		lacked = lacked && reached < watermark
 	}
 	return false, lacked
+}
+
+// branched reports whether the pieces have a version that another epoch made.
+func (q Inquest) branched(version, epoch uint64) bool {
+	if epoch == 0 || q.Epochs[epoch] >= version {
+		return false
+	}
+	for _, last := range q.Epochs {
+		if last >= version && LifeOf(last) == LifeOf(version) {
+			return true
+		}
+	}
+	return false
+}
+
+// A History is what the register keeps for a later inquest.
+type History struct {
+	// Epochs has the last version that each made.
+	Epochs    map[uint64]uint64 `json:"epochs,omitempty"`
+	ListsLost uint64            `json:"lists_lost,omitempty"`
+}
+
+// Add takes in another piece's.
+func (h *History) Add(other History) {
+	if h.ListsLost = max(h.ListsLost, other.ListsLost); h.Epochs == nil {
+		h.Epochs = map[uint64]uint64{}
+	}
+	for id, last := range other.Epochs {
+		h.Epochs[id] = max(h.Epochs[id], last)
+	}
+}
+
+// HistoryFact goes with the Facts after a version. Release c84e5ac0 takes it for one about placers that changes nothing.
+func (s *State) HistoryFact(since uint64) Fact {
+	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack)}
+	for i, last := len(s.Epochs)-1, s.Latest; i >= 0 && last > since; i-- {
+		if e := s.Epochs[i]; e.After < last {
+			h.Epochs[e.ID], last = max(h.Epochs[e.ID], last), e.After
+		}
+	}
+	return Fact{History: h, Placers: new(PlacersFact)}
 }
 
 // LifeOf returns the life that made a version.
@@ -40,9 +84,10 @@ func LifeOf(version uint64) uint32 { return uint32(version >> lifeShift) }
 // Inquest returns the last restore's.
 func (s *State) Inquest() Inquest { return s.Inquiry }
 
-func (s *State) openInquest(reach []uint64) {
+func (s *State) openInquest(reach []uint64, history History) {
+	s.noteListsLost(history.ListsLost)
 	_, seen, _ := s.Census()
-	s.Inquiry = Inquest{Reach: reach, Needed: max(1, muster.Enough(seen))}
+	s.Inquiry = Inquest{Reach: reach, Epochs: history.Epochs, Needed: max(1, muster.Enough(seen))}
 }
 
 // Finding is what machines' watermarks have shown of the store that the cluster was restored on.
@@ -67,7 +112,7 @@ func (s *State) find(c *Finding) Outcome {
 	}
 	s.voidOutrunReleases()
 	s.dropTags(s.Inherited)
-	s.noteListsLost()
+	s.noteListsLost(s.Inquiry.Lacking)
 	return Outcome{}
 }
 
@@ -106,11 +151,15 @@ func (s *State) Watermark() uint64 {
 	return min(s.LastFact(), s.Registered)
 }
 
-func (s *State) noteListsLost() { s.ListsLost, s.Warned = true, nil }
+func (s *State) noteListsLost(version uint64) {
+	if version > s.ListsLost {
+		s.ListsLost, s.Warned = version, nil
+	}
+}
 
 // MustWarn reports whether a customer has yet to be told that the store may have lost lists of its uploads.
 func (s *State) MustWarn(customer uint32) bool {
-	return s.ListsLost && !slices.Contains(s.Warned, customer)
+	return s.ListsLost > 0 && !slices.Contains(s.Warned, customer)
 }
 
 func (s *State) warn(customer uint32) Outcome {

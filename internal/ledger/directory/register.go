@@ -20,6 +20,8 @@ type Fact struct {
 	Placers *PlacersFact `json:"placers,omitempty"`
 	// Results has the count so far, by number, of each owner for whom that has changed.
 	Results Tally `json:"results,omitempty"`
+	// History is taken out by whoever reads the register: see HistoryFact.
+	History *History `json:"history,omitempty"`
 	// MergeTags goes with Merge: see job.MergeTags.
 	MergeTags job.Tags `json:"merge_tags,omitempty"`
 }

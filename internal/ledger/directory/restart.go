@@ -20,9 +20,8 @@ type Copy struct {
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []ident.Job) {
 	defer s.forgetTouches()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
-	if s.IsRolledBack() {
-		s.noteListsLost()
-	}
+	s.noteListsLost(s.RolledBack)
+	s.Starting = Start{}
 	s.RolledBack, s.Doubting, s.Inquiry = 0, Doubt{}, Inquest{}
 	s.dropUnsavedReleases()
 	for i := range s.Bindings {

@@ -60,14 +60,15 @@ type header struct {
 	RolledBack uint64 `json:"rolled_back,omitempty"`
 	// Epochs are never changed in place: see history.go.
 	Epochs []epoch `json:"epochs,omitempty"`
-	// Doubting and Vouched: see doubt.go. Inquiry: see inquest.go.
+	// Starting, Doubting and Vouched: see doubt.go. Inquiry: see inquest.go.
+	Starting Start   `json:"start,omitzero"`
 	Doubting Doubt   `json:"doubt,omitzero"`
 	Vouched  uint64  `json:"vouched,omitempty"`
 	Inquiry  Inquest `json:"inquest,omitzero"`
 	// MachinesGiven is a number up to which a lost history may have given them.
 	MachinesGiven uint32 `json:"machines_given,omitempty"`
-	// ListsLost is set once the store is known to have gone back. Warned has the customers who were told since, and is never changed in place.
-	ListsLost bool     `json:"lists_lost,omitempty"`
+	// ListsLost is the last version at which the store was found to have gone back. Warned has the customers who were told since, and is never changed in place.
+	ListsLost uint64   `json:"lists_lost,omitempty"`
 	Warned    []uint32 `json:"warned,omitempty"`
 	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
 	Life  uint32 `json:"life,omitempty"`

@@ -20,7 +20,7 @@ type mustering struct {
 	Heard directory.Heard `json:",omitzero"`
 }
 
-// musters is what the directory's leader remembers of shards' polls. A new leader, which has none of it, only waits longer.
+// musters is what the directory's leader remembers of shards' polls. A new leader has none of it, and takes every upload so far for an earlier one.
 type musters struct {
 	warmAt sync.Map // ident.Shard → the directory's version when the shard last polled while it was warm
 	cold   sync.Map // ident.Shard → whether it held a muster at its last poll
@@ -34,17 +34,36 @@ func (m *musters) coldSince(d *dirlog.Log, state *directory.State, shard ident.S
 	return max(warmAt, state.Before(d.Epoch()), state.LastInheriting())
 }
 
+// allCold reports whether no shard is known to have ended its muster, and the last version before they began.
+func (m *musters) allCold(d *dirlog.Log, state *directory.State) (since uint64, all bool) {
+	all = len(state.Machines()) > 0 // With none, nobody could answer.
+	for _, shard := range state.Layout().ReadyShards() {
+		cold, polled := m.cold.Load(shard)
+		since, all = max(since, m.coldSince(d, state, shard)), all && (!polled || cold.(bool))
+	}
+	return since, all && state.LastVouching() <= since
+}
+
 // Unsure is for the directory's leader. It reports whether owners have yet to show that nothing was lost after a version.
 func (f *Feed) Unsure(d *dirlog.Log, state *directory.State) (since uint64, unsure bool) {
-	unsure = len(state.Machines()) > 0 // With none, nobody could.
-	for _, shard := range state.Layout().ReadyShards() {
-		cold, polled := f.musters.cold.Load(shard)
-		since, unsure = max(since, f.musters.coldSince(d, state, shard)), unsure && (!polled || cold.(bool))
+	if since, unsure = f.musters.allCold(d, state); !unsure && state.Doubt().Open() {
+		return state.Doubt().Since, true
 	}
-	if doubt := state.Doubt(); !unsure && doubt.Open() {
-		return doubt.Since, true
+	return since, unsure
+}
+
+// LogColdStart comes before an owner can become known, so that no later leader takes it for a witness of a muster under way.
+func (f *Feed) LogColdStart(ctx context.Context, d *dirlog.Log) (err error) {
+	var start directory.Start
+	d.Inspect(func(state *directory.State) {
+		if !state.IsCold() {
+			start.Since, start.Cold = f.musters.allCold(d, state)
+		}
+	})
+	if start.Cold {
+		_, err = d.Commit(ctx, directory.Command{Start: &start}, nil)
 	}
-	return since, unsure && state.LastVouching() <= since
+	return err
 }
 
 // heardByAll is the least that any shard has heard, since each can prove only its own loss.
@@ -63,11 +82,19 @@ func (m *musters) heardByAll(state *directory.State) directory.Heard {
 
 // noteMuster puts in the directory's log what a poll shows of a muster.
 func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err error) {
+	f.musters.cold.Store(poll.Shard, poll.Muster.Call != 0)
 	f.musters.heard.Store(poll.Shard, poll.Muster.Heard)
+	if poll.Muster.Call != 0 {
+		if err := f.LogColdStart(ctx, d); err != nil {
+			return err
+		}
+	}
 	var c directory.Command
 	d.Inspect(func(state *directory.State) {
 		doubt, since := state.Doubt(), f.musters.coldSince(d, state, poll.Shard)
-		if poll.Muster.Overdue && max(doubt.Raised, state.LastVouching()) <= since {
+		if poll.Muster.Call == 0 && state.IsCold() {
+			c.Start = new(directory.Start)
+		} else if poll.Muster.Overdue && max(doubt.Raised, state.LastVouching()) <= since {
 			c.Doubt = &directory.RaiseDoubt{Since: since}
 		} else if !doubt.Open() {
 			return
@@ -78,7 +105,7 @@ func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err er
 	if c.Doubt != nil {
 		f.Logger.Warn("too few owners have answered since a cold start, so new uploads are dealt, and earlier ones wait for more", "shard", poll.Shard)
 	}
-	if c.Doubt != nil || c.Heard != nil {
+	if c.Start != nil || c.Doubt != nil || c.Heard != nil {
 		_, err = d.Commit(ctx, c, nil)
 	}
 	return err
@@ -87,7 +114,7 @@ func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err er
 // answer adds to an update what its shard must know before it deals.
 func (m *musters) answer(d *dirlog.Log, state *directory.State, poll poll, update *feed.Update) {
 	doubt, since := state.Doubt(), m.coldSince(d, state, poll.Shard)
-	if m.cold.Store(poll.Shard, poll.Muster.Call != 0); poll.Muster.Call == 0 {
+	if poll.Muster.Call == 0 {
 		m.warmAt.Store(poll.Shard, state.Version())
 	} else {
 		update.Muster.Newcomers = state.Newcomers(since)

@@ -98,7 +98,8 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 		}
 		f.musters.answer(d, state, poll, &update)
 		update.Unfounded, update.Watermark = state.Unfounded(poll.Shard), state.Watermark()
-		f.Vault.RaiseWatermark(update.Watermark) // for heartbeats
+		update.WatermarkEpoch = state.EpochOf(update.Watermark)
+		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch) // for heartbeats
 		update.Ending, update.RolledBack = state.LastEnding(), state.IsRolledBack()
 	}
 	if d.View().Followers.Has(poll.Shard, poll.Version) {
@@ -168,7 +169,7 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 	}
 	update, err := answer.update()
 	if err == nil {
-		f.Vault.RaiseWatermark(update.Watermark)
+		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch)
 		sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
 		sh.Muster().Roll.Follow(update.Muster.Doubt, update.Muster.Witnesses)
 		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)

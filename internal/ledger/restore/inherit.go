@@ -71,7 +71,7 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	}
 	superseded, err := k.earlierIncarnations(ctx)
 	if err == nil {
-		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted, Reach: reach, Untag: expected.Waived})
+		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted, Reach: reach, History: h.history, Untag: expected.Waived})
 	}
 	if err == nil {
 		k.Logger.Info("the restored cluster has read the register", "facts", count)
@@ -85,6 +85,7 @@ type heir struct {
 	directory *dirlog.Log
 	// results has the greatest of each owner's counts in the pieces so far. Many pieces have them all.
 	results []uint64
+	history directory.History
 }
 
 func (h *heir) take(ctx context.Context, c directory.Inherit) error {
@@ -95,7 +96,10 @@ func (h *heir) take(ctx context.Context, c directory.Inherit) error {
 func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	facts = slices.DeleteFunc(facts, func(fact directory.Fact) bool {
 		h.results = fact.Results.Raise(h.results)
-		return fact.Results != nil
+		if fact.History != nil {
+			h.history.Add(*fact.History)
+		}
+		return fact.Results != nil || fact.History != nil
 	})
 	for _, fact := range facts {
 		if err := h.checkArchive(ctx, fact.Job); err != nil {

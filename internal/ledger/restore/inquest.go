@@ -38,7 +38,7 @@ func (k *Keeper) Witness(from ident.Enrollment, shown exchange.Watermark) exchan
 }
 
 func (h *hearing) hear(from ident.Enrollment, shown exchange.Watermark) {
-	had, lacked := h.Weigh(shown.Version)
+	had, lacked := h.Weigh(shown.Version, shown.Epoch)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.old = h.old || lacked; had {

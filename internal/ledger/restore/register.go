@@ -94,7 +94,9 @@ func (k *Keeper) persist(ctx context.Context, d *dirlog.Log, step func() error) 
 // saveFacts saves the facts after a version, and returns the version that the register then reaches.
 func saveFacts(ctx context.Context, d *dirlog.Log, own *register.Register, from uint64) (to uint64, err error) {
 	var facts []directory.Fact
-	d.Inspect(func(state *directory.State) { facts, to = state.Facts(from), state.Version() })
+	d.Inspect(func(state *directory.State) {
+		facts, to = append(state.Facts(from), state.HistoryFact(from)), state.Version()
+	})
 	if err = own.Save(ctx, from, to, facts); err == nil {
 		_, err = d.Commit(ctx, directory.Command{Saved: &directory.Saved{Version: to}}, nil)
 	}

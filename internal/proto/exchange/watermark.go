@@ -6,7 +6,9 @@ import "capline/internal/base/codec"
 // and shows it in its heartbeats to the next incarnation. So that learns if its blob store is an old copy.
 type Watermark struct {
 	Version uint64 `json:"version"`
-	Proof   Proof  `json:"proof"`
+	// Epoch made that version. A cluster that was rolled back makes it again, under another.
+	Epoch uint64 `json:"epoch"`
+	Proof Proof  `json:"proof"`
 }
 
 // append adds it as a field, unless it is zero.
@@ -14,15 +16,15 @@ func (w Watermark) append(dst []byte) []byte {
 	if w.Version == 0 {
 		return dst
 	}
-	var field [24]byte
-	return appendField(dst, watermarkField, (&Stamp{w.Version, w.Proof}).append(field[:0]))
+	var field [40]byte
+	return appendField(dst, watermarkField, codec.AppendUint((&Stamp{w.Version, w.Proof}).append(field[:0]), w.Epoch))
 }
 
 func (w *Watermark) readField(tag uint64, field []byte) {
 	if tag == watermarkField {
 		r := codec.NewReader(field)
-		if stamp := readStamp(&r); r.Err() == nil {
-			*w = Watermark{stamp.Seq, stamp.Proof}
+		if stamp, epoch := readStamp(&r), codec.Uint[uint64](&r); r.Err() == nil {
+			*w = Watermark{stamp.Seq, epoch, stamp.Proof}
 		}
 	}
 }
