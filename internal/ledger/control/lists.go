@@ -143,15 +143,6 @@ func (c *caller) markAdded(ctx context.Context) error {
 	return nil
 }
 
-// listKey returns zero if the caller has none.
-func (c *caller) listKey(ctx context.Context) (key ident.Hash, stored bool, _ error) {
-	if err := c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0); !errors.Is(err, blob.ErrNotFound) {
-		return key, err == nil, err
-	}
-	c.directory.Inspect(func(state *directory.State) { key = state.ListKey(c.id) })
-	return key, false, nil
-}
-
 // keepListKey is listKey, but has the store keep what only the directory knows.
 func (c *caller) keepListKey(ctx context.Context) (ident.Hash, error) {
 	key, stored, err := c.listKey(ctx)
@@ -211,6 +202,7 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 			return "", err
 		}
 	}
+	c.Room.AddToLists(c.id, int64(bytes))
 	return c.shelf().part(c.Vault.Incarnation(), id, number), nil
 }
 
