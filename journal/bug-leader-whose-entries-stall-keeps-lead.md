@@ -9,3 +9,7 @@ Found by a model that tested the ledgers. With its large packets dropped, a ledg
 **Test.** `TestALeaderWhoseEntriesDoNotArriveGivesWayUntilTheyDo`.
 
 **Cost.** The messages between ledgers have two more flags. A link that takes over 5 s for one entry costs an election.
+
+The first fix watched only entries. The simulator's `TestJobsGoOnBesideOneAilingLedger` showed that a submit stalls at its copies before it writes one. So every leader now sends each voter 10 KiB every 2 s, and steps down 9 s after a quorum last answered that.
+
+Those messages shifted the replicas' simulation, and the plant of a store that ignores versions then lost a command in only 2 seeds of 80, none among the test's 20. The test is unchanged. Its checker is stricter: it also fails on any write that takes a mark back.

@@ -65,8 +65,10 @@ type Host struct {
 
 	snapshotTurn atomic.Bool
 	pace         pace
-	stalled      atomic.Bool
-	trial        trial
+	// diskRefusal is the outcome of the last probe of the disk.
+	diskRefusal atomic.Pointer[error]
+	stalled     atomic.Bool
+	trial       trial
 	// moves has the Move of each node that has had one.
 	moves sync.Map
 

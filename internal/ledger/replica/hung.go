@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
+	"capline/internal/base/safefile"
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
 )
@@ -16,6 +19,22 @@ const (
 
 // DiskHung returns for how long the disk has left a write unanswered, or zero if that is not long.
 func (h *Host) DiskHung() time.Duration { return hungFor(h.openGroups()) }
+
+// DiskRefusal returns why the disk did not take the last probe, as when it is full. The log's next write may then stop the host.
+func (h *Host) DiskRefusal() error {
+	if err := h.diskRefusal.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// checkRoom is needed beside the probe, which on a full disk gets the block that the last one had.
+func checkRoom(dir string) error {
+	if free, err := safefile.FreeBytes(dir); err == nil && free < MaxCommand {
+		return fmt.Errorf("%s has only %d bytes free", dir, free)
+	}
+	return nil
+}
 
 func hungFor(groups []hosted) (longest time.Duration) {
 	for _, g := range groups {
@@ -40,7 +59,7 @@ func (g *Group[T]) probeDisk() {
 	g.lanes[core.LogLane].add(func() func() {
 		g.probingSince.Store(g.writingSince.Swap(nil))
 		defer g.probingSince.Store(nil)
-		_ = store.Probe(g.folder) // a disk that refuses has answered, and the log's next write reports that
+		g.host.diskRefusal.Store(new(cmp.Or(store.Probe(g.folder), checkRoom(g.host.config.Dir))))
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -14,9 +15,9 @@ func TestAGreetingNamesWhatIsWrong(t *testing.T) {
 	newer := greeting{from: 1, to: 2}.encode()
 	newer[len(protocolMagic)]++
 	for want, sent := range map[string][]byte{
-		"does not speak":  []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n"),
-		"version 6":       newer,
-		"expects node 3 ": greeting{from: 1, to: 3}.encode(),
+		"does not speak": []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n"),
+		fmt.Sprint("version ", protocolVersion+1): newer,
+		"expects node 3 ":                         greeting{from: 1, to: 3}.encode(),
 	} {
 		if _, err := readGreeting(bytes.NewReader(sent), 2); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

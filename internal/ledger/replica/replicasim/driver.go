@@ -39,6 +39,13 @@ func (in *instance[T]) Send(to replica.Member, m *wire.Message) {
 	if loses := s.Conditions.LosesBulk; loses != nil && m.Bulk() && loses(in.node.id, to.Node) {
 		return
 	}
+	for _, e := range m.Raft.GetEntries() {
+		s.bulkBytes += len(e.GetData())
+	}
+	if delay := s.Conditions.BulkLatency; delay > 0 && m.Bulk() {
+		s.After(delay, func() { s.transmit(in.node.id, to.Node, deliver) })
+		return
+	}
 	s.transmit(in.node.id, to.Node, deliver)
 	if s.chance(s.Conditions.Duplicates) {
 		s.transmit(in.node.id, to.Node, deliver)
@@ -67,7 +74,7 @@ func (in *instance[T]) SendSnapshot(to replica.Member, m *wire.Message, file *st
 	var stream bytes.Buffer
 	_, err := file.Stream(&stream, nil)
 	in.transfers++
-	took := s.upTo(s.Conditions.Snapshot)
+	took := s.Conditions.SnapshotLatency + s.upTo(s.Conditions.Snapshot)
 	s.OnNode(in.node.id, took, func() {
 		deliver := func() {
 			if m := in.decode(m.Append(nil), to); m != nil {

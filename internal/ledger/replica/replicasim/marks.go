@@ -59,6 +59,10 @@ func (l markLine) swap(version string, next wire.Mark) (string, error) {
 	if bug := l.sim.options.Bug; version != c.version && bug != UnconditionalSwap && bug != OldDiskVotes {
 		return "", core.ErrMarkMoved
 	}
+	// That plant hides the mark, and must be caught by what it loses.
+	if l.sim.options.Bug != OldDiskVotes && (next.Fence < c.mark.Fence || next.Index < c.mark.Index) {
+		l.sim.Failf("node %d took the mark back from term %d and entry %d to %d and %d", l.node.id, c.mark.Fence, c.mark.Index, next.Fence, next.Index)
+	}
 	c.writes++
 	c.mark, c.version = next, strconv.Itoa(c.writes)
 	return c.version, nil

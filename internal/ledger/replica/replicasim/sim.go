@@ -58,6 +58,8 @@ type Conditions struct {
 	// A read or write of a mark takes up to Store, and StoreFailures is the share that fail.
 	Store         time.Duration
 	StoreFailures float64
+	// Entries and snapshots take this much longer to leave.
+	BulkLatency, SnapshotLatency time.Duration
 	// LosesBulk, if set, picks the paths on which only small messages arrive.
 	LosesBulk func(from, to replica.NodeID) bool
 }
@@ -84,6 +86,8 @@ type Sim struct {
 	now     time.Duration
 	events  events
 	serial  uint64
+	// bulkBytes sums the entries that were sent.
+	bulkBytes int
 	// counted is when serial last reached a multiple of maxEventsASecond.
 	counted time.Duration
 	nodes   []*node

@@ -53,11 +53,12 @@ const (
 	giveWayAfter, giveWayAgainAfter = 3 * heartbeatEvery, 2 * second
 	// A leader gives up once no quorum has taken any of its entries for stallsAfter. That is longer than a follower takes to
 	// own up to a disk that hangs. It then has a handicap for at least stallStands, and tries a large message now and then.
-	stallsAfter, stallStands, tryBulkEvery = 5 * second, 30 * second, second
+	stallsAfter, stallStands, tryBulkEvery = 5 * second, 30 * second, 2 * second
 	// lagsAfter is how long a voter may lack a committed entry and still count as current.
 	lagsAfter = 3 * second
 	// keepLogFor lets a follower that was briefly away catch up from the log that a
-	// snapshot has replaced. One that is being fed may extend it to keepLogAtMost.
+	// snapshot has replaced. One that is being fed may extend it to keepLogAtMost, and for as long again
+	// whenever it gains, until the log has keepLogTimes its usual most.
 	keepLogFor    = 10 * second
 	keepLogAtMost = 120 * second
 	// A changed state is snapshotted after refreshAfter, or a second for every
@@ -83,6 +84,7 @@ const (
 	mostSurplus = 2
 	// logPerSnapshot is how many times the snapshot's size the log may grow.
 	logPerSnapshot = 2
+	keepLogTimes   = 3
 )
 
 // Limits are the sizes that a simulation shrinks to reach rare paths quickly.

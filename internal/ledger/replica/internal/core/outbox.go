@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -14,6 +16,8 @@ const (
 	busyFrom = 3
 	// gatherBytes is the size beyond which a larger batch saves nothing.
 	gatherBytes = 512 << 10
+	// probeBytes is the most that is worth sending at each heartbeat to a follower that may not want it.
+	probeBytes = 4 << 10
 )
 
 // spare is the state of a follower that the quorum can do without at present. A
@@ -36,6 +40,9 @@ func (r *Replica[T]) sendOrGather(m *pb.Message) {
 		r.sendRaft(m, p.boot)
 		return
 	}
+	if r.isLargeProbe(m) {
+		m.Entries = nil
+	}
 	if g := s.gathered; g != nil && g.GetTerm() == m.GetTerm() && g.GetIndex()+uint64(len(g.Entries)) == m.GetIndex() {
 		g.Entries, g.Commit = append(g.Entries, m.Entries...), m.Commit
 	} else {
@@ -48,6 +55,21 @@ func (r *Replica[T]) sendOrGather(m *pb.Message) {
 	if !s.is || len(m.Entries) == 0 || s.bytes >= gatherBytes {
 		r.sendGathered(p)
 	}
+}
+
+// isLargeProbe is true of an append that Raft repeats at each heartbeat, until it learns where a follower's log ends.
+// On a slow link those would queue without end. An empty one finds that out as well, and the entries then go once.
+func (r *Replica[T]) isLargeProbe(m *pb.Message) (is bool) {
+	size := 0
+	for _, e := range m.Entries {
+		size += len(e.GetData())
+	}
+	if size > probeBytes {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			is = is || id == m.GetTo() && progress.State == tracker.StateProbe
+		})
+	}
+	return is
 }
 
 func (r *Replica[T]) sendGathered(p *peer) {

@@ -32,6 +32,7 @@ type peer struct {
 	// acked is the latest of its acknowledgements, and the term in which it gave it.
 	acked wire.Position
 	debt  debt
+	gain  gain
 	// bulkArrivedAt is when it last answered a padded report.
 	bulkArrivedAt ticks
 	// round is the latest round of the peer's questions that has arrived.

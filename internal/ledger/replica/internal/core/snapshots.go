@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"io"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -96,7 +95,7 @@ func (r *Replica[T]) scheduleCompaction() {
 
 func (r *Replica[T]) compact() {
 	s := &r.snapshots
-	if r.now < s.compactAt+keepLogAtMost && r.feedingFrom(s.compactTo) {
+	if r.keepsLogForAFollower() {
 		return
 	}
 	r.prune(r.log.Compact(s.compactTo))
@@ -107,9 +106,28 @@ func (r *Replica[T]) compact() {
 	}
 }
 
-// feedingFrom reports whether a live follower still needs entries up to index.
-func (r *Replica[T]) feedingFrom(index uint64) bool {
-	return r.leads() && slices.ContainsFunc(r.active.All(), func(m wire.Member) bool { return r.match(m.Node) < index && r.heardLately(m.Node) })
+// A gain is how far a follower had come when it was last seen to move.
+type gain struct {
+	match uint64
+	at    ticks
+}
+
+// keepsLogForAFollower reports whether a live follower still needs the entries that are due to go. One whose snapshot
+// takes minutes would otherwise need another when that lands, for ever.
+func (r *Replica[T]) keepsLogForAFollower() (keeps bool) {
+	s := &r.snapshots
+	hasRoom := r.log.DiskSize() <= keepLogTimes*max(r.config.Limits.MinLog, logPerSnapshot*s.current.Size)
+	for _, m := range r.active.All() {
+		match, p := r.match(m.Node), r.peer(m.Node)
+		if !r.leads() || match >= s.compactTo || r.now-p.heardAt >= keepLogFor {
+			continue
+		}
+		if hasRoom && (s.sending[m.Node] || match != p.gain.match) {
+			p.gain = gain{match, r.now}
+		}
+		keeps = keeps || r.heardLately(m.Node) && r.now < s.compactAt+keepLogAtMost || hasRoom && r.now < p.gain.at+keepLogAtMost
+	}
+	return keeps
 }
 
 func (r *Replica[T]) prune(keepSegment uint64) {

@@ -22,7 +22,11 @@ type debt struct {
 func (r *Replica[T]) Stalled() bool { return r.stall.since != 0 }
 
 func (r *Replica[T]) tickStall() {
-	if r.Stalled() && r.now%tryBulkEvery == 0 {
+	if r.Stalled() && r.now-r.stall.since >= stallStands && r.bulkArrives() {
+		r.stall.since = 0
+	}
+	// An idle leader tries too: a call sends copies of blobs before any entry, and so would fail for ever without one.
+	if (r.Stalled() || r.leads()) && r.now%tryBulkEvery == 0 {
 		r.tryBulk()
 	}
 	if !r.leads() {
@@ -34,7 +38,7 @@ func (r *Replica[T]) tickStall() {
 		}
 	}
 	s := &r.stall
-	if acknowledged := r.acknowledged(); acknowledged != s.acknowledged || acknowledged >= r.log.Last().Index || !quorum(r.active.Voters, r.couldTakeEntries) {
+	if acknowledged := r.acknowledged(); acknowledged != s.acknowledged || acknowledged >= r.log.Last().Index && r.bulkArrives() || !quorum(r.active.Voters, r.couldTakeEntries) {
 		s.acknowledged, s.movedAt = acknowledged, r.now
 	}
 	if r.now-max(s.movedAt, r.election.changedAt) >= stallsAfter {
@@ -52,14 +56,13 @@ func (r *Replica[T]) couldTakeEntries(node wire.NodeID) bool {
 	return node != r.config.Node && r.heardLately(node) && p.fit && p.Handicap == wire.Well
 }
 
+func (r *Replica[T]) bulkArrives() bool {
+	return quorum(r.known.Voters, func(node wire.NodeID) bool {
+		return node == r.config.Node || r.now-r.peer(node).bulkArrivedAt <= 2*tryBulkEvery
+	})
+}
+
 func (r *Replica[T]) tryBulk() {
-	arrives := func(node wire.NodeID) bool {
-		return node == r.config.Node || r.now-r.peer(node).bulkArrivedAt <= tryBulkEvery
-	}
-	if r.now-r.stall.since >= stallStands && quorum(r.known.Voters, arrives) {
-		r.stall.since = 0
-		return
-	}
 	for _, to := range r.known.Without(r.config.Node).Voters {
 		m := r.reportFor(to.Node)
 		m.Report.Padded = true

@@ -68,7 +68,7 @@ const (
 )
 
 // paddingSize fills the largest packets that a network may have.
-const paddingSize = 32 << 10
+const paddingSize = 10 << 10
 
 func flagIf(set bool, flag uint64) uint64 {
 	if set {
