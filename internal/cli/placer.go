@@ -105,7 +105,7 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 	}
 	log.Info("started", "listen", config.Listen, "metrics", config.Metrics)
 	return placer.Run(context.WithoutCancel(ctx), placer.Config{
-		Leave: ctx.Done(), Zone: config.Zone,
+		Leave: ctx.Done(), StoreProblem: watchStore(ctx, store), Zone: config.Zone,
 		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store.Store,
 		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
 		FindLedgers: findLedgers, PostedLife: store.PostedLife, Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
@@ -121,6 +121,29 @@ func strangeStore(ctx context.Context, store *setup.Store) error {
 		return err
 	}
 	return nil
+}
+
+// watchStore returns a function that says why the store has failed two checks in a row. An idle placer would not know otherwise.
+func watchStore(ctx context.Context, store *setup.Store) (problem func() string) {
+	const checkEvery, recheckAfter, checkWithin = 5 * time.Second, time.Second, 10 * time.Second
+	var last atomic.Value
+	last.Store("")
+	go func() {
+		for pause := checkEvery; sleep.For(ctx, pause); {
+			checking, cancel := context.WithTimeout(ctx, checkWithin)
+			switch err := store.Check(checking); {
+			case err == nil:
+				last.Store("")
+				pause = checkEvery
+			case pause == recheckAfter:
+				last.Store(err.Error())
+			default:
+				pause = recheckAfter
+			}
+			cancel()
+		}
+	}()
+	return func() string { return last.Load().(string) }
 }
 
 // await repeats try until it succeeds or this placer's token is refused, so that servers may start in any order.

@@ -23,11 +23,15 @@ func (n *node) health() layout.NodeHealth {
 		Protocol: replica.Protocol, Outdated: n.control.Presence.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Archives.Unreadable(),
 	}
 	health.RolledBack = n.control.RolledBack()
+	health.PlacerStores = n.attendance.StoreProblems()
 	health.Copies, health.Stalled = n.escrow.Shortfall(), n.host.Stalled()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
 	health.PlacerZones, health.SignedOff = n.attendance.Zones(), n.attendance.SignedOff()
 	if wait := n.host.DiskHung(); wait > 0 {
 		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
+	}
+	if err := n.host.DiskRefusal(); err != nil {
+		health.Troubles = append(health.Troubles, fmt.Sprintf("ledger %d has a disk that refuses writes, and stops once its log needs one: %v", n.config.Node, err))
 	}
 	if s := n.host.Slowness(); s.Span > 0 {
 		health.Slow = fmt.Sprintf("it has waited for its processor or disk for %.1f s of the last %.0f", s.Lost.Seconds(), s.Span.Seconds())
@@ -59,6 +63,9 @@ func (n *node) ready() error {
 	var problems []error
 	if problem := n.blobs.problem(); problem != "" {
 		problems = append(problems, fmt.Errorf("cannot use the blob store: %s", problem))
+	}
+	if err := n.host.DiskRefusal(); err != nil {
+		problems = append(problems, fmt.Errorf("its disk refuses writes: %w", err))
 	}
 	if !n.escrow.Refilled() {
 		problems = append(problems, errors.New("recent blobs may have too few copies"))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -105,23 +106,23 @@ func (n *node) tryStore(ctx context.Context, folder string) time.Duration {
 
 func (n *node) timeRequest(ctx context.Context, folder string) time.Duration {
 	began, err := time.Now(), error(nil)
+	var took time.Duration
 	if folder == reading {
-		err = n.store.Check(ctx)
+		err, took = n.store.Check(ctx), time.Since(began)
 	} else {
 		key := fmt.Sprintf("%s/trial-%.16s-%d", folder, n.config.Incarnation, n.config.Node)
-		defer n.removeTrial(ctx, key) // A write that fails may have been carried out.
-		err = n.store.Put(ctx, key, strings.NewReader(key), int64(len(key)))
+		err, took = n.store.Put(ctx, key, strings.NewReader(key), int64(len(key))), time.Since(began)
+		// A write that fails may have been carried out. A blob that stays holds only its name, and goes with the next trial.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+		defer cancel()
+		if refusal := n.store.Delete(ctx, key); ctx.Err() == nil {
+			err = cmp.Or(err, refusal)
+		}
 	}
-	if err != nil && time.Since(began) < probeTimeout {
+	if err != nil && took < probeTimeout {
 		return never
 	}
-	return min(time.Since(began), probeTimeout)
-}
-
-func (n *node) removeTrial(ctx context.Context, key string) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
-	defer cancel()
-	_ = n.store.Delete(ctx, key) // It holds only its name, and goes with the next trial.
+	return min(took, probeTimeout)
 }
 
 func (n *node) serveStoreTrial(ctx context.Context, folder []byte) ([]byte, error) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"strings"
@@ -43,15 +44,36 @@ const smallWrite = 64 << 10
 func (w *writeWatch) watch(key string, size int64, write func() error) error {
 	began := time.Now()
 	err := write()
-	failed := false
-	if err == nil || errors.Is(err, blob.ErrExists) {
-		w.failures.Delete(path.Dir(key))
-	} else if failed = !errors.Is(err, context.Canceled); failed {
-		w.problem() // which forgets the old ones, though nobody may ask for the status
-		w.failures.Store(path.Dir(key), &failure{time.Now(), err})
-	}
+	failed := w.note(path.Dir(key), err)
 	w.judge(key, failed || size >= 0 && size <= smallWrite && time.Since(began) >= slowRequest)
 	return err
+}
+
+func (w *writeWatch) note(what string, err error) (failed bool) {
+	if err == nil || errors.Is(err, blob.ErrExists) {
+		w.failures.Delete(what)
+	} else if failed = !errors.Is(err, context.Canceled); failed {
+		w.problem() // which forgets the old ones, though nobody may ask for the status
+		w.failures.Store(what, &failure{time.Now(), err})
+	}
+	return failed
+}
+
+// noteDeletion has a failure stand for longer, since the sweeps that repeat a deletion rest for longer.
+func (w *writeWatch) noteDeletion(key string, err error) error {
+	if what := "deleting " + key; w.note(what, err) {
+		w.failures.Store(what, &failure{time.Now().Add(failureStands), fmt.Errorf("the store does not delete: %w", err)})
+		w.judge(key, true)
+	}
+	return err
+}
+
+func (w *writeWatch) Delete(ctx context.Context, key string) error {
+	return w.noteDeletion(key, w.Store.Delete(ctx, key))
+}
+
+func (w *writeWatch) DeletePrefix(ctx context.Context, prefix string) error {
+	return w.noteDeletion(prefix, w.Store.DeletePrefix(ctx, prefix))
 }
 
 func (w *writeWatch) judge(key string, bad bool) {

@@ -78,3 +78,17 @@ func TestAnotherJobsWriteDoesNotHideARefusedFolder(t *testing.T) {
 		}
 	})
 }
+
+type undeletable struct{ blob.Store }
+
+func (undeletable) DeletePrefix(context.Context, string) error { return blob.ErrThrottled }
+
+func TestARefusedDeletionIsNamedUntilTheNextSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &writeWatch{Store: undeletable{}}
+		_ = w.DeletePrefix(t.Context(), "keys/a")
+		if time.Sleep(25 * time.Second); w.problem() == "" {
+			t.Error("it is not named")
+		}
+	})
+}

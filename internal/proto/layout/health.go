@@ -51,6 +51,8 @@ type NodeHealth struct {
 	Replicas  []Replica `json:"replicas"`
 	// Attendance has every placer that has linked to the node and not been forgotten, and whether it is linked now.
 	Attendance map[netip.AddrPort]bool `json:"attendance,omitempty"`
+	// PlacerStores has the words of those that cannot use the blob store.
+	PlacerStores map[netip.AddrPort]string `json:"placer_stores,omitempty"`
 	// SignedOff has those that have stopped on purpose.
 	SignedOff []netip.AddrPort `json:"signed_off,omitempty"`
 	// Reach has those that are linked now, by names that they draw as they start, which no NAT changes.

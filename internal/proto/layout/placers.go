@@ -40,6 +40,10 @@ func (h Health) placerProblems() (problems []string) {
 		if len(placer.Ledgers) == 0 {
 			problems = append(problems, fmt.Sprintf("placer %s is down, or reaches no ledger; if it is gone for good, run `capline cluster forget %[1]s`", placer.Addr))
 		}
+		if i := slices.IndexFunc(h.Nodes, func(n NodeHealth) bool { return n.PlacerStores[placer.Addr] != "" }); i >= 0 {
+			// The quotes keep a placer from writing to the operator's terminal.
+			problems = append(problems, fmt.Sprintf("placer %s cannot use the blob store: %q", placer.Addr, h.Nodes[i].PlacerStores[placer.Addr]))
+		}
 	}
 	answered := slices.DeleteFunc(slices.Clone(h.Nodes), func(n NodeHealth) bool { return n.Error != "" })
 	if len(placers) == 0 && len(answered) > 0 {

@@ -2,6 +2,7 @@ package rollcall
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -41,15 +42,17 @@ type Attendance struct {
 	unvisited map[string]bool
 	zones     map[string]string
 	// left has those that have signed off, by name, since their last calls may still arrive.
-	left     map[netip.AddrPort]string
-	upload   Upload
-	uploader netip.AddrPort
+	left map[netip.AddrPort]string
+	// storeless has what each placer last said was wrong with its blob store.
+	storeless map[netip.AddrPort]string
+	upload    Upload
+	uploader  netip.AddrPort
 }
 
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
 	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{},
-		zones: map[string]string{}, left: map[netip.AddrPort]string{}}
+		zones: map[string]string{}, left: map[netip.AddrPort]string{}, storeless: map[netip.AddrPort]string{}}
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -80,7 +83,7 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, known := a.due[placer]
 	listed := known || len(a.due) < mostPlacers
 	if listed {
-		a.due[placer] = due
+		a.due[placer], a.storeless[placer] = due, fmt.Sprintf("%.*s", longestCause, r.URL.Query().Get("store"))
 	}
 	a.mu.Unlock()
 	if listed && !known {
@@ -158,10 +161,20 @@ func (a *Attendance) Present() map[netip.AddrPort]bool {
 	return present
 }
 
+// StoreProblems has the words of each placer that is here and cannot use the blob store.
+func (a *Attendance) StoreProblems() map[netip.AddrPort]string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	problems := maps.Clone(a.storeless)
+	maps.DeleteFunc(problems, func(placer netip.AddrPort, words string) bool { return words == "" || time.Now().After(a.due[placer]) })
+	return problems
+}
+
 // Forget takes a placer off the list, until it next calls.
 func (a *Attendance) Forget(placer netip.AddrPort) {
 	a.mu.Lock()
 	delete(a.due, placer)
+	delete(a.storeless, placer)
 	a.mu.Unlock()
 	a.saveList()
 }
@@ -174,12 +187,15 @@ func (a *Attendance) saveList() {
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
 // hearDate is told what the ledger's clock says. visited tells whether a customer or a machine has reached the placer.
-func Attend(ctx context.Context, client *http.Client, ledger, name, zone string, port uint16, visited *atomic.Bool, lastUpload func() *Upload, hearDate func(time.Time)) {
+func Attend(ctx context.Context, client *http.Client, ledger, name, zone string, port uint16, visited *atomic.Bool, lastUpload func() *Upload, storeProblem func() string, hearDate func(time.Time)) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		query := url.Values{"name": {name}, "zone": {zone}}
 		if !visited.Load() {
 			query.Set("unvisited", "")
+		}
+		if storeProblem != nil {
+			query.Set("store", fmt.Sprintf("%.*s", longestCause, storeProblem()))
 		}
 		maps.Copy(query, lastUpload().query())
 		if reply, err := post(ctx, client, ledger, AttendPath, port, query); err == nil {
