@@ -27,13 +27,13 @@ func TestAFollowerThatHasYetToAnswerIsNotSentTheSameEntriesAgain(t *testing.T) {
 
 func TestAFollowerWhoseSnapshotTakesMinutesNeedsOnlyOne(t *testing.T) {
 	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
-	f.load(3 * time.Second)
+	f.load(time.Second)
 	f.Run(90 * time.Second)
 	late := f.others(f.Leader())[0]
 	f.Conditions.SnapshotLatency = 5 * time.Minute
 	f.Wipe(late)
 	f.Start(late)
-	if f.Run(6 * time.Minute); f.Status(late).LastIndex+1 < f.Status(f.Leader()).LastIndex {
+	if f.Run(6 * time.Minute); f.Leader() == 0 || f.Status(late).LastIndex+1 < f.Status(f.Leader()).LastIndex {
 		t.Fatal(f.Describe())
 	}
 }
