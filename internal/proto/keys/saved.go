@@ -23,12 +23,15 @@ func (k ResultKey) Saved(job ident.Job, task ident.Task, machine ident.Machine, 
 	return SavedKey{newGCM([32]byte(must.Get(hkdf.Expand(sha256.New, k[:], "capline saved work"+string(context), 32))))}
 }
 
-// Seal returns the work, sealed.
-func (k SavedKey) Seal(work []byte) []byte { return k.aead.Seal(nil, nil, work, nil) }
+// Overhead is what Seal adds.
+func (k SavedKey) Overhead() int { return k.aead.Overhead() }
 
-// Open reverses Seal.
+// Seal returns the work, sealed. That takes the work's own memory if it has room for Overhead, since it may be a whole result.
+func (k SavedKey) Seal(work []byte) []byte { return k.aead.Seal(work[:0], nil, work, nil) }
+
+// Open reverses Seal, and overwrites what it is given.
 func (k SavedKey) Open(sealed []byte) ([]byte, error) {
-	work, err := k.aead.Open(nil, nil, sealed, nil)
+	work, err := k.aead.Open(sealed[:0], nil, sealed, nil)
 	if err != nil {
 		return nil, ErrDamaged
 	}

@@ -62,3 +62,24 @@ func (s Spec) AsAsked() Spec {
 	}
 	return s
 }
+
+// ResultMemory is what a machine needs beside ModuleMemory to make a large result of this length.
+func (s Spec) ResultMemory(length int) int64 {
+	switch {
+	case !s.Large:
+		return 0
+	case s.IsBuiltIn() || s.Format.IsOneByOne(): // From pieces to sealed records, each step makes a copy and drops the last.
+		return 2 * int64(length)
+	}
+	// The output of a whole group, which base64 makes longer, is also held on both sides of the sandbox's pipe.
+	return 5 * int64(length)
+}
+
+// LeastResultMemory is the ResultMemory without which a group is not begun. Records that vary are mostly far shorter than
+// declared, so where they come one by one a machine counts them as they come.
+func (s Spec) LeastResultMemory(docs int) int64 {
+	if s.Varies && s.Format.IsOneByOne() {
+		return 0
+	}
+	return s.ResultMemory(s.ResultSize(docs))
+}

@@ -177,7 +177,7 @@ func FuzzResultsAndPartialsAreCheckedBeforeUse(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3, 4, 5})
 	sample, sized := moduleResult{entries: []entry{{line: "a"}, {line: "b"}, {line: "a"}}}, spec.Spec{Module: spec.Hash{1}, Format: spec.Current, ResultBytes: 2}
 	f.Add(must(encodeResultInFormat0(sample)))
-	f.Add(pad(sample.encode(), sized.ResultSize(3)))
+	f.Add(pad(sample.appendTo(nil), sized.ResultSize(3)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, p := range []Program{BuiltIn(1), moduleProgram{}, moduleProgram{spec: sized}} {
 			labels, labelsErr := Labels(p, data)

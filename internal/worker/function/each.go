@@ -1,7 +1,6 @@
 package function
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -36,7 +35,7 @@ func (p moduleProgram) runOne(ctx context.Context, doc []byte) (piece, error) {
 	case err != nil:
 		return piece{}, err
 	}
-	return piece{alone.entries[0], bytes.Clone(alone.summary)}, nil // It must not keep all of the output.
+	return piece{alone.entries[0], alone.summary}, nil
 }
 
 // assemble returns the result of the group whose documents give these pieces.
@@ -52,7 +51,7 @@ func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc 
 	} else if p.HasOwnCombine() {
 		result.summary, err = p.merge(ctx, summaries)
 	}
-	if err == nil && len(result.encode()) > size {
+	if err == nil && result.size() > size {
 		err = errOverfull
 	}
 	if isOwnFault(err) { // A summary must cover every record, so without one there are none.
@@ -60,15 +59,19 @@ func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc 
 	} else if err != nil {
 		return nil, err
 	}
-	return p.finish(result, result.encode()), nil
+	return p.finish(result), nil
 }
+
+// spareSummaryBytes is by how much a group's documents' summaries may together pass the longest that a job can declare.
+// They are all kept until combine has shortened them, and a faulty module's could take 4 GiB.
+const spareSummaryBytes = 8 << 20
 
 // fit marks as failed each record that a result of this size has no room for. It returns the summaries of the others.
 // It asks for one piece at a time, and keeps no more lines than fit, since all of them may take 32 times as much.
 func (p moduleProgram) fit(docs int, pieceOf func(doc int) (piece, error), size int) (entries []entry, summaries [][]byte, _ error) {
 	// Every document has room to be marked as failed, and each record takes what more it needs.
-	spare := size - len(failAll(docs, exchange.ResultTooLarge).encode()) - int(p.spec.SummaryBytes)
-	numbers, lines := lineNumbers{}, []string{}
+	spare := size - failAll(docs, exchange.ResultTooLarge).size() - int(p.spec.SummaryBytes)
+	numbers, lines, spareSummary := lineNumbers{}, []string{}, spareSummaryBytes
 	for doc := range docs {
 		one, err := pieceOf(doc)
 		if err != nil {
@@ -78,7 +81,9 @@ func (p moduleProgram) fit(docs int, pieceOf func(doc int) (piece, error), size 
 			continue
 		}
 		_, repeated := numbers[one.line]
-		if more := len(numbers.appendEntry(nil, one.entry)) - 1; more <= spare {
+		excess := max(0, len(one.summary)-spec.MaxSummaryBytes)
+		if more := numbers.sizeOf(one.entry) - 1; more <= spare && excess <= spareSummary {
+			spareSummary -= excess
 			if !repeated {
 				lines = append(lines, one.line)
 			}

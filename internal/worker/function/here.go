@@ -79,5 +79,5 @@ func HaveRoom(program Program, records []Record) bool {
 		line, _ := p.lines().store(string(record.line())) // One that failed takes no room.
 		result.entries = append(result.entries, entry{line, record.Failure})
 	}
-	return len(result.encode()) <= p.spec.ResultSize(len(records))
+	return result.size() <= p.spec.ResultSize(len(records))
 }

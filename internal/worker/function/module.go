@@ -79,8 +79,8 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	}
 	size := p.spec.ResultSize(len(docs))
 	if err == nil {
-		if encoded := result.encode(); len(encoded) <= size {
-			return p.finish(result, encoded), nil
+		if result.size() <= size {
+			return p.finish(result), nil
 		}
 		err = errOverfull
 	}
@@ -93,9 +93,10 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 	return p.runOneByOne(ctx, docs, timeFor(p.spec, docs)) // That finds the documents which made the group fail.
 }
 
-// finish pads a result's encoding, and gives a large one the summary that is all that a combine sees of it.
-func (p moduleProgram) finish(result moduleResult, encoded []byte) []byte {
-	encoded = pad(encoded, p.spec.PaddedSize(len(result.entries), len(encoded)))
+// finish encodes and pads a result, and gives a large one the summary that is all that a combine sees of it.
+func (p moduleProgram) finish(result moduleResult) []byte {
+	padded := p.spec.PaddedSize(len(result.entries), result.size())
+	encoded := pad(result.appendTo(make([]byte, 0, padded+p.spec.SummarySize())), padded)
 	if p.spec.SummarySize() == 0 {
 		return encoded
 	}
@@ -147,7 +148,7 @@ func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs []
 	case !isText(output):
 		return result, errBadSummary
 	}
-	result.summary = output
+	result.summary = bytes.Clone(output) // It must not keep all of the output.
 	if p.spec.Format < spec.Matched {
 		return result, nil
 	}

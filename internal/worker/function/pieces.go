@@ -3,6 +3,7 @@ package function
 import (
 	"context"
 	"slices"
+	"unsafe"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/spec"
@@ -49,6 +50,7 @@ func (p moduleProgram) Assemble(ctx context.Context, encoded [][]byte) ([]byte, 
 		if !ok {
 			return piece{}, errBadResult
 		}
-		return piece{entry{line: string(line), failure: exchange.Failure(failure)}, summary}, nil
+		text := unsafe.String(unsafe.SliceData(line), len(line)) // No piece changes, and nothing keeps this past the call.
+		return piece{entry{line: text, failure: exchange.Failure(failure)}, summary}, nil
 	})
 }

@@ -76,9 +76,35 @@ func (n lineNumbers) appendEntry(dst []byte, e entry) []byte {
 	return appendField(append(dst, newLine), e.line)
 }
 
-// encode returns the result without its padding.
-func (r moduleResult) encode() []byte {
-	encoded, numbers := binary.AppendUvarint([]byte{r.mark()}, uint64(len(r.entries))), lineNumbers{}
+// sizeOf is the length of what appendEntry would add, and numbers the line as that would.
+func (n lineNumbers) sizeOf(e entry) int {
+	if e.failure != exchange.NoFailure {
+		return 1
+	}
+	if number, known := n[e.line]; known {
+		return numberSize(firstRepeat + int(number))
+	}
+	n[e.line] = uint64(len(n))
+	return 1 + numberSize(len(e.line)) + len(e.line)
+}
+
+func numberSize(n int) int {
+	var encoded [binary.MaxVarintLen64]byte
+	return binary.PutUvarint(encoded[:], uint64(n))
+}
+
+// size is the length of the result without its padding. It makes no copy of the lines, which may have 64 MiB.
+func (r moduleResult) size() int {
+	size, numbers := 1+numberSize(len(r.entries))+numberSize(len(r.summary))+len(r.summary), lineNumbers{}
+	for _, e := range r.entries {
+		size += numbers.sizeOf(e)
+	}
+	return size
+}
+
+// appendTo appends the result without its padding.
+func (r moduleResult) appendTo(dst []byte) []byte {
+	encoded, numbers := binary.AppendUvarint(append(dst, r.mark()), uint64(len(r.entries))), lineNumbers{}
 	for _, e := range r.entries {
 		encoded = numbers.appendEntry(encoded, e)
 	}

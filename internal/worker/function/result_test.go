@@ -140,7 +140,7 @@ func TestWhatFitsFormat0FitsTheDefaultSizes(t *testing.T) {
 			r.summary = bytes.Repeat([]byte("s"), max(0, spec.UndeclaredRoom-len(old)-1))
 			must(encodeResultInFormat0(r))
 		}
-		got, err := decodeResult(s, pad(r.encode(), s.ResultSize(len(r.entries))))
+		got, err := decodeResult(s, pad(r.appendTo(nil), s.ResultSize(len(r.entries))))
 		if fitted++; err != nil || !slices.Equal(got.entries, r.entries) || !bytes.Equal(got.summary, r.summary) {
 			t.Fatalf("%d documents with %d labels of %d bytes, %+v: %v", len(r.entries), labels, width, d, err)
 		}

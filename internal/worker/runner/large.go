@@ -2,7 +2,6 @@ package runner
 
 import (
 	"capline/internal/proto/exchange"
-	"capline/internal/proto/keys"
 )
 
 // seal returns what is reported of a task's result.
@@ -16,10 +15,28 @@ func (t *Task) seal(result []byte) (sealed []byte, records *exchange.Chunk) {
 	return exchange.NewStub(key.Seal(t.Job, t.Task, result[end:]), records.Bytes), records
 }
 
-// resultBytes is what a large result may take while it is made: as pieces, encoded and sealed.
-func (t *Task) resultBytes() int64 {
-	if !t.Function.Large || t.Task.IsCombine() {
+// leastResultBytes is the memory that a large result is known to need, by its declared size or by its pieces so far.
+func (t *Task) leastResultBytes() int64 {
+	if t.Task.IsCombine() {
 		return 0
 	}
-	return 3 * int64(t.Function.ResultSize(keys.ClaimedDocuments(t.Record.Bytes)))
+	return max(t.Function.LeastResultMemory(t.documents), t.Function.ResultMemory(t.Function.PaddedSize(t.documents, t.mostMade)))
+}
+
+// resultBytes is the memory that is set aside for a large result: all that it may need, or else all that the machine has left for it.
+func (m *Runner) resultBytes(t *Task) int64 {
+	if t.Task.IsCombine() {
+		return 0
+	}
+	left := max(0, m.config.Memory-t.Size-t.workspace()-t.sharedBytes())
+	return min(t.Function.ResultMemory(t.Function.ResultSize(t.documents)), left)
+}
+
+// holdRecords counts a report's large records, which wait in memory until the ledger has them. With none, it ends that.
+func (m *Runner) holdRecords(t *Task, records *exchange.Chunk) {
+	m.noteGarbage(t.unsent)
+	if m.unsentBytes, t.unsent = m.unsentBytes-t.unsent, 0; records != nil {
+		t.unsent = int64(len(records.Bytes))
+		m.unsentBytes += t.unsent
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"capline/internal/worker/scratch"
 )
 
-// Config.Memory covers the records that are held, and the workspaces and data of the tasks that run.
+// Config.Memory covers the records that are held, the workspaces and data of the tasks that run, and large results until they have left.
 // A task that fits in it alone waits its turn, however full it is. Only one that never could is given back.
 // A task starts beside others only if its sandbox's overhead and the loaded modules fit too. For one that runs alone, idle modules make way.
 
@@ -16,7 +16,7 @@ import (
 const collectAfter = 16 << 20
 
 func (m *Runner) freeMemory() int64 {
-	return m.config.Memory - m.recordBytes - m.workspaceBytes - m.dataBytes
+	return m.config.Memory - m.recordBytes - m.workspaceBytes - m.dataBytes - m.unsentBytes
 }
 
 // sharedBytes is the size of a task's data, if all tasks that read it share one copy.
@@ -52,7 +52,9 @@ func (m *Runner) countReader(t *Task, change int) {
 }
 
 // Fits reports whether a task could run if it had the machine to itself.
-func (m *Runner) Fits(t *Task) bool { return t.Size+t.workspace()+t.sharedBytes() <= m.config.Memory }
+func (m *Runner) Fits(t *Task) bool {
+	return t.Size+t.workspace()+t.sharedBytes()+t.leastResultBytes() <= m.config.Memory
+}
 
 // HasRoomFor reports whether a task's record fits now, and leaves room to run it beside the other records.
 func (m *Runner) HasRoomFor(t *Task) bool {
@@ -83,7 +85,7 @@ func (m *Runner) FreeRecord(t *Task) {
 // makeRoom drops other tasks' records, the latest first, until a task can start. They are fetched again later.
 func (m *Runner) makeRoom(first *Task) {
 	for _, t := range slices.Backward(slices.Clone(m.withRecords)) {
-		if t != first && t.Record != nil && m.toStart(first) > m.freeMemory() {
+		if t != first && t.Record != nil && m.toStart(first)+m.resultBytes(first) > m.freeMemory() {
 			t.Holder.Evicted()
 		}
 	}
@@ -91,7 +93,11 @@ func (m *Runner) makeRoom(first *Task) {
 
 // pressLoader follows whatever takes memory, and has idle modules and sandboxes make way for it.
 func (m *Runner) pressLoader() {
-	dropped := m.config.Loader.MakeWay(m.recordBytes+m.bufferBytes, m.freeMemory(), m.isRunning)
+	own := m.recordBytes + m.bufferBytes + m.unsentBytes
+	for _, r := range m.runs {
+		own += r.task.leastResultBytes()
+	}
+	dropped := m.config.Loader.MakeWay(own, m.freeMemory(), m.isRunning)
 	m.garbage.Add(dropped)
 }
 

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -65,7 +66,14 @@ func (r *run) divide(docs [][]byte, found []saved.Piece) {
 
 func (r *run) count(p saved.Piece, cores int) {
 	r.made[p.Place], r.madeBytes = p.Bytes, r.madeBytes+len(p.Bytes)
+	r.task.mostMade = max(r.task.mostMade, r.madeBytes)
 	r.worked, r.longest, r.doneBytes = r.worked+p.Took, max(r.longest, p.Took/time.Duration(cores)), r.doneBytes+weight(r.docs[p.Place])
+}
+
+// dropPieces returns the bytes that they took.
+func (r *run) dropPieces() (bytes int64) {
+	bytes, r.made, r.madeBytes, r.unsaved = int64(r.madeBytes), nil, 0, nil
+	return bytes
 }
 
 // runPieces has the machine's cores make the pieces that are lacking, and assembles all.
@@ -86,7 +94,9 @@ func (r *run) runPieces() ([]byte, error) {
 		err = <-ended // The active pieces still read the plaintext.
 	}
 	if errors.Is(err, errOverfull) {
-		m.loop.Change(func() { r.made, r.unsaved = nil, nil })
+		var dropped int64
+		m.loop.Change(func() { dropped = r.dropPieces() })
+		m.letGo(dropped)
 		return r.program.Run(r.ctx, r.docs)
 	} else if err != nil {
 		return nil, err
@@ -95,17 +105,24 @@ func (r *run) runPieces() ([]byte, error) {
 }
 
 // A group's pieces may take 2 GiB, and which of them a result has room for shows only in the group's order.
-// So past mostMade the group is run again in that order, on one core, which keeps just those.
-const mostMade = spec.MaxRecords + spec.MaxGroupDocs*spec.MaxSummaryBytes
+// So past mostPieces the group is run again in that order, on one core, which keeps just those.
+func (r *run) mostPieces() int {
+	return r.task.Function.ResultSize(len(r.docs)) + spec.MaxGroupDocs*spec.MaxSummaryBytes
+}
 
-var errOverfull = errors.New("the pieces are more than a result holds")
+var (
+	errOverfull = errors.New("the pieces are more than a result holds")
+	errOutgrown = fmt.Errorf("%w: its result has outgrown --memory", function.ErrNoRoom)
+)
 
 // reviewPieces stops the rest at the first failure, and wakes the run, on a core, when none is left.
 func (r *run) reviewPieces(err error) {
 	if r.ended == nil {
 		return
 	}
-	if err == nil && r.madeBytes > mostMade && len(r.waiting) > 0 {
+	if err == nil && !r.runner.Fits(r.task) {
+		err = errOutgrown
+	} else if err == nil && r.madeBytes > r.mostPieces() && len(r.waiting) > 0 {
 		err = errOverfull
 	}
 	if err != nil && r.failure == nil {
@@ -191,5 +208,7 @@ func (p *piece) conclude(now loop.Moment) {
 	if last := len(r.calls) - 1; last >= 0 {
 		r.calls, m.workspaceBytes = r.calls[:last], m.workspaceBytes-r.calls[last]
 	}
-	r.reviewPieces(p.err)
+	if r.reviewPieces(p.err); r.task.Function.Varies {
+		m.pressLoader()
+	}
 }

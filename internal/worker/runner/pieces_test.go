@@ -51,7 +51,7 @@ func newSample(lengths ...int) sample {
 }
 
 func (s sample) with(docs [][]byte) sample {
-	s.docs, s.record = docs, s.keys.SealGroup(nil, 0, 1, must.Get(function.AppendGroup(nil, docs)))
+	s.docs, s.record = docs, s.keys.SealGroup(nil, 0, len(docs), must.Get(function.AppendGroup(nil, docs)))
 	return s
 }
 
@@ -237,7 +237,9 @@ func TestAModulesResultIsTheSameHoweverItIsSpread(t *testing.T) {
 			}})
 		s := newSample(1).with(docs)
 		m.wasm, s.function = wasm, terms
-		m.give(s).check(t, program)
+		h := m.give(s)
+		h.check(t, program)
+		m.loop.Change(func() { m.Close(&h.Task) })
 		m.checkAllIsFree(t)
 	}
 }

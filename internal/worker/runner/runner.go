@@ -106,6 +106,8 @@ type Runner struct {
 	recordBytes, workspaceBytes, taskBytes int64
 	// bufferBytes is the part of workspaceBytes that is in this process.
 	bufferBytes int64
+	// unsentBytes is the memory of the large results that the ledger has yet to acknowledge.
+	unsentBytes int64
 	// dataReaders counts the running tasks that read each file, and dataBytes is the size of those files.
 	dataReaders map[spec.Data]int
 	dataBytes   int64

@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/saved"
 )
 
@@ -72,6 +73,7 @@ func (m *Runner) Shelve(t *Task) {
 // Close follows the end of the machine's hold on a task. A run that is still stopping may yet write, so the last to end deletes.
 func (m *Runner) Close(t *Task) {
 	t.closed = true
+	m.holdRecords(t, nil)
 	if t.hasSaved && !slices.ContainsFunc(m.runs, func(r *run) bool { return r.task == t }) {
 		t.hasSaved = false
 		m.deleteSaved(t.savedName())
@@ -144,20 +146,23 @@ func (r *run) addUnsaved(p saved.Piece) (due batch) {
 	return due
 }
 
+// entryBytes bounds the large records in one entry, which is a further copy of them in memory.
+const entryBytes = 4 * spec.MaxResultBytes
+
 func (r *run) save(b batch) {
-	if len(b.pieces) == 0 {
-		return
+	m, t := r.runner, r.task
+	for pieces := range slices.Chunk(b.pieces, max(1, entryBytes/max(1, int(t.Function.ResultBytes)))) {
+		if t.cleared != nil {
+			<-t.cleared
+		}
+		resultBytes := 0
+		for _, p := range pieces {
+			resultBytes += len(p.Bytes)
+		}
+		if pieces[0].Place != saved.Result {
+			resultBytes = t.Function.PaddedSize(len(pieces), resultBytes)
+		}
+		m.noteDisk(m.config.Saved.Write(t.savedName(), pieces[0].Place, saved.Seal(r.savedKey(), pieces, resultBytes), b.took >= syncAfter))
+		m.letGo(int64(resultBytes))
 	}
-	m, t, first := r.runner, r.task, b.pieces[0]
-	if t.cleared != nil {
-		<-t.cleared
-	}
-	resultBytes := 0
-	for _, p := range b.pieces {
-		resultBytes += len(p.Bytes)
-	}
-	if first.Place != saved.Result {
-		resultBytes = t.Function.PaddedSize(len(b.pieces), resultBytes)
-	}
-	m.noteDisk(m.config.Saved.Write(t.savedName(), first.Place, saved.Seal(r.savedKey(), b.pieces, resultBytes), b.took >= syncAfter))
 }

@@ -34,6 +34,10 @@ type Task struct {
 	readyAt loop.Moment
 	// inflated is the length of the plaintext, once the record has been found to be compressed.
 	inflated int64
+	// documents is what its record claims, once that has come. mostMade is the length that its pieces have reached,
+	// and unsent that of its large records, from its report until Close.
+	documents, mostMade int
+	unsent              int64
 	// run is set while it is running.
 	run *run
 	// inPieces is set if its documents stand alone. hasSaved is set if the disk may have work of it,
@@ -78,7 +82,12 @@ func (t *Task) HasInput() bool {
 }
 
 // Enqueue takes a task that has its input. StartTasks starts it.
-func (m *Runner) Enqueue(t *Task) { m.queue = enqueue(m.queue, t, m.loop.Now()) }
+func (m *Runner) Enqueue(t *Task) {
+	if t.Record != nil {
+		t.documents = keys.ClaimedDocuments(t.Record.Bytes)
+	}
+	m.queue = enqueue(m.queue, t, m.loop.Now())
+}
 
 // Drop takes a task out of the queue, or stops it. Its holder hears no more of that run.
 func (m *Runner) Drop(t *Task) {

@@ -31,12 +31,16 @@ type run struct {
 	size, workspace, overhead, buffers, opened int64
 	// compilesAgain is set if its module had been dropped, and resumes if the task has saved work.
 	compilesAgain, resumes bool
+	// fits is false if its record has shown that the machine has no room for its result.
+	fits bool
 
 	// keptData, if the function has data, reports that the file has been right until now.
 	keptData func() bool
 	program  function.Function
 	report   exchange.Report
 	withheld bool
+	// resultBytes is the length of its result before sealing.
+	resultBytes int64
 	// missing is why the input was not at hand after all, and fault any other error that is not the function's result.
 	missing, fault error
 
@@ -74,10 +78,11 @@ func (m *Runner) nextRun() *run {
 		return nil
 	}
 	t := m.queue[0]
-	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)+t.resultBytes()
+	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)+m.resultBytes(t)
 	modules := m.config.Loader.Claimed(func(module spec.Hash) bool { return module == t.Function.Module || m.isRunning(module) })
 	if m.taskBytes = t.Size + workspace + overhead; m.toStart(t)+overhead+modules > m.freeMemory() {
-		if len(m.runs) > 0 {
+		awaitsUpload := m.unsentBytes > 0 && t.Size+m.toStart(t)+m.resultBytes(t) > m.config.Memory-m.unsentBytes
+		if len(m.runs) > 0 || awaitsUpload {
 			return nil
 		}
 		m.makeRoom(t)
@@ -88,13 +93,16 @@ func (m *Runner) nextRun() *run {
 	t.run, t.Record, m.workspaceBytes = r, nil, m.workspaceBytes+workspace+overhead
 	m.bufferBytes += r.buffers
 	m.countReader(t, 1)
-	r.compilesAgain = m.takeTurn(t)
+	if r.fits = m.Fits(t); r.fits {
+		r.compilesAgain = m.takeTurn(t)
+	}
 	m.queue, m.runs = slices.Delete(m.queue, 0, 1), append(m.runs, r)
 	m.pressLoader()
 	return r
 }
 
 func (r *run) perform() {
+	r.runner.letGo(0) // Its room may be that of a result which has just left.
 	space := scratch.New()
 	r.missing = r.attempt(space)
 	if cap(space.Bytes) > scratch.LargestPooled {
@@ -102,7 +110,7 @@ func (r *run) perform() {
 		*space = scratch.Buffer{}
 	}
 	space.Release()
-	r.runner.letGo(r.buffers)
+	r.runner.letGo(r.buffers + r.resultBytes)
 }
 
 // conclude takes back what a run had, and moves its task on.
@@ -142,6 +150,7 @@ func (r *run) conclude(now loop.Moment) {
 			m.noteGoodWork(t)
 		}
 		m.notePace(r)
+		m.holdRecords(t, r.report.Chunk)
 		t.Holder.Finished(r.report, now)
 	}
 }
@@ -151,7 +160,9 @@ var errDataChanged = errors.New("the function's data changed on the disk")
 // attempt fills in the run's outcome. It fails if the task's input is not at hand after all.
 func (r *run) attempt(space *scratch.Buffer) error {
 	m, t := r.runner, r.task
-	if err := r.load(); err != nil {
+	if !r.fits {
+		return keys.ErrNotAdmitted
+	} else if err := r.load(); err != nil {
 		return err
 	}
 	var docs [][]byte
@@ -220,6 +231,7 @@ func (r *run) finish(result []byte) error {
 	var due batch
 	m.loop.Lock()
 	r.countOwnWork(m.loop.Now())
+	dropped := r.dropPieces()
 	r.waiting = nil // Config.Attempt may have run none, and the plaintext is about to go.
 	r.report.WorkedMicros, r.report.LongestMicros = uint64(r.worked.Microseconds()), uint64(r.longest.Microseconds())
 	if sound {
@@ -227,6 +239,8 @@ func (r *run) finish(result []byte) error {
 	}
 	m.loop.Unlock()
 	if sound {
+		r.resultBytes = int64(len(result))
+		m.letGo(max(dropped, r.resultBytes)) // what it was made from
 		r.save(due)
 		r.report.Sealed, r.report.Chunk = t.seal(result)
 		r.report.Faulty = function.Faulty(t.Function, result)
@@ -273,12 +287,14 @@ func (r *run) widen(plaintext int) bool {
 	m, t := r.runner, r.task
 	m.loop.Lock()
 	defer m.loop.Unlock()
+	overhead := r.overhead - m.resultBytes(t)
 	t.inflated = int64(plaintext)
-	more := t.workspace() - r.workspace
-	if m.taskBytes = t.Size + t.workspace() + r.overhead; more > max(0, m.freeMemory()) {
+	overhead += m.resultBytes(t)
+	more := t.workspace() + overhead - r.workspace - r.overhead
+	if m.taskBytes = t.Size + t.workspace() + overhead; more > max(0, m.freeMemory()) || !m.Fits(t) {
 		return false
 	}
-	r.workspace, m.workspaceBytes = r.workspace+more, m.workspaceBytes+more
+	r.workspace, r.overhead, m.workspaceBytes = t.workspace(), overhead, m.workspaceBytes+more
 	r.buffers, m.bufferBytes = t.buffers(), m.bufferBytes+t.buffers()-r.buffers
 	m.pressLoader()
 	return true

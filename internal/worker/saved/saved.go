@@ -25,7 +25,7 @@ type Task struct {
 type Store interface {
 	// Tasks lists those that have entries.
 	Tasks() ([]Task, error)
-	// Read returns the entries that it can, also beside an error.
+	// Read returns the entries that it can, also beside an error. The caller may change them.
 	Read(task Task) ([][]byte, error)
 	// Write replaces an entry. It outlasts the process, and if durable a loss of power too.
 	Write(task Task, number int, entry []byte, durable bool) error
@@ -53,14 +53,14 @@ const (
 // of that, so its length tells no more than the result's does.
 func Seal(key keys.SavedKey, pieces []Piece, resultBytes int) []byte {
 	room := resultBytes + framing*len(pieces)
-	entry := codec.AppendLen(append(make([]byte, 0, room), version), len(pieces))
+	entry := codec.AppendLen(append(make([]byte, 0, room+key.Overhead()), version), len(pieces))
 	for _, p := range pieces {
 		entry = codec.AppendBytes(binary.BigEndian.AppendUint64(codec.AppendLen(entry, p.Place), uint64(p.Took)), p.Bytes)
 	}
 	return key.Seal(append(entry, make([]byte, (room-len(entry)%room)%room)...))
 }
 
-// Open returns an entry's pieces, or none if this key did not seal it in this format.
+// Open returns an entry's pieces, or none if this key did not seal it in this format. They take the entry's own memory.
 func Open(key keys.SavedKey, entry []byte) []Piece {
 	plaintext, err := key.Open(entry)
 	r := codec.NewReader(plaintext)

@@ -37,7 +37,7 @@ func (d *Disk) Read(task saved.Task) (entries [][]byte, _ error) {
 	defer d.mu.Unlock()
 	for _, f := range d.files {
 		if f.task == task {
-			entries = append(entries, f.entry)
+			entries = append(entries, slices.Clone(f.entry))
 		}
 	}
 	return entries, nil
