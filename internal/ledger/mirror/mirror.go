@@ -4,6 +4,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,6 +73,8 @@ func fillOne(ctx context.Context, store blob.Store, shared pack.Copy, dir string
 	if err := cmp.Or(makeOpen(own), os.Chmod(own, openFolder)); err != nil {
 		return 0, err
 	}
+	// A file that was found right bears the start of that day. So it is read again after any write, and daily, but not at every run.
+	today := time.Now().Truncate(24 * time.Hour)
 	var copied atomic.Int64
 	var copying errgroup.Group
 	copying.SetLimit(blobsAtOnce)
@@ -80,10 +84,15 @@ func fillOne(ctx context.Context, store blob.Store, shared pack.Copy, dir string
 			continue
 		}
 		file := filepath.Join(dir, pack.MirrorPath(shared.Index, hash))
-		if there, err := os.Stat(file); err == nil && there.Size() == info.Size && there.Mode()&0o004 != 0 {
+		there, err := os.Stat(file)
+		present := err == nil && there.Size() == info.Size && there.Mode()&0o004 != 0
+		if present && there.ModTime().Equal(today) {
 			continue
 		}
 		copying.Go(func() error {
+			if content, _ := os.ReadFile(file); present && sha256.Sum256(content) == hash {
+				return os.Chtimes(file, time.Time{}, today)
+			}
 			content, err := pack.DataHome{Copy: shared}.Read(ctx, store, pack.DataParts, hash)
 			if err == nil {
 				err = safefile.Write(file, content)
@@ -92,7 +101,7 @@ func fillOne(ctx context.Context, store blob.Store, shared pack.Copy, dir string
 				return fmt.Errorf("blob %s: %w", info.Key, err)
 			}
 			copied.Add(info.Size)
-			return os.Chmod(file, 0o644) // A web server runs as another user.
+			return cmp.Or(os.Chmod(file, 0o644), os.Chtimes(file, time.Time{}, today)) // A web server runs as another user.
 		})
 	}
 	failure = errors.Join(failure, copying.Wait())

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -60,12 +61,13 @@ func IndexData(file io.Reader) (d spec.Data, index Index, err error) {
 	return d, index, nil
 }
 
-// HashParts returns the index of what a file holds in the places of d's parts, using several cores. A part that is cut short has no hash.
-func HashParts(ctx context.Context, file io.ReaderAt, d spec.Data) (Index, error) {
+// HashParts returns the index of what a file holds in the places of d's parts, on at most so many cores, or on several for zero.
+// A part that is cut short has no hash.
+func HashParts(ctx context.Context, file io.ReaderAt, d spec.Data, cores int) (Index, error) {
 	found := make(Index, d.Parts())
 	var taken atomic.Int64
 	hashers, ctx := errgroup.WithContext(ctx)
-	for range min(len(found), runtime.GOMAXPROCS(0), mostHashers) {
+	for range min(len(found), cmp.Or(cores, runtime.GOMAXPROCS(0)), mostHashers) {
 		hashers.Go(func() error {
 			buffer := make([]byte, min(d.Bytes, 128<<10))
 			for number := int(taken.Add(1) - 1); number < len(found) && ctx.Err() == nil; number = int(taken.Add(1) - 1) {

@@ -101,7 +101,7 @@ func TestDataHasOneNameHoweverItIsHashed(t *testing.T) {
 			t.Errorf("%d bytes are named %v: %v", size, data, err)
 		}
 		for held, whole := range map[int]bool{size: true, size - 1: false} {
-			if must.Get(pack.HashParts(t.Context(), bytes.NewReader(all[:held]), data)).IsOf(data) != whole {
+			if must.Get(pack.HashParts(t.Context(), bytes.NewReader(all[:held]), data, 0)).IsOf(data) != whole {
 				t.Errorf("%d of %d bytes are misjudged", held, size)
 			}
 		}
@@ -114,7 +114,7 @@ func BenchmarkData(b *testing.B) {
 	for name, hash := range map[string]func(){
 		"SHA256":    func() { sha256.Sum256(content) },
 		"IndexData": func() { _, _, _ = pack.IndexData(bytes.NewReader(content)) },
-		"HashParts": func() { must.Get(pack.HashParts(b.Context(), bytes.NewReader(content), data)) },
+		"HashParts": func() { must.Get(pack.HashParts(b.Context(), bytes.NewReader(content), data, 0)) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.SetBytes(int64(len(content))); b.Loop(); {

@@ -151,5 +151,12 @@ func (t *task) Missing(now moment) { t.lane.agent.miss(t, now) }
 func (t *task) Evicted()           { t.lane.agent.move(t, deferred) }
 func (t *task) Withheld()          { t.lane.agent.move(t, withheld) }
 
+// Advanced ends a spell of failing input, so that a later one has its own time. A record's mere arrival must not, since it may be damaged each time.
+func (t *task) Advanced() {
+	if t.missingSince != 0 {
+		t.missingSince, t.failedAt, t.lane.refetches = 0, 0, 0
+	}
+}
+
 // Resumed has the shard told at once, since it may be about to give the task to another.
 func (t *task) Resumed() { t.toldFrom, t.lane.ungreeted = 0, true }

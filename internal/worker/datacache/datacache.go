@@ -47,8 +47,13 @@ type Cache struct {
 	Dir string
 	// Limit is the most bytes of files.
 	Limit int64
+	// Cores, if set, is how many may check files.
+	Cores int
 	// Forget, if set, must end all that has some data open. Until then a deleted file keeps its room.
 	Forget func(spec.Data)
+
+	// hashing is held while a file is checked, so that all share Cores.
+	hashing sync.Mutex
 
 	mu    sync.Mutex
 	holds []hold
@@ -154,9 +159,11 @@ func (c *Cache) Clear() error { return os.RemoveAll(c.Dir) }
 // fetch returns the file as it was before it was read and found right. It asks for nothing if the file is whole.
 // The index covers every byte, so the hash of the whole is not checked too. A download may take hours, so its result is read again.
 func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (_ fs.FileInfo, err error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
+	file, unwritable := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if unwritable != nil { // A whole file serves in a read-only folder too.
+		if file, err = os.Open(path); err != nil {
+			return nil, unwritable
+		}
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	for completed := false; ; completed = true {
@@ -164,11 +171,15 @@ func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (_
 		if err != nil {
 			return nil, err
 		}
-		held, err := pack.HashParts(ctx, file, d)
+		c.hashing.Lock()
+		held, err := pack.HashParts(ctx, file, d, c.Cores)
+		c.hashing.Unlock()
 		if err != nil || held.IsOf(d) && info.Size() == int64(d.Bytes) {
 			return info, err
 		} else if completed {
 			return nil, errChanged
+		} else if unwritable != nil {
+			return nil, unwritable
 		}
 		if err := c.complete(ctx, file, d, held, get); err != nil {
 			return nil, err

@@ -67,7 +67,7 @@ func CheckData(path string, data spec.Data) (DataFile, error) {
 		return DataFile{}, err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	index, err := pack.HashParts(context.Background(), file, data)
+	index, err := pack.HashParts(context.Background(), file, data, 0)
 	if err == nil && !index.IsOf(data) {
 		err = pack.ErrWrongData
 	}

@@ -41,14 +41,11 @@ func (p moduleProgram) runOne(ctx context.Context, doc []byte) (piece, error) {
 // assemble returns the result of the group whose documents give these pieces.
 func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc int) (piece, error)) ([]byte, error) {
 	size := p.spec.ResultSize(docs)
-	entries, summaries, err := p.fit(docs, pieceOf, size)
-	if err != nil {
-		return nil, err
-	}
+	entries, summaries, err := p.fit(ctx, docs, pieceOf, size)
 	result := moduleResult{entries: entries, apart: docs > 1 && p.spec.Format == spec.Matched}
 	if docs == 1 && len(summaries) == 1 {
 		result.summary = summaries[0]
-	} else if p.HasOwnCombine() {
+	} else if err == nil && p.HasOwnCombine() {
 		result.summary, err = p.merge(ctx, summaries)
 	}
 	if err == nil && result.size() > size {
@@ -62,17 +59,24 @@ func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc 
 	return p.finish(result), nil
 }
 
-// spareSummaryBytes is by how much a group's documents' summaries may together pass the longest that a job can declare.
-// They are all kept until combine has shortened them, and a faulty module's could take 4 GiB.
-const spareSummaryBytes = 8 << 20
+// MostSummaries is the most bytes that a group's documents' summaries have, if none is longer than a job can declare.
+// A faulty module's could take 4 GiB, so past this they are combined as they come.
+const MostSummaries = spec.MaxGroupDocs * spec.MaxSummaryBytes
 
 // fit marks as failed each record that a result of this size has no room for. It returns the summaries of the others.
 // It asks for one piece at a time, and keeps no more lines than fit, since all of them may take 32 times as much.
-func (p moduleProgram) fit(docs int, pieceOf func(doc int) (piece, error), size int) (entries []entry, summaries [][]byte, _ error) {
+func (p moduleProgram) fit(ctx context.Context, docs int, pieceOf func(doc int) (piece, error), size int) (entries []entry, summaries [][]byte, _ error) {
 	// Every document has room to be marked as failed, and each record takes what more it needs.
 	spare := size - failAll(docs, exchange.ResultTooLarge).size() - int(p.spec.SummaryBytes)
-	numbers, lines, spareSummary := lineNumbers{}, []string{}, spareSummaryBytes
+	numbers, lines, summaryBytes := lineNumbers{}, []string{}, 0
 	for doc := range docs {
+		if summaryBytes > MostSummaries {
+			merged, err := p.merge(ctx, summaries)
+			if err != nil {
+				return nil, nil, err
+			}
+			summaries, summaryBytes = [][]byte{merged}, len(merged)
+		}
 		one, err := pieceOf(doc)
 		if err != nil {
 			return nil, nil, err
@@ -81,13 +85,12 @@ func (p moduleProgram) fit(docs int, pieceOf func(doc int) (piece, error), size 
 			continue
 		}
 		_, repeated := numbers[one.line]
-		excess := max(0, len(one.summary)-spec.MaxSummaryBytes)
-		if more := numbers.sizeOf(one.entry) - 1; more <= spare && excess <= spareSummary {
-			spareSummary -= excess
+		if more := numbers.sizeOf(one.entry) - 1; more <= spare {
 			if !repeated {
 				lines = append(lines, one.line)
 			}
 			entries, summaries, spare = append(entries, entry{line: lines[numbers[one.line]]}), append(summaries, one.summary), spare-more
+			summaryBytes += len(one.summary)
 			continue
 		}
 		entries = append(entries, p.failed(errOverfull))

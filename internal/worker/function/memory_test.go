@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -22,15 +23,16 @@ func TestSummariesThatAreFarTooLongAreNotAllKept(t *testing.T) {
 		if operation != sandbox.Combine {
 			return append([]byte("ok\n"), items[0]...), nil
 		}
+		size, count := 0, 0
 		for _, summary := range items {
-			kept += len(summary)
+			size, count = size+len(summary), count+must(strconv.Atoi(strings.TrimSpace(string(summary))))
 		}
-		return []byte("all"), nil
+		kept = max(kept, size)
+		return []byte(strconv.Itoa(count)), nil
 	}
-	docs := append(slices.Repeat([][]byte{bytes.Repeat([]byte("a"), 900_000)}, 30), []byte("short"))
-	failures := failuresOf(p, must(p.Run(t.Context(), docs)))
-	if kept > 9<<20 || failures[29] != exchange.ResultTooLarge || failures[0] != exchange.NoFailure || failures[30] != exchange.NoFailure {
-		t.Errorf("it kept %d bytes, and the failures are %v", kept, failures)
+	result := must(p.Run(t.Context(), slices.Repeat(group("1"+strings.Repeat(" ", 900_000)), 30)))
+	if summary := must(decodeResult(p.spec, result)).summary; kept > 9<<20 || string(summary) != "30" || Faulty(p.spec, result) {
+		t.Errorf("it kept %d bytes at once, and the summary is %q", kept, summary)
 	}
 }
 

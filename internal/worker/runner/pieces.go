@@ -66,7 +66,10 @@ func (r *run) divide(docs [][]byte, found []saved.Piece) {
 
 func (r *run) count(p saved.Piece, cores int) {
 	r.made[p.Place], r.madeBytes = p.Bytes, r.madeBytes+len(p.Bytes)
-	r.task.mostMade = max(r.task.mostMade, r.madeBytes)
+	if t := r.task; r.madeBytes > t.mostMade && t.run == r {
+		t.mostMade = r.madeBytes
+		t.Holder.Advanced()
+	}
 	r.worked, r.longest, r.doneBytes = r.worked+p.Took, max(r.longest, p.Took/time.Duration(cores)), r.doneBytes+weight(r.docs[p.Place])
 }
 
@@ -107,7 +110,7 @@ func (r *run) runPieces() ([]byte, error) {
 // A group's pieces may take 2 GiB, and which of them a result has room for shows only in the group's order.
 // So past mostPieces the group is run again in that order, on one core, which keeps just those.
 func (r *run) mostPieces() int {
-	return r.task.Function.ResultSize(len(r.docs)) + spec.MaxGroupDocs*spec.MaxSummaryBytes
+	return r.task.Function.ResultSize(len(r.docs)) + function.MostSummaries
 }
 
 var (

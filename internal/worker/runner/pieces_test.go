@@ -75,6 +75,7 @@ func (h *held) Finished(report exchange.Report, now loop.Moment) {
 func (h *held) Missing(now loop.Moment) { h.Finished(exchange.Report{Failure: exchange.Disowned}, now) }
 func (h *held) Withheld()               {}
 func (h *held) Resumed()                {}
+func (h *held) Advanced()               {}
 
 func (h *held) Evicted() {
 	h.bench.Drop(&h.Task)

@@ -52,7 +52,7 @@ type Task struct {
 	worked, left time.Duration
 }
 
-// A Holder takes its task back from the runner, under the loop's lock. Each method but Resumed must call Runner.Drop.
+// A Holder takes its task back from the runner, under the loop's lock. Each method but Resumed and Advanced must call Runner.Drop.
 type Holder interface {
 	// Finished gives the task's report, which may give it back untried.
 	Finished(report exchange.Report, now loop.Moment)
@@ -64,6 +64,8 @@ type Holder interface {
 	Withheld()
 	// Resumed tells that the task goes on from saved work.
 	Resumed()
+	// Advanced tells that it has finished more of its documents than ever before.
+	Advanced()
 }
 
 // Name names the task among all jobs'.

@@ -4,15 +4,36 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
+	"time"
 )
 
 // machineCode is the content of wazero's cache for one module, by file name. wazero takes compiled code only from a
 // folder, so there is one while a process starts. Without it, as on a full disk, each process compiles for itself.
 type machineCode map[string][]byte
 
+const codePrefix = "capline-code-"
+
+var swept sync.Once
+
+// sweepCode removes the folders of programs that were killed while a process started. A young one may be a running program's.
+func sweepCode() {
+	entries, _ := os.ReadDir(os.TempDir())
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), codePrefix) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > 24*time.Hour {
+			_ = os.RemoveAll(filepath.Join(os.TempDir(), entry.Name())) // It may be another user's.
+		}
+	}
+}
+
 // layOut writes the code to a new private folder, whose name is empty if that fails.
 func (code machineCode) layOut() (dir string, remove func()) {
-	dir, err := os.MkdirTemp("", "capline-code-")
+	swept.Do(sweepCode)
+	dir, err := os.MkdirTemp("", codePrefix)
 	if err != nil {
 		return "", func() {}
 	}

@@ -128,7 +128,7 @@ func (f *folder) write(r record) error {
 }
 
 func (f *folder) dataCache() *datacache.Cache {
-	return &datacache.Cache{Dir: filepath.Join(f.dir, dataDir), Limit: f.Settings.DiskLimit()}
+	return &datacache.Cache{Dir: filepath.Join(f.dir, dataDir), Limit: f.Settings.DiskLimit(), Cores: f.Settings.here().Cores}
 }
 
 func (f *folder) savedWork() saved.Folder { return saved.Folder(filepath.Join(f.dir, savedDir)) }

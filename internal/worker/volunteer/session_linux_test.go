@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"capline/internal/lab/knownbugs"
 )
 
 func TestAWorkerLowersOnlyItsOwnSessionAndRestoresIt(t *testing.T) {
@@ -30,4 +32,21 @@ func TestAWorkerLowersOnlyItsOwnSessionAndRestoresIt(t *testing.T) {
 			t.Errorf("%s gave %q, %v", script, got, err)
 		}
 	}
+}
+
+func TestAKilledWorkersSessionGetsItsPriorityBack(t *testing.T) {
+	if os.Getenv("AS_WORKER") != "" {
+		// The other program tells its session's priority once the worker's death has closed its input.
+		other := exec.CommandContext(t.Context(), "sh", "-c", "read _; cat "+autogroup)
+		other.Stdout = os.Stdout
+		_, pipeErr := other.StdinPipe()
+		if _, err := lowerSession(); pipeErr != nil || err != nil || other.Start() != nil {
+			t.Fatal(pipeErr, err)
+		}
+		t.Fatal(syscall.Kill(os.Getpid(), syscall.SIGKILL), other.Wait())
+	}
+	session := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
+	session.Env, session.SysProcAttr = append(os.Environ(), "AS_WORKER=1"), &syscall.SysProcAttr{Setsid: true}
+	got, _ := session.Output()
+	knownbugs.Expect(t, "killed-worker-leaves-its-session-nice", strings.Contains(string(got), "nice 15"), "the session's other program has "+string(got))
 }
