@@ -23,6 +23,15 @@ func (t *Task) leastResultBytes() int64 {
 	return max(t.Function.LeastResultMemory(t.documents), t.Function.ResultMemory(t.Function.PaddedSize(t.documents, t.mostMade)))
 }
 
+// ownResultBytes is the part of that for which sandboxes make way. A whole group's output is at first in its sandbox,
+// where the pool measures it. To count it here too would have that sandbox ended for want of room.
+func (t *Task) ownResultBytes() int64 {
+	if t.inPieces {
+		return t.leastResultBytes()
+	}
+	return min(t.leastResultBytes(), int64(t.Function.ResultSize(t.documents)))
+}
+
 // resultBytes is the memory that is set aside for a large result: all that it may need, or else all that the machine has left for it.
 func (m *Runner) resultBytes(t *Task) int64 {
 	if t.Task.IsCombine() {

@@ -95,7 +95,7 @@ func (m *Runner) makeRoom(first *Task) {
 func (m *Runner) pressLoader() {
 	own := m.recordBytes + m.bufferBytes + m.unsentBytes
 	for _, r := range m.runs {
-		own += r.task.leastResultBytes()
+		own += r.task.ownResultBytes()
 	}
 	dropped := m.config.Loader.MakeWay(own, m.freeMemory(), m.isRunning)
 	m.garbage.Add(dropped)
