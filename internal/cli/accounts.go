@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -76,7 +77,7 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 		case role == api.Owner:
 			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "RESULTS", "PRESENCE", "MERGED INTO", "TAGS")
 			for _, o := range accounts {
-				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), o.Presence, o.MergedInto, o.Tags)
+				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), o.Presence, o.MergedInto, jobtext.Tags(o))
 			}
 		case role == api.Customer:
 			p.row("NAME", "STANDING", "LEDGER MEMORY", "STORED")

@@ -36,7 +36,7 @@ Your token only tells the console which cluster to show. Beyond loopback, the co
 			if home, err := a.profile(); err == nil {
 				a.notef("Log in with a token. Those that you have saved are the .token files in %s.", home.Dir)
 			}
-			return console.Serve(cmd.Context(), listener, console.Config{Cluster: token.Cluster, Placers: token.Addrs, Logger: a.logger()})
+			return console.Serve(cmd.Context(), listener, console.Config{Cluster: token.Cluster, Placers: token.Addrs, Follow: a.followPlacers, Logger: a.logger()})
 		},
 	}
 	cmd.Flags().StringVar(&addr, "listen", "127.0.0.1:7480", "`host:port` to serve on")

@@ -102,7 +102,7 @@ func (r statusReport) limitText() string {
 		text = words.Count(r.Limit, "group") + ", LIFTED above half the cap because the job could not finish otherwise"
 	}
 	if r.LargestExposure > r.Limit {
-		text += "; an owner who has read more, under another limit or before a merge, gets nothing"
+		text += "; an owner who has read more, under another limit or before a merge, " + jobtext.PastLimit(r.JobStatus)
 	}
 	return text
 }
@@ -146,7 +146,7 @@ func (r statusReport) printOverrun(p *page, overrun job.Overrun) {
 	}
 	p.linef("")
 	if overrun.Forbidden {
-		p.linef("FORBIDDEN READER: %s are one owner, who is excluded or lacks a required tag, and has read %s.", strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"))
+		p.linef("FORBIDDEN READER: %s are one owner, who is excluded or lacks a required tag, and has read %s.", strings.Join(names, ", "), words.Count(len(overrun.Groups), "group")+jobtext.InRuns(overrun))
 	} else {
 		p.linef("OVER THE CAP: %s are one owner, who has read %s where the cap is %s.",
 			strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.CapInForce()))
@@ -183,7 +183,8 @@ func (r statusReport) printTasks(p *page, heading string, tasks []client.Task) {
 }
 
 func (r statusReport) printNextSteps(p *page) {
-	switch choices := jobtext.Choices(r.JobStatus); {
+	choices := jobtext.Choices(r.JobStatus)
+	switch {
 	case r.State == client.Finished:
 		p.linef("")
 		p.linef("Get the labels with `capline results %s -o labels.csv`.", words.ShortID(r.ID))
@@ -191,8 +192,8 @@ func (r statusReport) printNextSteps(p *page) {
 		if p.linef(""); r.Hold == job.HoldOwners {
 			p.linef("The job goes on by itself when the owners appear.")
 		}
-		for _, choice := range choices {
-			p.linef("`%s` %s.", choice.Command, choice.Effect)
-		}
+	}
+	for _, choice := range choices {
+		p.linef("`%s` %s.", choice.Command, choice.Effect)
 	}
 }

@@ -92,7 +92,7 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids expor
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return len(r.Forbidden) > 0 }):
 		return exitErrorf(exitOverCap, "a merge has shown that this owner is a forbidden reader, who is excluded or lacks a required tag: `capline status JOB --exposed` lists what it should not have read")
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.Partial }):
-		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap")
+		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap, or past it if it has been merged since")
 	}
 	return nil
 }

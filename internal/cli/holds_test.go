@@ -33,6 +33,8 @@ type heldJob struct {
 	input  string
 	loader function.Loader
 	owners int
+	// memory is what each machine lends, unless it is zero.
+	memory int64
 	// was is its status when it was held. said is what the last command printed, and code how that ended.
 	was  client.JobStatus
 	said string
@@ -42,8 +44,7 @@ type heldJob struct {
 // A tamper changes what a machine reports of a task.
 type tamper func(ident.Job, ident.Task, []byte, exchange.Failure) ([]byte, exchange.Failure)
 
-// join adds owners, who have a machine each.
-func (h *heldJob) join(owners int, change tamper) (machines []*agent.Agent) {
+func (h *heldJob) startMachine(invitation string, change tamper) *agent.Agent {
 	var hooks agent.Hooks
 	if change != nil {
 		hooks.Attempt = func(_ context.Context, id ident.Job, task ident.Task, run func() ([]byte, exchange.Failure)) ([]byte, exchange.Failure, bool) {
@@ -54,13 +55,18 @@ func (h *heldJob) join(owners int, change tamper) (machines []*agent.Agent) {
 	}
 	var running sync.WaitGroup
 	h.t.Cleanup(running.Wait)
+	identity := must.Get(agent.Enroll(h.t.Context(), must.Get(agent.NewIdentity(invitation))))
+	machine := must.Get(agent.New(identity, agent.Config{Loader: &h.loader, Fresh: true, Hooks: hooks, Memory: h.memory}))
+	running.Go(func() { _ = machine.Run(h.t.Context()) }) // It ends with the test.
+	return machine
+}
+
+// join adds owners, who have a machine each.
+func (h *heldJob) join(owners int, change tamper) (machines []*agent.Agent) {
 	for range owners {
 		h.owners++
 		invitation := must.Get(h.operator.Invite(h.t.Context(), client.Owner, fmt.Sprint("owner-", h.owners)))[0].Token.Encode()
-		identity := must.Get(agent.Enroll(h.t.Context(), must.Get(agent.NewIdentity(invitation))))
-		machine := must.Get(agent.New(identity, agent.Config{Loader: &h.loader, Fresh: true, Hooks: hooks}))
-		machines = append(machines, machine)
-		running.Go(func() { _ = machine.Run(h.t.Context()) }) // It ends with the test.
+		machines = append(machines, h.startMachine(invitation, change))
 	}
 	h.awaitFleet(func(p client.Plan) bool { return p.Owners == h.owners })
 	return machines
@@ -254,6 +260,7 @@ var holdScenes = map[string]struct {
 		defer pause(h.join(16, nil)[4:])()
 		h.send(40, nil, "--cap", "50%", "--merge-margin", "1")
 		h.awaitJob(func(s client.JobStatus) bool { return s.Accepted > 20 })
+		expectWords(h.t, h.merge(4, "--dry-run"), "the job would be held")
 		h.merge(4)
 	}, map[string]func(*heldJob){
 		"status --exposed": func(h *heldJob) {
@@ -277,12 +284,12 @@ var holdScenes = map[string]struct {
 }
 
 // merge shows the first owners to be one.
-func (h *heldJob) merge(owners int) {
+func (h *heldJob) merge(owners int, flags ...string) string {
 	args := []string{"owners", "merge", "--token", h.operator.Caller().Token().Encode()}
 	for i := range owners {
 		args = append(args, fmt.Sprint("owner-", i+1))
 	}
-	h.run(exitOK, args...)
+	return h.run(exitOK, append(args, flags...)...)
 }
 
 func (h *heldJob) runsAsPlanAdvises(input, asked string) (advice string) {

@@ -100,6 +100,8 @@ func printMergePreview(p *page, reply api.MergeReply) {
 			outcome = "OVER THE CAP: reported to the customer"
 		case e.CapSoFar != nil && e.Exposure > *e.CapSoFar:
 			outcome = "OVER THE CAP if the upload goes no further: its share of what has arrived is " + words.Number(*e.CapSoFar)
+		case e.Partial:
+			outcome = "unknown: part of the record is lost, as in a restore, so they may be over the cap"
 		}
 		if e.Forbidden && e.Problem == "" {
 			outcome = "FORBIDDEN READER: excluded or without a tag, which is reported to the customer; " + outcome
@@ -107,7 +109,11 @@ func printMergePreview(p *page, reply api.MergeReply) {
 				outcome += "; the job would be held"
 			}
 		}
-		p.row(words.ShortID(e.Job), e.Customer, e.State, words.Number(e.Exposure), words.Number(e.Cap), words.Number(e.Dependent), outcome)
+		read := words.Number(e.Exposure)
+		if e.Partial {
+			read = "at least " + read
+		}
+		p.row(words.ShortID(e.Job), e.Customer, e.State, read, words.Number(e.Cap), words.Number(e.Dependent), outcome)
 	}
 }
 

@@ -3,26 +3,52 @@ package jobstatus
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
+	"capline/internal/base/words"
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
 // stillAfter is how long a running job gives out nothing before its status says why.
 const stillAfter = 5 * time.Second
 
+// finding names all that a resume would accept.
 func finding(s *job.Status) (job.Hold, string) {
+	const most = 3
+	var shown []string
+	owners := map[ident.Enrollment]bool{}
 	for _, overrun := range s.Overruns {
-		if !overrun.Acknowledged && overrun.Forbidden {
-			return job.HoldOverrun, fmt.Sprintf("a merge showed that an owner who is excluded, or lacks a required tag, has read %d groups; cancel the job, or resume it without that owner", len(overrun.Groups))
-		} else if !overrun.Acknowledged {
-			return job.HoldOverrun, fmt.Sprintf("a merge showed that one owner has read %d groups, which is over the cap of %d; cancel the job, or resume it without that owner",
-				len(overrun.Groups), s.Terms.Cap)
+		if overrun.Acknowledged {
+			continue
+		}
+		read := words.Count(len(overrun.Groups), "group")
+		if owners[overrun.Owner] = true; overrun.Forbidden {
+			shown = append(shown, "an owner who is excluded, or lacks a required tag, has read "+read)
+		} else {
+			shown = append(shown, fmt.Sprintf("one owner has read %s, which is over the cap of %s", read, words.Number(s.Terms.Cap)))
 		}
 	}
-	return job.HoldDisputed, fmt.Sprintf("after a merge, independent owners did not confirm %d accepted results; cancel the job, or resume it with those marked as disputed", len(s.Disputed))
+	switch {
+	case len(shown) > most:
+		shown = append(shown[:most], "there is more, which the status lists")
+	case len(shown) > 0:
+	case len(s.Disputed) > 0:
+		return job.HoldDisputed, fmt.Sprintf("after a merge, independent owners did not confirm %s; cancel the job, or resume it with those marked as disputed", words.Count(len(s.Disputed), "accepted result"))
+	default:
+		shown = []string{"the owner for whom the job was held is one whom it had gone on without before"}
+	}
+	reason, whom := "a merge showed that "+strings.Join(shown, ", and that "), "that owner"
+	if len(owners) > 1 {
+		whom = "those owners"
+	}
+	if len(s.Disputed) > 0 {
+		whom += ", and with " + words.Count(len(s.Disputed), "result") + " marked as disputed"
+	}
+	return job.HoldOverrun, reason + "; cancel the job, or resume it without " + whom
 }
 
 var remedies = map[job.Need]string{
@@ -77,7 +103,7 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 	if s.Hopeless {
 		which = "seen in the last day"
 	}
-	reason = fmt.Sprintf("the job needs %d more reads, and the owners %s have room for %d at no more than %d groups each", s.Reads, which, s.Room, s.Limit)
+	reason = fmt.Sprintf("the job needs %d more reads, and the owners %s have room for %d at no more than %s each", s.Reads, which, s.Room, words.Count(s.Limit, "group"))
 	switch {
 	case s.Room < s.Reads:
 	case s.Hopeless && s.KeptBack > 0:

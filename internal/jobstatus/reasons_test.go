@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"capline/internal/kernel"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -19,5 +20,18 @@ func TestAJobThatWaitsForDataNamesWhatTheStoreHasLost(t *testing.T) {
 		if why := whyStill(new(kernel.Job), &p); !strings.Contains(why, want) {
 			t.Errorf("%q lacks %q", why, want)
 		}
+	}
+}
+
+func TestAHoldNamesAllThatAResumeAccepts(t *testing.T) {
+	s := job.Status{Disputed: []ident.Task{4}, Overruns: []job.Overrun{{Owner: 1, Groups: []uint32{1, 2}}, {Owner: 2, Groups: []uint32{3}, Forbidden: true}}}
+	_, reason := finding(&s)
+	for _, want := range []string{"2 groups, which is over the cap", "tag, has read 1 group;", "those owners", "1 result marked as disputed"} {
+		if !strings.Contains(reason, want) {
+			t.Errorf("%q lacks %q", reason, want)
+		}
+	}
+	if hold, reason := finding(&job.Status{Overruns: []job.Overrun{{Acknowledged: true}}}); hold != job.HoldOverrun {
+		t.Errorf("with no disputed result, the reason is %q", reason)
 	}
 }

@@ -248,3 +248,18 @@ func TestRerunsOfAReleaseThatKeptNoHandoutsAreJudgedByTheirOwnTerms(t *testing.T
 	m.restore(m.backUp())
 	m.agrees("a restore")
 }
+
+func TestADryRunGoesByWhatEachRunGaveAndHasFound(t *testing.T) {
+	m := newMatter(t)
+	a, b, laptop := m.enroll(true), m.enroll(true), m.enroll(false)
+	m.run(job.Readers{Require: "nda"})
+	c, _ := m.enroll(true), m.enroll(true)
+	m.run(job.Readers{Exclude: job.EnrollmentsOf(a, b)})
+	m.tag(laptop, true)
+	m.merge(a, laptop) // The run that excludes it gave it nothing.
+	phone := m.enroll(false)
+	m.merge(c, phone)
+	m.tag(phone, true)
+	m.merge(c, m.enroll(true)) // All have the tag now, and the finding stands.
+	m.agrees("the merges")
+}

@@ -33,7 +33,9 @@ type Config struct {
 	Cluster api.Identity
 	// Placers, and those that the operator adds, are the only addresses that the console dials. Those in a visitor's token are ignored.
 	Placers []string
-	Logger  *slog.Logger
+	// Follow, if set, has the console's caller start from the added placers that are known already, and keeps those that it hears of.
+	Follow func(*api.Caller)
+	Logger *slog.Logger
 }
 
 type server struct {
@@ -48,6 +50,9 @@ func New(config Config) http.Handler {
 	s := &server{Config: config, cluster: api.NewCaller(api.Token{Cluster: config.Cluster, Addrs: config.Placers})}
 	s.cluster.Patience = callPatience
 	s.cluster.FollowPlacers(api.Added{}, func(api.Added) {})
+	if config.Follow != nil {
+		config.Follow(s.cluster)
+	}
 	pages, logins := make(places, concurrentPages), make(places, concurrentLogins)
 
 	mux := http.NewServeMux()

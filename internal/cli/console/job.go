@@ -52,6 +52,7 @@ type overrun struct {
 	Read                    int
 	Groups                  head[uint32]
 	Acknowledged, Forbidden bool
+	InRuns                  string
 }
 
 func loadJob(ctx context.Context, caller *api.Caller, r *http.Request) (view, error) {
@@ -120,7 +121,7 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 		for _, e := range o.Enrollments {
 			names = append(names, name(e))
 		}
-		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged, o.Forbidden})
+		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged, o.Forbidden, jobtext.InRuns(o)})
 	}
 	page.Over = headOf(overruns, shownOwners)
 	return view{Template: "job", Title: "Job " + words.ShortID(status.ID), Section: "jobs", Live: !status.State.Ended(), Body: page}

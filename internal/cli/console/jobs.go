@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
@@ -83,7 +84,8 @@ func jobsView(jobs []api.JobStatus, search, show string) view {
 
 	uploads := slices.DeleteFunc(uploadsOf(jobs), func(u *upload) bool {
 		u.Runs = slices.DeleteFunc(u.Runs, func(r run) bool {
-			found := words.Mentions(search, r.Name, r.Customer) || u.Several && words.Mentions(search, u.Name) || jobtext.Names(search, r.JobStatus)
+			found := words.Mentions(search, r.Name, r.Customer) || u.Several && words.Mentions(search, u.Name) || jobtext.Names(search, r.JobStatus) ||
+				r.Terms.Readers.Require.Has(strings.ToLower(search))
 			return !found || page.Shown != nil && !page.Shown.counts(r.JobStatus) && !page.Shown.mightCount(r.JobStatus)
 		})
 		return len(u.Runs) == 0

@@ -1,6 +1,7 @@
 package jobtext
 
 import (
+	"cmp"
 	"fmt"
 
 	"capline/internal/base/words"
@@ -9,10 +10,10 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// A Choice is a command that a held job's customer can give, and what it would do.
+// A Choice is a command that a job's customer can give, and what it would do.
 type Choice struct{ Command, Effect string }
 
-// Choices lists every command that would help a held job.
+// Choices lists every command that would help a job that is held, or has finished without some of its labels.
 func Choices(s api.JobStatus) (choices []Choice) {
 	id := words.ShortID(s.ID)
 	offer := func(effect, command string) { choices = append(choices, Choice{"capline " + command, effect}) }
@@ -20,13 +21,26 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	offerAnotherRun := func() {
 		here, there := changesFor(s.Status)
 		offer("runs what the job lacks on the customer's own machine"+here.effect, finish+here.flags)
-		if CanRerun(s) && s.Needs != "" {
-			offer("has volunteers run what it lacks under the same cap"+there.effect, cancel+" && capline rerun "+id+" --failed"+there.flags)
+		effect, rerun := "has volunteers run what it lacks under the same cap"+there.effect, "rerun "+id+" --failed"+there.flags
+		if s.RerunOwnersMissing > 0 {
+			effect = "WOULD BE HELD for " + words.Count(s.RerunOwnersMissing, "more owner") + ", since these lack the room, and a cancel cannot be undone. It then " + effect
+		}
+		if CanRerun(s) && s.State.Ended() {
+			offer(effect, rerun)
+		} else if CanRerun(s) && s.Needs != "" {
+			offer(effect, cancel+" && capline "+rerun)
 		}
 	}
 	switch s.Hold {
 	case "":
-		return nil
+		if IsIncomplete(s.Status) {
+			if s.Faulty > 0 { // Why a document failed is sealed in its result.
+				s.Needs = cmp.Or(s.Needs, job.NeedsMending)
+			}
+			offer("names the documents that have no label, and why", "results "+id+" --summary")
+			offerAnotherRun()
+		}
+		return choices
 	case job.HoldOwners:
 		if s.Liftable {
 			offer("lets each owner read up to "+words.Count(s.Terms.HighestLimit(), "group"), "resume "+id)
@@ -59,6 +73,9 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	offer("stops the job, and keeps the results so far", cancel)
 	return choices
 }
+
+// IsIncomplete reports whether a job has finished without some of its labels.
+func IsIncomplete(s job.Status) bool { return s.State == job.Finished && s.Failed+s.Faulty > 0 }
 
 // A change gives a function what it needs. Its flags and its effect each go at the end of others.
 type change struct{ flags, effect string }

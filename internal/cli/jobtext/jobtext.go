@@ -66,7 +66,7 @@ func Warnings(s job.Status) (warnings []string) {
 	if s.Stalled {
 		warnings = append(warnings, "not moving")
 	}
-	if s.State == job.Finished && s.Failed+s.Faulty > 0 {
+	if IsIncomplete(s) {
 		warnings = append(warnings, "incomplete")
 	}
 	return warnings

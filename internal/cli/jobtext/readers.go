@@ -26,3 +26,16 @@ func Readers(s api.JobStatus) string {
 	}
 	return text
 }
+
+// Invite is the operator's command that adds an owner who may read a job.
+func Invite(s api.JobStatus) string {
+	return strings.Join(append([]string{"capline invite NAME"}, s.Terms.Readers.Require.List()...), " --tag ")
+}
+
+// Tags lists an enrollment's, and says which do not count.
+func Tags(a api.Account) string {
+	if a.VoidTags == "" {
+		return a.Tags.String()
+	}
+	return fmt.Sprintf("%v (not counted, since an enrollment merged with it lacks: %v)", a.Tags, a.VoidTags)
+}

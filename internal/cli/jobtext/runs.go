@@ -33,7 +33,7 @@ func OverRuns(s api.JobStatus) (text string) {
 		text = fmt.Sprintf(", over all %d runs", s.Runs)
 	}
 	if s.ExposureIncomplete {
-		text += "; part of the record is lost, so an owner may have read more, up to the cap"
+		text += "; part of the record is lost, so an owner may have read more, up to the cap, or past it if it has been merged since"
 	}
 	return text
 }

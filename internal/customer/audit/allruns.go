@@ -146,7 +146,7 @@ func (report *Report) aboutOtherRuns() (findings, limits []string) {
 		findings = append(findings, "Earlier runs not counted: this rerun had not taken over their charges, and gave nothing out. Only their own records show what owners could read.")
 	}
 	if report.Incomplete {
-		findings = append(findings, "Record lost: the cluster lacks part of what was given out, as after a restore. An owner may have been given more, up to the cap.")
+		findings = append(findings, "Record lost: the cluster lacks part of what was given out, as after a restore. An owner may have been given more, up to the cap, or past it if it has been merged since.")
 	}
 	if !report.ResultsCompared {
 		limits = append(limits, "The documents may have been run again since, under the same cap. Only the record of their last run counts every run.")

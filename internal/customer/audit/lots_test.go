@@ -8,6 +8,7 @@ import (
 	"capline/internal/customer/audit"
 	"capline/internal/kernel"
 	"capline/internal/lab/hostile"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
 )
 
@@ -142,4 +143,18 @@ func TestACardWithManyPassesStandsOutAmongThoseOfAFleetThatComesAndGoes(t *testi
 	// A cluster that steers every card cannot make that usual.
 	report.Lots = audit.Lots{Drawn: 640, Excessive: slices.Repeat([]audit.Passed{{Task: retried, Owners: 100}}, 640)}
 	wantWords(t, report, audit.Verified, "Passed over: for 640 cards,")
+}
+
+func TestALongListThatLeavesOutEveryHolderOfATicketIsAFinding(t *testing.T) {
+	r := newRaffle()
+	r.Enroll(200, 1)
+	r.cards(1)
+	var strangers []ident.Enrollment
+	for e := range ident.Enrollment(150) {
+		strangers = append(strangers, 41+e)
+	}
+	r.Decide(kernel.Commands{}.List(r.run.ID, strangers))
+	r.offer(r.draw(kernel.Lot{Names: 4, Listed: true})[0], kernel.Won)
+	lots := r.pass(t, r.run).Lots
+	knownbugs.Expect(t, "long-list-passes-over-owners-unseen", lots.Passes == 0, fmt.Sprintf("38 holders were left out, and the audit counts %d", lots.Passes))
 }

@@ -59,9 +59,9 @@ func (report *Report) conclusion() string {
 		exposure += fmt.Sprintf(arrived, words.Count(report.Stored, "group"), words.Number(most))
 	}
 	if mayBeRestored {
-		exposure += " This bundle does not show why the job was cancelled. If it was by a restore, the record ends at the backup, and an owner may have been given more, up to the whole cap."
+		exposure += " This bundle does not show why the job was cancelled. If it was by a restore, the record ends at the backup, and an owner may have been given more, up to the whole cap, or past it if it has been merged since."
 	} else if report.restored && !report.sawStatus {
-		exposure += " A restore ended the job, so the record ends at the backup, and an owner may have been given more, up to the whole cap."
+		exposure += " A restore ended the job, so the record ends at the backup, and an owner may have been given more, up to the whole cap, or past it if it has been merged since."
 	}
 	if len(report.Gaps) > 0 && report.sawStatus {
 		exposure += " The records of other runs have gaps, for which this rests on the cluster's unsigned word."
@@ -105,7 +105,12 @@ func (report *Report) findings() (findings []string) {
 			heading, some(overrun.Enrollments), report.share(uint32(len(overrun.Groups))), some(overrun.Groups), report.besides(overrun), decision)
 	}
 	if len(report.LostTags) > 0 {
-		add("Tag taken away: the operator took a required tag from owners who had read some of the job (enrollments %s). They were given nothing while they lacked it.", some(report.LostTags))
+		// A merge is a finding only in the runs that gave the owner anything, and any other records just that the tag is gone.
+		how := ""
+		if report.Rerun != nil {
+			how = ", or merged them with one who lacks it"
+		}
+		add("Tag taken away: the operator took a required tag from owners who had read some of the job (enrollments %s)%s. They were given nothing while they lacked it.", some(report.LostTags), how)
 	}
 	for _, list := range []struct {
 		tasks []ident.Task

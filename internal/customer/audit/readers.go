@@ -48,7 +48,7 @@ func (r *replay) tagged(event transcript.Event) error {
 		return violation(Procedure, "the record speaks of tags, and the job requires none")
 	}
 	record := &r.owners.list[r.owners.root(r.owners.readerOf(event.Enrollment))]
-	if record.lacksTag = event.Number == 0; record.lacksTag {
+	if record.lacksTag = event.Number == 0; record.lacksTag && len(record.forbidden) == 0 { // Otherwise a merge did it.
 		r.untagged = append(r.untagged, event.Enrollment)
 	}
 	return nil

@@ -66,3 +66,20 @@ func TestAMergeThatJoinsNobodyAlsoSaysAnewWhetherATagIsLacking(t *testing.T) {
 		t.Error(report.Violation)
 	}
 }
+
+func TestATagThatAMergeVoidsIsNotSaidToBeTakenAway(t *testing.T) {
+	c, terms := &cluster{Rig: hostile.New(3)}, hostile.Terms(40, 20)
+	c.UseTags()
+	terms.Readers = job.Readers{Require: hostile.Tag}
+	run := c.Open(terms)
+	c.Finish(run)
+	all := eventsOf(c.bundle(run))
+	first := nth(all, transcript.Draw, 0)
+	reader := all[first].Enrollment
+	merged := append(all[:first+1], events{
+		{Kind: transcript.Merge, List: []uint32{uint32(reader), 900}}, {Kind: transcript.Forbidden, Enrollment: reader, Number: 1}, {Kind: transcript.Tagged, Enrollment: reader},
+	}...)
+	if report := verify(t, forge(run, merged), audit.Known{}); report.Verdict != audit.Qualified || len(report.LostTags) > 0 {
+		t.Errorf("the audit says %+v", report.Opinion())
+	}
+}

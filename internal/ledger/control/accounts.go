@@ -88,6 +88,9 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 			if role == directory.Owner {
 				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
 				account.Results, account.Tags = state.ResultsOf(ident.Enrollment(account.ID)), all[i].Tags
+				if account.Tags != "" {
+					account.VoidTags = account.Tags.Without(state.CommonTags(state.Union([]ident.Enrollment{ident.Enrollment(account.ID)})))
+				}
 				if owner := state.OwnerOf(ident.Enrollment(account.ID)); uint32(owner) != account.ID {
 					account.MergedInto = all[owner-1].Name
 				}

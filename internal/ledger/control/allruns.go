@@ -20,7 +20,8 @@ type count struct {
 	// run is the one whose record it comes from. Of its finding, only what is about exposure holds for the other runs.
 	run ident.Job
 	finding
-	runs int
+	runs       int
+	latestGone bool
 	// partial tells that the cluster has lost part of the record.
 	partial bool
 	// inherited is for the status of a rerun that completes another job.
@@ -44,7 +45,10 @@ func unlessDeleted(err error) error {
 func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query, own finding) (all count, err error) {
 	var runs []directory.Job
 	var merged uint64
-	c.directory.Inspect(func(state *directory.State) { runs, merged = state.Runs(bound.Order.Input()), state.LastMerging() })
+	c.directory.Inspect(func(state *directory.State) {
+		runs, merged, all.partial = state.Runs(bound.Order.Input()), state.LastMerging(), !state.KnowsEveryRun(bound.Order.Input())
+	})
+	all.latestGone = runs[len(runs)-1].Place.Gone()
 	if all.runs = len(runs); q.statusOnly() {
 		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
 			return all, err
@@ -87,10 +91,15 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 
 // show puts the exposure over all runs in the place of a job's own.
 func (all *count) show(status *api.JobStatus) {
-	status.Runs, status.ExposureIncomplete = all.runs, all.partial
+	status.Runs, status.ExposureIncomplete, status.LatestDeleted = all.runs, all.partial, all.latestGone
+	if all.runs > 1 {
+		status.Overruns = foundIn(status.ID, status.Overruns)
+	}
 	status.Dependent, status.Disputed = slices.Concat(status.Dependent, all.inherited.dependent), slices.Concat(status.Disputed, all.inherited.disputed)
 	if s := &all.Status; all.run != status.ID {
-		status.CountedIn = all.run
+		if status.CountedIn = all.run; s.State == job.Running || s.State == job.Held {
+			status.LatestLimit = s.Limit
+		}
 		status.Reads, status.Owners, status.LargestExposure, status.Overruns = s.Reads, s.Owners, s.LargestExposure, append(job.OverCap(s.Overruns), job.Forbidden(status.Overruns)...)
 		// A rerun deals nothing until it has inherited the charges, and these will then hold it.
 		if status.State == job.Running && len(job.OverCap(s.Overruns)) > 0 {
@@ -167,6 +176,10 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 	if err := c.checkRunsEnded(ctx, request.Job); err != nil {
 		return job.RerunPlan{}, err
 	}
+	return c.weighRerun(ctx, request)
+}
+
+func (c *caller) weighRerun(ctx context.Context, request api.PlanRerunRequest) (job.RerunPlan, error) {
 	_, exposures, err := c.exposuresOf(ctx, request.Job)
 	if err != nil {
 		return job.RerunPlan{}, err
@@ -201,14 +214,11 @@ func (c *caller) checkRunsEnded(ctx context.Context, id ident.Job) error {
 		return err
 	}
 	var runs []directory.Job
-	var barred bool
-	c.directory.Inspect(func(state *directory.State) {
-		runs, barred = state.Runs(input.ID), input.Released || !state.KnowsEveryRun(input.ID)
-	})
+	c.directory.Inspect(func(state *directory.State) { runs = state.Runs(input.ID) })
 	if err := c.checkEnded(ctx, &runs[len(runs)-1]); err != nil {
 		return err
 	}
-	if barred || input.ExposureIncomplete || input.Stored < input.Terms.Groups {
+	if input.Released || input.ExposureIncomplete || input.Stored < input.Terms.Groups {
 		return api.Errorf(api.Refused, "the documents of job %s cannot be run again, since they were not uploaded whole, were sent again, or lost their record in a restore: "+finishLocally, input.ID)
 	}
 	return nil

@@ -47,9 +47,20 @@ func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job,
 		if err != nil && api.CodeOf(err) != api.Damaged {
 			return nil, unlessDeleted(err)
 		}
-		found = append(found, job.Forbidden(answer.Status.Overruns)...)
+		found = append(found, foundIn(run.Order.ID, job.Forbidden(answer.Status.Overruns))...)
 	}
 	return found, nil
+}
+
+// foundIn returns a copy of a run's findings in which the forbidden readers name it.
+func foundIn(run ident.Job, overruns []job.Overrun) []job.Overrun {
+	overruns = slices.Clone(overruns)
+	for i := range overruns {
+		if overruns[i].Forbidden {
+			overruns[i].Runs = []ident.Job{run}
+		}
+	}
+	return overruns
 }
 
 func (c *caller) forbiddenInGone(ctx context.Context, runs []directory.Job, at int) ([]job.Overrun, error) {

@@ -71,6 +71,7 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		var all count
 		all, err = c.countAllRuns(ctx, &bound, query{}, found)
 		all.show(&status)
+		c.addProspects(ctx, &bound, &status)
 		c.nameLostManifest(ctx, &status)
 	}
 	var named []ident.Enrollment
@@ -157,8 +158,27 @@ func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList
 		}
 		return status, err
 	})
+	if n := fitting(statuses); n < len(statuses) {
+		statuses, list.Next = statuses[:n], request.Skip+n
+	}
 	list.Jobs = slices.DeleteFunc(statuses, func(s api.JobStatus) bool { return s.Customer == "" })
 	return list, err
+}
+
+// fitting counts the first of some statuses whose findings leave half of a reply for all else. It takes at least one.
+func fitting(statuses []api.JobStatus) int {
+	const numberBytes = 12
+	size := 0
+	for n, s := range statuses {
+		size += numberBytes * (len(s.Dependent) + len(s.Disputed))
+		for _, o := range s.Overruns {
+			size += numberBytes*len(o.Groups) + (2*numberBytes+directory.MaxName)*len(o.Enrollments)
+		}
+		if n > 0 && size > api.MaxReply/2 {
+			return n
+		}
+	}
+	return len(statuses)
 }
 
 func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (api.ExposureList, error) {

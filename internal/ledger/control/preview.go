@@ -35,10 +35,10 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 	c.directory.Inspect(func(state *directory.State) {
 		p.members = state.Union(merge)
 		p.tags, p.stands = state.CommonTags(p.members), len(state.Union(merge[:1])) == len(p.members)
-		mayHaveRead := func(run directory.Job) bool { return state.MayHaveRead(&run, p.members) }
+		mayHaveRead := func(run directory.Job) bool { return state.MayHaveRead(&run, p.members) || mayBeCutShort(&run) }
 		for j := range c.visibleJobs(state) {
 			place[j.Order.ID] = len(place)
-			if input := j.Order.Input(); hasRecord(j) && runsOf[input] == nil {
+			if input := j.Order.Input(); !j.Place.Gone() && runsOf[input] == nil {
 				if runs := state.Runs(input); slices.ContainsFunc(runs, mayHaveRead) {
 					inputs, runsOf[input] = append(inputs, input), runs
 				}
@@ -48,18 +48,23 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 	byInput, err := eachJob(ctx, inputs, func(ctx context.Context, input ident.Job) ([]api.JobEffect, error) {
 		return c.previewRuns(ctx, runsOf[input], &p)
 	})
-	effects := slices.DeleteFunc(slices.Concat(byInput...), func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" })
+	effects := slices.DeleteFunc(slices.Concat(byInput...), func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" && !e.Partial })
 	slices.SortFunc(effects, func(a, b api.JobEffect) int { return place[a.Job] - place[b.Job] })
 	return effects, err
+}
+
+func mayBeCutShort(run *directory.Job) bool {
+	return run.EndUnconfirmed || run.Archive != nil && (run.Archive.Status == nil || job.EndedByRestore(run.Archive.Status.Reason))
 }
 
 // previewRuns gives each run of an upload the exposure and the forbidden reader of them all, as its status would.
 func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *proposal) (effects []api.JobEffect, _ error) {
 	var exposure uint32
-	var forbidden bool
+	var forbidden, partial bool
+	c.directory.Inspect(func(state *directory.State) { partial = !state.KnowsEveryRun(runs[0].Order.Input()) })
 	counted := 0 // how many of the runs exposure covers
 	for at := range runs {
-		if !hasRecord(&runs[at]) || !c.began(&runs[at]) {
+		if runs[at].Place.Gone() || !c.began(&runs[at]) {
 			continue
 		}
 		effect, status, err := c.previewRun(ctx, &runs[at], p)
@@ -69,6 +74,7 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 		} else if err != nil {
 			return nil, err
 		}
+		partial = partial || runs[at].EndUnconfirmed || job.EndedByRestore(status.Reason)
 		if effects, forbidden = append(effects, effect), forbidden || effect.ForbiddenGroups > 0; status.Stored > 0 {
 			exposure, counted = max(exposure, effect.Exposure), at+1
 		}
@@ -90,7 +96,7 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 		e := &effects[i]
 		// A rerun that has yet to inherit its charges is held once it has.
 		e.Holds = e.Holds || !e.State.Ended() && exposure > max(e.Exposure, e.Cap)
-		if e.Exposure, e.Forbidden = exposure, forbidden; err != nil && e.Problem == "" {
+		if e.Exposure, e.Forbidden, e.Partial = exposure, forbidden, partial || later.partial; err != nil && e.Problem == "" {
 			e.Problem = err.Error()
 		}
 	}
@@ -98,7 +104,14 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 }
 
 func (c *caller) previewRun(ctx context.Context, run *directory.Job, p *proposal) (api.JobEffect, job.Status, error) {
-	_, found, err := c.ask(ctx, run.Order.ID, query{Preview: p.members, PreviewTags: p.tagsFor(run.Order.Terms.Readers)})
+	var q query // A job that a restore lost has only a status.
+	if hasRecord(run) {
+		q = query{Preview: p.members, PreviewTags: p.tagsFor(run.Order.Terms.Readers)}
+	}
+	_, found, err := c.ask(ctx, run.Order.ID, q)
+	if !hasRecord(run) {
+		found.Effect.Cap = run.Order.Terms.Cap
+	}
 	effect := api.JobEffect{Job: run.Order.ID, Name: run.Name, State: found.Status.State, MergeEffect: found.Effect}
 	if soFar := found.Status.Terms.CapInForce(true, found.Status.Stored); !effect.State.Ended() && soFar < effect.Cap {
 		effect.CapSoFar = &soFar

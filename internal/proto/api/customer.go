@@ -154,6 +154,11 @@ type JobStatus struct {
 	Released bool `json:"released,omitempty"`
 	// LatestReaders are those of LatestRun, which the next run must keep.
 	LatestReaders job.Readers `json:"latest_readers,omitzero"`
+	// LatestLimit is the limit of LatestRun while that deals, and LatestDeleted tells that it is gone.
+	LatestLimit   uint32 `json:"latest_limit,omitempty"`
+	LatestDeleted bool   `json:"latest_deleted,omitempty"`
+	// RerunOwnersMissing is how many more a rerun of what the job lacks would wait for, if the job is held for its function.
+	RerunOwnersMissing int `json:"rerun_owners_missing,omitempty"`
 	// Names has the name of every enrollment in Overruns, and of those that the terms exclude.
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
 	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.

@@ -168,6 +168,8 @@ type Account struct {
 	MergedInto string `json:"merged_into,omitempty"`
 	// Tags are the enrollment's own. Its owner has those that all of its enrollments do.
 	Tags job.Tags `json:"tags,omitempty"`
+	// VoidTags are those of them that do not count, since an enrollment that it is merged with lacks them.
+	VoidTags job.Tags `json:"void_tags,omitempty"`
 	// Unclaimed tells that a restore which lost the register has made the customer's account again, and that it has no token yet.
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Memory is what the customer's running jobs reserve in the ledgers, and Stored what its jobs take in the blob store.
@@ -257,7 +259,9 @@ type JobEffect struct {
 	job.MergeEffect
 	// CapSoFar is set while the job's upload is open, to the cap that it would be judged against if it ended now.
 	CapSoFar *uint32 `json:"cap_groups_so_far,omitempty"`
-	// Forbidden tells that the owner would be none of the job's readers.
+	// Partial tells that the cluster has lost part of its record, so that the effect may be greater.
+	Partial bool `json:"partial,omitempty"`
+	// Forbidden tells that the owner would be a forbidden reader of some run of the job's documents.
 	Forbidden bool `json:"forbidden,omitempty"`
 	// Problem is set if the job could not be read, and then its effect is unknown.
 	Problem string `json:"problem,omitempty"`

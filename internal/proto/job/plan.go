@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"capline/internal/base/words"
 )
 
 // A Plan says whether a fleet is enough for a job, before anything is uploaded.
@@ -118,8 +120,8 @@ func OwnersFor(reads int64, limit uint32) int {
 
 // Shortfall says in numbers why the fleet is too small.
 func (p Plan) Shortfall() string {
-	return fmt.Sprintf("the job needs %d reads at no more than %d groups an owner, which takes %d owners; %d were seen in the last day, so %d more must enroll",
-		p.Reads, p.Limit, p.OwnersNeeded, p.Owners, p.OwnersMissing)
+	return fmt.Sprintf("the job needs %d reads at no more than %s an owner, which takes %d owners; %d were seen in the last day, so %d more must enroll",
+		p.Reads, words.Count(p.Limit, "group"), p.OwnersNeeded, p.Owners, p.OwnersMissing)
 }
 
 // RunsNow reports whether the owners who are online are enough. The limit follows all the owners, so they must be enough under that.

@@ -119,6 +119,8 @@ type Overrun struct {
 	Acknowledged bool `json:"acknowledged,omitempty"`
 	// Forbidden tells that the owner is excluded or lacks a tag. Groups then has what it was given in the runs that found so.
 	Forbidden bool `json:"forbidden,omitempty"`
+	// Runs names those, in the status of documents that have had several.
+	Runs []ident.Job `json:"runs,omitempty"`
 }
 
 // OverCap returns those of some overruns that are not Forbidden.
@@ -142,6 +144,7 @@ func WithForbidden(overruns, others []Overrun) (all []Overrun) {
 			all = append(all, o)
 			continue
 		}
+		all[at].Runs = slices.Concat(all[at].Runs, o.Runs)
 		all[at].Groups = slices.Compact(slices.Sorted(slices.Values(slices.Concat(all[at].Groups, o.Groups))))
 	}
 	return all

@@ -1,0 +1,82 @@
+package ledger_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+)
+
+func TestADryRunSaysWhichRecordsARestoreHasCutShort(t *testing.T) {
+	m := newMatter(t)
+	m.holdCombines.Store(true)
+	rival := m.enroll(false)
+	submit := func() *client.Job {
+		options := client.JobOptions{Cap: client.Percent(100), FreshBudget: true, Readers: job.Readers{Exclude: job.EnrollmentsOf(rival)}}
+		j := must.Get(client.NewJob(t.TempDir(), documents(30), options))
+		must.Get(m.customer.Submit(t.Context(), j, documents(30), nil))
+		return j
+	}
+	cutShort, backup := submit(), m.backUp()
+	submit()
+	names := []string{nameOf(rival)}
+	for range 6 {
+		names = append(names, nameOf(m.enroll(true)))
+	}
+	m.await("keys", func() bool { return m.keysSeen(cutShort.ID()) > 0 })
+	m.restore(backup)
+	effects := must.Get(m.operator.PreviewMerge(t.Context(), names...)).Effects
+	if len(effects) != 2 || slices.ContainsFunc(effects, func(e api.JobEffect) bool { return !e.Partial }) {
+		t.Fatalf("of a job that was cut short and one that was lost, the dry run says %+v", effects)
+	}
+	must.Get(m.operator.Merge(t.Context(), names...))
+	overruns := m.status(cutShort).Overruns
+	knownbugs.Expect(t, "restore-loses-a-forbidden-reader", len(overruns) == 0, fmt.Sprintf("an excluded owner got %d keys, and the status has %v", m.keysSeen(cutShort.ID()), overruns))
+}
+
+func TestExposureIsIncompleteOnceTheRegisterOfRunsIsLost(t *testing.T) {
+	m := newMatter(t)
+	m.enroll(true)
+	m.enroll(true)
+	first := m.run(job.Readers{})
+	backup := m.backUp()
+	for _, p := range m.Ledgers {
+		p.Kill()
+	}
+	check(t, os.RemoveAll(filepath.Join(m.blobs, "register")))
+	m.restore(backup, "--register-lost")
+	if !m.status(first.Job).ExposureIncomplete {
+		t.Error("the status gives a bound, though the documents may have been run again")
+	}
+}
+
+func TestATagThatIsRetiredAfterAJobMakesNoFinding(t *testing.T) {
+	m := newMatter(t)
+	readers := []ident.Enrollment{m.enroll(true), m.enroll(true)}
+	run := m.run(job.Readers{Require: "nda"})
+	m.tag(readers[0], false)
+	m.tag(readers[1], false)
+	must.Get(m.operator.Merge(t.Context(), nameOf(readers[0]), nameOf(readers[1])))
+	overruns := m.status(run.Job).Overruns
+	knownbugs.Expect(t, "retired-tag-makes-a-forbidden-reader", len(overruns) > 0, fmt.Sprintf("both had the tag throughout, and the status has %d forbidden readers", len(overruns)))
+}
+
+func TestARerunThatLeftNoHandoutStillAnswersForGroupsThatItGaveAgain(t *testing.T) {
+	m := newMatter(t)
+	reader, _, rival := m.enroll(true), m.enroll(true), m.enroll(false)
+	first := m.run(job.Readers{})
+	rerun := m.run(job.Readers{Exclude: job.EnrollmentsOf(rival)})
+	m.delete(rerun)
+	m.loseHandout(rerun)
+	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
+	overruns := m.status(first.Job).Overruns
+	knownbugs.Expect(t, "old-deleted-rerun-hides-a-forbidden-reader", len(overruns) == 0, fmt.Sprintf("an excluded owner read all of it, and the status has %v", overruns))
+}
