@@ -158,6 +158,12 @@ func compareJobs(t *testing.T, old *job.Job, j *kernel.Job) {
 	} else if was.Hold == job.HoldOwners {
 		was.State, was.Hold, was.Reason = job.Running, "", is.Reason // the policy finds that out anew
 	}
+	if was.Hold == job.HoldOverrun || was.Hold == job.HoldDisputed { // The release named only the first finding, and had no singular.
+		first, _, _ := strings.Cut(strings.Replace(was.Reason, " 1 accepted results", " 1 accepted result", 1), ";")
+		if strings.HasPrefix(is.Reason, first+";") || len(was.Overruns) > 1 && strings.HasPrefix(is.Reason, first+", and that ") {
+			was.Reason = is.Reason
+		}
+	}
 	if strings.Contains(was.Reason, "tasks were given up:") {
 		was.Reason, is.Reason = strings.Split(was.Reason, ":")[0], strings.Split(is.Reason, ":")[0] // the causes have new words
 	}
