@@ -35,3 +35,11 @@ func TestACursorThatIsPastTheJobsGroupsIsStale(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestSinceTellsOfKeptDocumentsThatWaitForFinish(t *testing.T) {
+	firm := newIdleCustomer(t)
+	id := firm.submit(append(keepingLarge, batchOf(t, 10, 100, "BOARD", 50))...).ID.String()
+	firm.run(exitOK, "cancel", id)
+	firm.run(exitOK, "rerun", id, "--name", "again")
+	expectWords(t, firm.run(exitIncomplete, "results", "again", "--since", "start"), "capline finish")
+}

@@ -43,5 +43,5 @@ func (a *app) resultsSince(ctx context.Context, names []string, flags export.Opt
 	if report.Cancelled && !partial && len(status.Overruns) == 0 {
 		return exitErrorf(exitIncomplete, "the job was cancelled with %s done, so these are its last rows, and some documents have had none", jobtext.Done(status.Status))
 	}
-	return judge(status, report.Lacking, true)
+	return judge(status, report.Lacking, partial) // A row that is given is missing only if it waits for `finish`.
 }

@@ -24,6 +24,8 @@ type bookmark struct {
 	given uint64
 	// closed tells that the rows which come at the job's end were given.
 	closed bool
+	// isShort tells that an earlier release gave the rows so far.
+	isShort bool
 }
 
 // Earlier releases gave cursors of the short form.
@@ -52,7 +54,8 @@ func (c Cursor) bookmark(id ident.Job) (b bookmark, _ error) {
 	}
 	closed := 0
 	_, _ = fmt.Sscanf(string(c), "%8s-%d-%d-%d-%x-%d", new(string), &b.Record, &b.Events, &b.settled, &b.given, &closed) // It is written again to check it.
-	if b.closed = closed == 1; b.cursor(id) != c && fmt.Sprintf(shortCursor, id, b.Record, b.Events) != string(c) {
+	b.closed, b.isShort = closed == 1, fmt.Sprintf(shortCursor, id, b.Record, b.Events) == string(c)
+	if b.cursor(id) != c && !b.isShort {
 		return b, api.Errorf(api.Invalid, "%.80q is no cursor of job %.8s: give the one that the last read ended with, or %q", c, id, Start)
 	}
 	return b, nil

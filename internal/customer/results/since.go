@@ -3,6 +3,7 @@ package results
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"capline/internal/customer/jobdir"
@@ -39,6 +40,8 @@ func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit 
 	f.status, err = rd.caller.Status(ctx, j.ID())
 	if err == nil && after == Start {
 		err = eachKept(ctx, j, f.show)
+	} else if err == nil && at.isShort {
+		err = f.doubtEarlierRows(ctx)
 	}
 	if err != nil {
 		return News{}, err
@@ -83,6 +86,19 @@ func (f *follower) show(o outcome) error {
 		}
 	}
 	return nil
+}
+
+// doubtEarlierRows makes the read stale if the job has rows in doubt that an earlier release gave as sound.
+func (f *follower) doubtEarlierRows(ctx context.Context) error {
+	if f.job.Terms().Function.IsBuiltIn() {
+		return nil
+	}
+	return f.eachOutcome(ctx, f.job, f.job.GroupsSoFar(), func(o outcome) error {
+		if slices.ContainsFunc(o.rows, func(r row) bool { return r.state == Apart || r.state == Unmatched }) {
+			f.given++
+		}
+		return nil
+	})
 }
 
 // end shows, once, the rows of the groups that the run has left unsettled. It then compares all that was given with all that there is.
