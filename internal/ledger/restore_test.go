@@ -162,6 +162,7 @@ func TestARestoreWithoutTheRegisterFindsArchivesAndOpensNoSecondBudget(t *testin
 	}
 	ended := time.Now()
 	check(t, os.RemoveAll(r.inStore("register")))
+	check(t, os.RemoveAll(r.inStore("archives", later.ID().String()))) // or the restore would take the job back
 
 	r.restore(backup, "--register-lost")
 	r.checkEndedWith(running, seen, client.Finished)

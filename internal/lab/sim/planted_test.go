@@ -82,6 +82,7 @@ var bugs = []bug{
 	}},
 	{"a restore gives a lost number again", "lasting:", []change{
 		{"ledger/register/numbers.go", "if last.Incarnation != next.Incarnation {", "if !BUG && last.Incarnation != next.Incarnation {"},
+		{"ledger/directory/numbers.go", "if last <= gap.Since {", "if !BUG && last <= gap.Since {"},
 	}},
 	{"an archive is stored without its owners", "lasting:", []change{
 		{"ledger/archive/owners.go", "func (s *Store) keepOwners(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},

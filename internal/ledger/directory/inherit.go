@@ -94,7 +94,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 			s.reconcile(c.Reach != nil)
 		}
 		if c.Untag {
-			s.dropTags(s.Latest)
+			s.dropTags()
 		}
 		if s.Waived {
 			s.LastWaived = s.Latest

@@ -111,7 +111,7 @@ func (s *State) find(c *Finding) Outcome {
 		}
 	}
 	s.voidOutrunReleases()
-	s.dropTags(s.Inherited)
+	s.dropTags()
 	s.noteListsLost(s.Inquiry.Lacking)
 	return Outcome{}
 }

@@ -67,9 +67,9 @@ func TestTagsAndListsAreNotTrustedWhereTheirRecordIsLost(t *testing.T) {
 		s := newSaga(t, 2)
 		s.tag("owner-1", "nda")
 		s.restoreWith(s.backUp(), Inherit{Untag: !oldStore})
-		s.tag("owner-2", "nda")
+		s.tag("owner-1", "eu")
 		s.do(Command{Finding: &Finding{Old: oldStore}})
-		if s.Account(Owner, 1).Tags != "" || s.Account(Owner, 2).Tags != "nda" || s.MustWarn(acme) != oldStore {
+		if s.Account(Owner, 1).Tags.Has("nda") || s.MustWarn(acme) != oldStore {
 			t.Errorf("old store: %t; the owners are %+v, and the customer is stopped: %t", oldStore, s.Accounts(Owner), s.MustWarn(acme))
 		}
 		if s.do(Command{Warn: acme}); s.MustWarn(acme) {

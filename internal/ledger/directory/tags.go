@@ -98,11 +98,11 @@ func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
 	}
 }
 
-// dropTags takes those that were last set up to a version, since the ruling that took them may be lost.
-func (s *State) dropTags(upTo uint64) {
+// dropTags takes them all, since a ruling that took one may be lost. An enrollment's version does not say which were given since.
+func (s *State) dropTags() {
 	s.Barring = s.nextPressingVersion()
 	for i := range s.accounts[Owner] {
-		if a := &s.accounts[Owner][i]; a.Tags != "" && a.Tagged <= upTo {
+		if s.accounts[Owner][i].Tags != "" {
 			s.putTags(uint32(i+1), "", s.Barring)
 		}
 	}
