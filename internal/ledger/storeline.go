@@ -22,8 +22,9 @@ const (
 
 	// A call is made of many requests in a row, and runs out of time if each takes much over slowRequest.
 	slowRequest = 250 * time.Millisecond
-	// A ledger ails once a peer has been clearlyQuicker times as quick in looksToAil looks in a row, and until none has in looksToHeal.
-	clearlyQuicker, looksToAil, looksToHeal = 3, 2, 10
+	// A ledger ails once its best of looksToAil looks in a row took clearlyQuicker times as long as its peers' worst, and for ailsFor after.
+	// Single looks would not do, since a store that stalls for all serves any two requests very differently.
+	clearlyQuicker, looksToAil, ailsFor = 3, 4, 10 * time.Second
 	// A store that is bad for all is spared further trials for a while.
 	lookEvery, lookAgainAfter = time.Second, 5 * time.Second
 
@@ -48,27 +49,45 @@ func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
 
 // run makes no request while there is no suspect.
 func (l *storeLine) run(ctx context.Context) {
-	for worse, equal, pause := 0, 0, lookEvery; sleep.For(ctx, pause); {
-		bad, outdone := l.look(ctx)
-		if pause = lookEvery; outdone {
-			worse, equal = worse+1, 0
-		} else if worse, equal = 0, equal+1; bad {
+	var lately []look
+	var outdoneAt time.Time
+	for pause := lookEvery; sleep.For(ctx, pause); {
+		latest := l.look(ctx)
+		if pause = lookEvery; latest.own > 0 && !latest.outdone() {
 			pause = lookAgainAfter
 		}
-		l.ails.Store(worse >= looksToAil || l.ails.Load() && equal < looksToHeal)
+		lately = append(lately[max(0, len(lately)+1-looksToAil):], latest)
+		kindest := latest
+		for _, earlier := range lately {
+			kindest = look{min(kindest.own, earlier.own), max(kindest.peers, earlier.peers)}
+		}
+		if len(lately) == looksToAil && kindest.outdone() {
+			outdoneAt = time.Now()
+		}
+		l.ails.Store(time.Since(outdoneAt) < ailsFor)
 	}
 }
 
-func (l *storeLine) look(ctx context.Context) (bad, outdone bool) {
+// A look is how long a request took that went badly here, or zero if none did.
+type look struct{ own, peers time.Duration }
+
+// outdone takes a peer that is not slow itself, unless the request fails here.
+func (l look) outdone() bool {
+	return l.peers < l.own/clearlyQuicker && (l.peers < slowRequest || l.own == never)
+}
+
+func (l *storeLine) look(ctx context.Context) (worst look) {
 	for folder := range l.suspects.Range {
 		own := l.try(ctx, folder.(string))
 		if own < slowRequest {
 			l.suspects.Delete(folder)
-		} else if bad = true; l.tryPeers(ctx, folder.(string)) < own/clearlyQuicker {
-			return true, true
+		} else if worst = (look{own, l.tryPeers(ctx, folder.(string))}); worst.outdone() {
+			break
+		} else if !l.ails.Load() { // It is as bad for the others. Only a real request raises the question again.
+			l.suspects.Delete(folder)
 		}
 	}
-	return bad, false
+	return worst
 }
 
 func (l *storeLine) problem() string {
@@ -126,6 +145,9 @@ func (n *node) timeRequest(ctx context.Context, folder string) time.Duration {
 }
 
 func (n *node) serveStoreTrial(ctx context.Context, folder []byte) ([]byte, error) {
+	if n.line.ails.Load() { // It is no better leader, and so ledgers cannot keep each other ailing.
+		return json.Marshal(never)
+	}
 	return json.Marshal(n.tryStore(ctx, string(folder)))
 }
 

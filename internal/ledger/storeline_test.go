@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,7 @@ func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
 			}
 			go l.run(t.Context())
 			l.suspect("uploads")
-			for _, wait := range []time.Duration{3 * time.Second, time.Hour} {
+			for _, wait := range []time.Duration{5 * time.Second, time.Hour} {
 				if time.Sleep(wait); l.ails.Load() != c.ails {
 					t.Fatalf("%+v is not so after %v", c, wait)
 				}
@@ -41,4 +42,19 @@ func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStoreThatStallsUnevenlyForAllMakesNobodyAil(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dice := rand.New(rand.NewPCG(1, 1))
+		try := func(context.Context, string) time.Duration { return slowRequest << dice.IntN(5) }
+		l := &storeLine{try: try, tryPeers: func(ctx context.Context, folder string) time.Duration { return min(try(ctx, folder), try(ctx, folder)) }}
+		l.suspect("marks")
+		go l.run(t.Context())
+		for range 600 {
+			if time.Sleep(time.Second); l.ails.Load() {
+				t.Fatal("it ails")
+			}
+		}
+	})
 }

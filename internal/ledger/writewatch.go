@@ -27,7 +27,7 @@ type writeWatch struct {
 	blob.Store
 	// failures has, for each folder, the failure of its last write.
 	failures sync.Map
-	// suspect, if set, hears of the top folder of each write that fails, or is small and slow.
+	// suspect, if set, hears of the top folder of each write that fails, and of small ones that are slow.
 	suspect func(folder string)
 	// throttled is set from a swap that was throttled until the store has taken a burst of them.
 	throttled atomic.Pointer[error]
@@ -45,7 +45,9 @@ func (w *writeWatch) watch(key string, size int64, write func() error) error {
 	began := time.Now()
 	err := write()
 	failed := w.note(path.Dir(key), err)
-	w.judge(key, failed || size >= 0 && size <= smallWrite && time.Since(began) >= slowRequest)
+	if w.judge(key, failed); size >= 0 && size <= smallWrite {
+		w.judgePace(began)
+	}
 	return err
 }
 
@@ -76,6 +78,9 @@ func (w *writeWatch) DeletePrefix(ctx context.Context, prefix string) error {
 	return w.noteDeletion(prefix, w.Store.DeletePrefix(ctx, prefix))
 }
 
+// judgePace blames no folder in particular, so trials go where the ledger's others are.
+func (w *writeWatch) judgePace(began time.Time) { w.judge("marks/", time.Since(began) >= slowRequest) }
+
 func (w *writeWatch) judge(key string, bad bool) {
 	if top, _, _ := strings.Cut(key, "/"); bad && w.suspect != nil {
 		w.suspect(top)
@@ -94,7 +99,7 @@ func (w *writeWatch) Create(ctx context.Context, key string, data []byte) error 
 func (w *writeWatch) Swap(ctx context.Context, key string, old blob.Version, value []byte) (blob.Version, error) {
 	began := time.Now()
 	version, err := w.Store.Swap(ctx, key, old, value)
-	w.judge(key, time.Since(began) >= slowRequest)
+	w.judgePace(began)
 	if errors.Is(err, blob.ErrThrottled) {
 		w.throttled.Store(&err)
 	}

@@ -225,7 +225,10 @@ func (t *tender) tendEach(ctx context.Context, own []holding, elsewhere map[stri
 			case h.Age >= Hold && !slices.ContainsFunc(others, func(other holding) bool { return other.Age < Hold }):
 				t.start(ctx, it, t.finish)
 			case t.isShort(others):
-				t.start(ctx, it, func(ctx context.Context, l label) { _ = t.passOn(ctx, l, others) }) // The next round tries again.
+				t.start(ctx, it, func(ctx context.Context, l label) {
+					// The last round's transfer may have ended since the census. If this one fails, the next round tries again.
+					_ = t.passOn(ctx, l, t.elsewhere(t.ask(ctx, census, scope(l.Key)))[l.Key])
+				})
 			}
 		})
 	}
