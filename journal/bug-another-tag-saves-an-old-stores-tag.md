@@ -6,3 +6,4 @@
 - **Fix:** The proof takes every tag.
 - **Test:** `TestTagsAndListsAreNotTrustedWhereTheirRecordIsLost`.
 - **Cost:** Tags that were given again before the proof must be given once more.
+- **Script:** Its submit now finds no owner with the tag. The port in `scripts/bugs/recovery` gives it to the two lawful owners once more.

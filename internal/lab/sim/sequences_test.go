@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,6 +91,18 @@ func (s *sequence) changeLedgers() {
 			s.ledgers = s.ledgers[:len(s.ledgers)-1]
 		}
 		s.awaitWhole()
+	}
+}
+
+// awaitWhole lets the status name a job whose archive went back with the store, and that a spared ledger remembers.
+func (s *sequence) awaitWhole() {
+	isTrulyLost := func(problem string) bool {
+		_, rest, advised := strings.Cut(problem, "the operator must put ")
+		key, _, _ := strings.Cut(rest, " ")
+		return advised && s.storeNow()[key] == nil && !slices.ContainsFunc(s.archived, func(j *client.Job) bool { return strings.Contains(key, j.ID().String()) })
+	}
+	for len(slices.DeleteFunc(s.health().Problems(), isTrulyLost)) > 0 {
+		time.Sleep(time.Second)
 	}
 }
 
