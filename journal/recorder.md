@@ -146,14 +146,34 @@ They found nothing in seeds 11 and 12, where seven in ten jobs had terms, nor in
 | | 9 | A rerun that a restore had lost had no status, and was not listed. That takes another missing run, and a merge that leaves an owner outside the readers. The look for forbidden readers asked the lost run for exposures. It now asks the first. |
 | `f5bfc7e` | none | A seed does not fix the timing, so further runs may find more. |
 
+## Checks that had excused real faults
+
+Each has a plant, which the record of seed 9102 catches.
+
+| it allowed | it now wants |
+|---|---|
+| a revoked number to stop another owner's machine | no such stop, and no machine's number given twice in any branch |
+| only the first owners to be excluded | any owner, and no owner's number given twice in any branch |
+| any note of an upload in parts to stay lost | its blob, or the ledgers' own note of its key. Only a blob of over 16 MiB goes in parts now, so small runs have none |
+| any other archive to stand for a lost one | the register to name the other, and not the lost one |
+| any ledger to be called slow | a freeze of that ledger, or a stall of the recorder's own small synced write, within the minute |
+| honest machines always to return within the minute | `laterewind` keeps them away for 73 to 90 s |
+
+Seed 43's record is gone, but the code shows two ways in which the plant for "doubt is shown" can be missed. The check skipped a status with the same merges and doubts as the last, though more results had been read by then.
+And the plant could take a job whose results nobody had read before that status. Both are mended.
+
+The first run with these found that [an old store's tags](../docs/guarantees.md#machines-show-an-old-store) stayed if the owner's other tag had changed before the proof.
+Three things that the manual now says are allowed, each only after a rewind: tags are void, a rerun of an earlier upload is cancelled, and new uploads are dealt after a minute.
+The new check of late witnesses at first also blamed keys that a shard sent again after that minute. Each had been charged and delivered before the snapshot.
+
 ## What is left
 
-- A restore gives machines' numbers again, so an operator with an old number can revoke the wrong machine.
 - The status names a lost manifest only once the job is stalled. Until then it advises the same submit.
 - If a restore has lost both a rerun and its first run, that rerun's status lacks a forbidden reader whom only a deleted run's charges show.
 - The checker does not check that an invitation which was answered across a rewind lasts.
 - Saved work, parameters, mirrors and the timing of a job's end are not recorded, nor is the replacement of a whole zone. A lost zone need not be survived by dealing, only by answers.
-- The plant for "doubt is shown" was not caught on seed 43's record, and we have not looked why.
+- No run needs `cluster vouch`, since the fleet always returns. No `replace` is undone, and machines' own links are never slow.
+- On a host that stalls every minute, any ledger may be called slow.
 - A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
 - A loss of only the writes between two samples, with later writes after it, may go unseen for ten minutes. Reads fall back on the copies, but a restore from an ordinary backup would not.
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.

@@ -65,8 +65,16 @@ func fault(kind string) {
 		loseDisks(few, kind == "olddisk")
 	case "oldmost":
 		rollBack(ledgers[:len(ledgers)-dice.IntN(2)])
-	case "rewind":
-		rewind()
+	case "rewind", "laterewind":
+		rewind(kind == "laterewind")
+	case "storerewind":
+		rewindStore()
+	case "slowlink":
+		slowLinks(pick([]*server{few[0], placer}))
+	case "slowstore":
+		slowStore(few[0])
+	case "undo":
+		undoAdd(ledgers)
 	case "lostwrites":
 		loseWrites()
 	case "shutout":
@@ -142,6 +150,29 @@ func spoilStore(who int) {
 		rec("storedown", from, M{})
 	}
 	store.set(-1, nil)
+}
+
+// slowLinks leaves one server's links to the ledgers a small fraction of their speed.
+func slowLinks(s *server) {
+	bytesPerSecond[s.slot].Store(pick([]int64{30 << 10, 300 << 10}))
+	nap(10, 25)
+	bytesPerSecond[s.slot].Store(0)
+}
+
+// slowStore has the store take about a second for each of one ledger's requests. Every group must answer meanwhile.
+func slowStore(s *server) {
+	if !settled() {
+		return
+	}
+	alone.Lock()
+	defer alone.Unlock()
+	store.set(s.slot, &Fault{Slow: time.Second})
+	defer store.set(s.slot, nil)
+	nap(15, 25)
+	var err error
+	if !await(time.Minute, func() bool { err = askEveryGroup(); return err == nil }) {
+		bad("the cluster outlasts one ledger's slow store", err.Error())
+	}
 }
 
 // settled comes before a fault that takes disks, since nothing is promised if those go together with the store's writes.

@@ -97,19 +97,23 @@ func (l loss) untouched(keys []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return store.touched(key, l.at) })
 }
 
-// superseded reports whether the store has a newer archive of the same job, newer charges of the same upload, or a newer whole register.
+// superseded reports whether the store has the archive that was recorded in a lost one's place, newer charges of the same upload, or a newer whole register.
 func (l loss) superseded(lost string) bool {
-	if strings.Contains(lost, "~uploading") {
-		return true // The note of an upload in parts is no blob, and has no copy.
-	} else if under(lost, "archives/owners/") {
+	switch blob, _, isNote := strings.Cut(lost, "~uploading"); {
+	case isNote:
+		return store.touched(blob, l.at) || len(store.keys("/begun/"+strings.TrimPrefix(blob, "p/"))) > 0
+	case under(lost, "archives/owners/"):
 		return slices.Contains(l.annexes.covered(), lost)
+	case path.Dir(path.Dir(lost)) == "p/archives" && !under(lost, "archives/ended/"):
+		recorded := recordedArchives()
+		isRecorded := func(key string) bool { return slices.Contains(recorded, key) }
+		return !isRecorded(lost) && slices.ContainsFunc(store.keys(path.Dir(lost)), isRecorded)
 	}
 	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
 		if under(key, "register/") {
 			return key[:len(key)-20] >= lost[:len(lost)-20] && strings.HasSuffix(key, "-"+strings.Repeat("0", 20))
 		}
-		isArchive := path.Dir(path.Dir(key)) == "p/archives" && !under(key, "archives/ended/") && !strings.Contains(key, "~uploading")
-		return (isArchive || under(key, "archives/charges/")) && store.touched(key, l.at) && !slices.Contains(l.lost, key)
+		return under(key, "archives/charges/") && store.touched(key, l.at) && !slices.Contains(l.lost, key)
 	})
 }
 
@@ -155,7 +159,7 @@ func awaitMending() {
 	for _, l := range everyLoss()[mended:] {
 		l.unused = l.unusedSegments()
 		await(12*time.Minute, l.seemsMended) // Samples mostly find a loss in seconds. Only the read after ten minutes is sure to.
-		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted,
+		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted, "recorded": recordedArchives(),
 			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "unused": l.unused, "covered": l.annexes.covered()})
 		mended++
 	}

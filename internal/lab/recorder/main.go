@@ -52,6 +52,7 @@ func main() {
 	flag.Parse()
 	dice = rand.New(&lockedSource{source: rand.NewPCG(*seed, 0)})
 	prepareFolder()
+	go watchHost()
 	operatorToken = found(*ledgerCount, 3)
 	ledger, err := setup.LoadLedger(config())
 	must(err)
@@ -64,7 +65,7 @@ func main() {
 		customers = append(customers, newCustomer(fmt.Sprint("cust", i)))
 	}
 	invite(*ownerCount)
-	tagFounders()
+	tagMost()
 	nap(2, 2)
 
 	var busy sync.WaitGroup

@@ -44,15 +44,15 @@ def report(events: list[Event], verbose: bool) -> bool:
 
 def try_plants(events: list[Event]) -> bool:
     sound, missed = pickle.dumps(events), 0
-    for promise, plant in PLANTS.items():
+    for promise, plant in PLANTS:
         spoilt = pickle.loads(sound)
         try:
             spoilt += plant(History(spoilt, Findings())) or []
         except IndexError:
-            print("nothing to spoil:", promise)
+            print("nothing to spoil:", f"{promise} ({plant.__name__})")
             continue
         caught = promise in judge(spoilt).broken
-        print("caught:" if caught else "MISSED:", promise, flush=True)
+        print("caught:" if caught else "MISSED:", f"{promise} ({plant.__name__})", flush=True)
         missed += not caught
     return not missed
 

@@ -34,9 +34,6 @@ def check_bars(h: History) -> None:
     lost = {e["o"] for e in h.of["invited"] if e.get("lost")}
     for e in h.of["stopped"]:
         revoked = any(b["to"] == "revoked" and b["o"] in h.maybe(e["o"], e["t"]) for b in h.of["standing?"])
-        # A machine is revoked by its number, which a restore may have taken from one that had stopped.
-        by_number = [b["t0"] for b in h.of["standing?"] if b["to"] == "revoked" and b.get("m") == e["m"]]
-        revoked |= any(t < e["t"] and h.restored(0, t) and not h.restored(t, e["t"]) for t in by_number)
         h.check("only a revoked machine stops", revoked or e["o"] in lost, e, e["o"], e["err"])
 
 
@@ -60,6 +57,17 @@ def check_owners(h: History) -> None:
     for e in h.of["owners"][-1:]:
         for a in e["list"]:
             h.check("counts of work are real", a.get("results", 0) <= len(reports[a["name"]]), e, a, len(reports[a["name"]]))
+
+
+def check_numbers(h: History) -> None:
+    """This holds across branches too, since an operator or a job's terms may keep a number from one that was lost."""
+    owners: dict[int, str] = {}
+    for e in h.of["invited"]:
+        if e["acked"]:
+            h.check("no owner's number is given twice", owners.setdefault(e["e"], e["o"]) == e["o"], e, e["e"], e["o"], owners[e["e"]])
+    machines: dict[int, Event] = {}
+    for e in h.of["enrolled"]:
+        h.check("no machine's number is given twice", machines.setdefault(e["m"], e)["serial"] == e["serial"], e, e["o"], machines[e["m"]])
 
 
 def possible(h: History, kind: str, field: str, customer: str, since: float, until: float) -> set[object]:

@@ -7,6 +7,7 @@ from collections import Counter, defaultdict
 
 from history import NEVER, SECOND, Event, History, goes_with, has_ended, succeeded
 from losses import explains_refusal, explains_standstill, undone
+from readers import may_be_unknown
 
 # For each job and task, the hash that a read gave, and when one first did.
 Shown = dict[str, dict[int, tuple[str, int]]]
@@ -37,12 +38,12 @@ def check_reads(h: History) -> Shown:
 
 def check_doubts(h: History, shown: Shown) -> None:
     for j, some in h.followed():
-        last = None
+        last, times = None, sorted(when for _, when in shown[j].values())
         for e in some:
             s = e["s"]
             names = s.get("dependent", []) + s.get("disputed", [])
             doubted = {int(t[1:]) * 2 + (t[0] == "c") if isinstance(t, str) else t for t in names}
-            known = bisect.bisect_left(h.surely.times, e["t0"]), doubted
+            known = bisect.bisect_left(h.surely.times, e["t0"]), bisect.bisect_left(times, e["t0"]), doubted
             if known == last or "restored" in s.get("reason", ""):
                 continue
             last = known
@@ -111,6 +112,8 @@ def check_course(h: History) -> None:
                 h.check("a finished job is whole", s["accepted"] + s.get("failed", 0) + s.get("skipped", 0) == s["terms"]["groups"], e)
             if s["state"] == "cancelled":
                 by_restore = "restored" in s["reason"] and h.restored(h.jobs[j]["t0"], e["t"])
+                upload = h.jobs[h.jobs[j]["in"]]
+                by_restore |= "is an old copy" in s["reason"] and upload["j"] != j and any(upload["t0"] < h.stop_of(r) < e["t"] for r in h.of["rewound"])
                 h.check("no job is cancelled unasked", by_restore or any(c["t0"] < e["t"] for c in causes), e, s["reason"])
         for a, b in itertools.pairwise(some):
             if a["s"].get("hold") in ("overrun", "disputed") and a["t"] < b["t0"] and not h.restored(a["t0"], b["t"]):
@@ -160,9 +163,11 @@ def check_errors(h: History) -> None:
                 continue
             if code == "not_found" and j:
                 check_missing(h, e)
+            if "restored on an old copy" in e["err"]:
+                h.check("only an old store is called old", any(r["t"] < e["t"] for r in h.of["rewound"]), e, e["err"])
             deleted = e.get("via") == "submit" and "has been deleted" in e["err"] and h.delete_asked.get(j, NEVER) < e["t"]
             hard = code in ("damaged", "rolled_back", "invalid", "incomplete", "unauthorized", "forbidden")
-            h.check("no hard error", not hard or deleted or explains_refusal(h, e), e, e.get("via"), code, e["err"])
+            h.check("no hard error", not hard or deleted or explains_refusal(h, e) or may_be_unknown(h, e), e, e.get("via"), code, e["err"])
     for e in h.of["bad"]:
         h.check(e["p"], False, e, e["what"])
 
@@ -206,4 +211,11 @@ def check_memory(h: History) -> None:
         h.check("a ledger stays within its memory", e["mib"] <= e["given"], e, e["who"], e["mib"])
 
 
-CHECKS = [check_memory, check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]
+def check_slowness(h: History) -> None:
+    """A ledger stays slow for a minute after it last fell behind. A stall that names no ledger is the whole host's."""
+    for e in h.of["slow"]:
+        stalls = (s for s in h.of["stall"] if s.get("ledger", e["ledger"]) == e["ledger"])
+        h.check("only a ledger that stalled is called slow", any(e["t0"] - 62 * SECOND < s["t"] and s["t0"] < e["t"] for s in stalls), e, e["ledger"])
+
+
+CHECKS = [check_memory, check_slowness, check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]

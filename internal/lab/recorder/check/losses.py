@@ -40,16 +40,17 @@ def undone(h: History, key: str, by: float) -> bool:
     return any(loss["t0"] < by and key in loss["undeleted"] for loss in h.of["loss"])
 
 
-def superseded(h: History, key: str, stored: list[str]) -> bool:
+def superseded(h: History, key: str, stored: list[str], recorded: list[str]) -> bool:
     """A later run's charges include an earlier one's. A piece of the register is named TO-FROM, and one from zero includes those before it."""
-    if "~uploading" in key:  # The note of an upload in parts is no blob, and has no copy. Its blob is checked by itself.
-        return True
+    blob, is_note, _ = key.partition("~uploading")
+    if is_note:  # A deletion must still find the parts: by the blob itself, or by the ledgers' own note of its key.
+        return any(other == blob or other.endswith("/begun/" + blob.removeprefix("p/")) for other in stored)
     folder, _, name = key.rpartition("/")
     others = [other.rpartition("/")[2] for other in stored if other.rpartition("/")[0] == folder]
     if folder.startswith("p/archives/charges/"):
         return any(h.jobs[other[:10]]["t"] > h.jobs[name[:10]]["t"] for other in others)
     if folder.removeprefix("p/archives/")[:10] in h.jobs:  # A ledger that died before it recorded an archive writes another.
-        return any(other != name and "~uploading" not in other for other in others)
+        return key not in recorded and any(f"{folder}/{other}" in recorded for other in others)
     return folder.startswith("p/register/") and any(other.endswith("-" + 20 * "0") and other[:-20] >= name[:-20] for other in others)
 
 
@@ -65,7 +66,7 @@ def check_mending(h: History) -> None:
             if key in (e.get("unused") or []):
                 continue  # A list of all the job's results, taken after the loss, had none in this segment.
             if key.startswith(WRITTEN_AGAIN) and not any(goes_with(key, j) for j in unwanted):
-                h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"]), e, key)
+                h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"], e["recorded"]), e, key)
         for key in e["undeleted"]:
             if key.startswith("p/keys/") or any(goes_with(key, j) and h.deleted.get(j, NEVER) < e["t"] for j in unwanted):
                 h.check("a lost deletion is made again", key not in untouched, e, key)

@@ -10,11 +10,15 @@ from rewinds import Rewind
 
 # A plant changes events in place, and returns any that it adds.
 Plant = Callable[[History], list[Event] | None]
-PLANTS: dict[str, Plant] = {}
+PLANTS: list[tuple[str, Plant]] = []
 
 
 def breaks(promise: str) -> Callable[[Plant], Plant]:
-    return lambda plant: PLANTS.setdefault(promise, plant)
+    def register(plant: Plant) -> Plant:
+        PLANTS.append((promise, plant))
+        return plant
+
+    return register
 
 
 def just_after(t: float, e: Event, **changes: object) -> Event:
@@ -27,6 +31,11 @@ def keys_like(key: Event, groups: range) -> list[Event]:
 
 def first_rewind(h: History) -> Rewind:
     return Rewind(h, h.of["snapshot"][0], h.of["rewound"][0])
+
+
+def head_starts(h: History) -> list[tuple[Rewind, Event]]:
+    rewinds = [Rewind(h, *fork) for fork in zip(h.of["snapshot"], h.of["rewound"])]
+    return [(rewind, e) for rewind in rewinds for e in rewind.during("headstart")]
 
 
 @breaks("the cap")
@@ -134,6 +143,12 @@ def lost_tags(h: History) -> None:
         account.pop("tags", None)
 
 
+@breaks("an old store's tags are void")
+def old_tag_stays(h: History) -> list[Event]:
+    last = h.of["owners"][-1]
+    return [just_after(max(first_rewind(h).stop, last["t"]) + 30 * SECOND, last, list=[a | {"tags": ["planted"]} for a in last["list"]])]
+
+
 @breaks("a job has the readers asked for")
 def dropped_readers(h: History) -> None:
     del [e["s"]["terms"] for e in h.of["status"] if "readers" in e["s"]["terms"]][0]["readers"]
@@ -165,7 +180,9 @@ def false_forbidden_reader(h: History) -> None:
 
 @breaks("doubt is shown")
 def hidden_doubt(h: History) -> None:
-    job = [e["j"] for e in h.of["status"] if e["s"].get("dependent") and e["s"]["state"] == "finished"][-1]
+    """The check knows only results that were read before the status."""
+    read = h.first("read", lambda e: h.ended.get(e["j"], NEVER) < e["t0"])
+    job = [e["j"] for e in h.of["status"] if e["s"].get("dependent") and e["s"]["state"] == "finished" and read.get(e["j"], NEVER) < e["t0"]][-1]
     for e in h.statuses[job]:
         e["s"].pop("dependent", None)
 
@@ -197,6 +214,39 @@ def pack_stays(h: History) -> None:
 @breaks("owners' numbers")
 def number_given_twice(h: History) -> list[Event]:
     return [h.of["invited"][0] | {"o": "planted", "acked": False}]
+
+
+@breaks("no owner's number is given twice")
+def lost_owners_number_given_again(h: History) -> list[Event]:
+    """Neither branch alone has both."""
+    rewind, invited = first_rewind(h), h.of["invited"][0] | {"e": -1}
+    return [just_after(rewind.rewound["t0"], invited, o="lost"), just_after(rewind.stop, invited, o="planted")]
+
+
+@breaks("no machine's number is given twice")
+def machines_number_given_again(h: History) -> list[Event]:
+    return [just_after(h.of["restored"][0]["t"], h.of["enrolled"][0], serial=-1)]
+
+
+@breaks("only a revoked machine stops")
+def revoked_number_stops_another(h: History) -> list[Event]:
+    t = max(h.restores[0], h.of["end"][0]["t"])
+    return [just_after(t, {"k": "standing?", "o": "meant", "m": -1, "to": "revoked"}), just_after(t + 2, {"k": "stopped", "o": "planted", "m": -1, "err": ""})]
+
+
+@breaks("only a ledger that stalled is called slow")
+def slow_for_good(h: History) -> list[Event]:
+    return [just_after(h.of["end"][0]["t"] + 120 * SECOND, {"k": "slow", "ledger": "1"})]
+
+
+@breaks("only an old store is called old")
+def latest_store_called_old(h: History) -> list[Event]:
+    return [just_after(0, {"k": "error", "j": h.keys[0]["j"], "via": "submit", "code": "refused", "err": "restored on an old copy"})]
+
+
+@breaks("no hard error")
+def invited_owner_is_unknown(h: History) -> list[Event]:
+    return [just_after(h.of["end"][0]["t"], {"k": "readers", "code": "invalid", "err": f'no owner has the name or number "{h.of["invited"][0]["o"]}"'})]
 
 
 @breaks("an invitation lasts")
@@ -245,6 +295,21 @@ def blob_stays_lost(h: History) -> None:
     e["untouched"] = e["lost"]
 
 
+def unmended(h: History, key: str, stored: list[str], recorded: list[str]) -> list[Event]:
+    return [just_after(0, h.of["mended"][0], lost=[key], untouched=[key], undeleted=[], stored=stored, recorded=recorded)]
+
+
+@breaks("a lost blob is written again")
+def unrecorded_archive_stands_in(h: History) -> list[Event]:
+    folder = "p/archives/" + h.keys[0]["j"]
+    return unmended(h, folder + "/recorded", [folder + "/stray"], [folder + "/recorded"])
+
+
+@breaks("a lost blob is written again")
+def parts_leave_no_trace(h: History) -> list[Event]:
+    return unmended(h, f"p/archives/{h.keys[0]['j']}/planted~uploading", [], [])
+
+
 @breaks("a lost deletion is made again")
 def blob_stays_undeleted(h: History) -> None:
     e = [e for e in h.of["mended"] if any(key.startswith(("p/keys/", "p/jobs/")) for key in e["undeleted"])][0]
@@ -272,14 +337,22 @@ def no_verdict(h: History) -> None:
 
 @breaks("a cheat who comes first gets no key")
 def cheat_gets_key(h: History) -> list[Event]:
-    return [just_after(h.of["headstart"][0]["t0"], h.keys[0], **h.of["rewound"][0]["cheats"][0])]
+    rewind, wait = head_starts(h)[0]
+    return [just_after(wait["t0"], h.keys[0], **rewind.rewound["cheats"][0])]
+
+
+@breaks("a cheat who comes first gets no key")
+def minute_ends_the_muster(h: History) -> list[Event]:
+    rewound, wait = [(r.rewound, e) for r, e in head_starts(h) if e["t"] - e["t0"] > 61 * SECOND][0]
+    tightest = min((e for e in h.keys if e["t"] < rewound["t0"]), key=lambda e: h.cap(e["j"]) / h.jobs[e["j"]]["terms"]["groups"])
+    return [just_after(wait["t"] - 3, tightest, task=-2, **rewound["cheats"][0])]
 
 
 @breaks("a shard with witnesses deals nothing")
 def muster_ends_early(h: History) -> list[Event]:
-    rewind = first_rewind(h)
-    job = [j for j, shard in rewind.shard.items() if rewind.must_notice(shard)][0]
-    return [just_after(h.of["headstart"][0]["t"], h.keys[0], j=job)]
+    rewind, wait = head_starts(h)[0]
+    job = [j for j, shard in rewind.shard.items() if rewind.must_notice(shard) and h.statuses[j][0]["t"] < rewind.rewound["t"]][0]
+    return [just_after(wait["t"], h.keys[0], j=job, task=-2)]
 
 
 @breaks("no key after the verdict")

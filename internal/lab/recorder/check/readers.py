@@ -1,16 +1,19 @@
 """Who may read, as docs/readers.md has it."""
 
 import itertools
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import NEVER, Event, History, Names, succeeded
+from history import NEVER, SECOND, Event, History, Names, succeeded
 
 
 class Tags:
-    """An enrollment starts with none, and the operator waits for each change."""
+    """An enrollment starts with none, and the operator waits for each change. A restore on a store that went back voids those before it."""
 
     def __init__(self, h: History) -> None:
+        rewinds = [f for f in h.of["fault"] if f["what"].endswith("rewind")]
+        self.voids = [e["t"] for e in h.of["restored"] if any(f["t0"] < e["t"] < f["t"] for f in rewinds)]
         self.changes: dict[tuple[str, str], list[Event]] = defaultdict(list)
         for e in h.of["tags?"] + list(filter(succeeded, h.of["tags"])):
             for name in e["names"]:
@@ -19,7 +22,8 @@ class Tags:
     def possible(self, name: str, tag: str, since: float, until: float) -> set[bool]:
         changes = self.changes[name, tag]
         done = max((e["t0"] for e in changes if e["k"] == "tags" and e["t"] < since), default=0)
-        return {e["has"] for e in changes if done <= e["t0"] < until} | (set() if done else {False})
+        stands = done and not any(done < t < until for t in self.voids)
+        return {e["has"] for e in changes if done <= e["t0"] < until} | (set() if stands else {False})
 
     def surely_lack(self, members: Names, required: set[str], since: float, until: float) -> bool:
         return any(True not in self.possible(name, tag, since, until) for name in members for tag in required)
@@ -36,6 +40,17 @@ def required(h: History, job: str) -> set[str]:
 
 def excludes(h: History, job: str, members: Names) -> bool:
     return bool(conditions(h.jobs[job]["terms"]) & {h.number.get(name) for name in members})
+
+
+def may_be_unknown(h: History, e: Event) -> bool:
+    """Whether a refusal names an owner whose invitation failed or was lost, or a tag that nobody need have."""
+    if not re.search("no owner has|whom this cluster does not have", e["err"]):
+        return False
+    words, tags = set(re.findall(r"\w+(?::\w+)?", e["err"])), Tags(h)
+    unsure = (v for v in h.of["invited"] if v.get("lost") or not v["acked"])
+    named = words & {change["tag"] for change in h.of["tags?"]}
+    unused = any(all(False in tags.possible(name, tag, e["t0"], e["t"]) for name in h.number) for tag in named)
+    return unused or any(words & {v["o"], str(v["e"])} for v in unsure)
 
 
 def check_terms(h: History) -> None:
@@ -67,6 +82,15 @@ def check_tags(h: History) -> None:
     for e in h.of["owners"]:
         for a, tag in itertools.product(e["list"], known):
             h.check("a change of tags lasts", (tag in a.get("tags", ())) in tags.possible(a["name"], tag, e["t0"], e["t"]), e, a, tag)
+
+
+def check_voided(h: History) -> None:
+    """Half a minute after the cluster is whole again, the machines have long shown their watermarks."""
+    given = {(name, e["tag"]): e["t"] for e in sorted(h.of["tags?"] + h.of["tags"], key=lambda e: e["t"]) if e["has"] for name in e["names"]}
+    for fault, rewound, e in itertools.product(h.of["fault"], h.of["rewound"], h.of["owners"]):
+        if fault["what"].endswith("rewind") and fault["t0"] < rewound["t"] < fault["t"] < e["t0"] - 30 * SECOND:
+            kept = [(a["name"], tag) for a in e["list"] for tag in a.get("tags", ()) if given.get((a["name"], tag), 0) < rewound["t0"]]
+            h.check("an old store's tags are void", not kept, e, kept)
 
 
 def forbidden_readers(h: History) -> Iterator[tuple[Event, str, Names, set[int]]]:
@@ -108,4 +132,4 @@ def check_reported(h: History) -> None:
             h.check("forbidden readers are real", untagged or any(excludes(h, run, members) for run in own), e, o["enrollments"])
 
 
-CHECKS = [check_terms, check_keys, check_tags, check_reports, check_reported]
+CHECKS = [check_terms, check_keys, check_tags, check_voided, check_reports, check_reported]

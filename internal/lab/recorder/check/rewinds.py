@@ -3,8 +3,10 @@
 A rewind forks the record. Each branch must be a sound history by itself, and the cap must hold over all of them together.
 """
 
+import math
 from collections.abc import Iterator
 
+from accounts import check_numbers
 from budgets import check_cap, check_texts
 from history import SECOND, Event, Findings, History, succeeded
 
@@ -39,7 +41,7 @@ def branches(events: list[Event]) -> Iterator[list[Event]]:
 
 class Rewind:
     def __init__(self, h: History, snapshot: Event, rewound: Event) -> None:
-        self.h, self.rewound, self.stop = h, rewound, h.stop_of(rewound)
+        self.h, self.rewound, self.parted, self.stop = h, rewound, snapshot["t"], h.stop_of(rewound)
         self.shard = {j: some[0]["s"]["shard"] for j, some in h.followed()}
         # A witness is an honest machine that had a reply from a shard, which that shard has lost.
         honest = {(m["o"], m["m"]) for m in rewound["honest"]} - {(e["o"], e["m"]) for e in h.of["stopped"] if e["t"] < self.stop}
@@ -55,6 +57,21 @@ class Rewind:
         blind = {m["o"] for m in machines if (shard, m["o"], m["m"]) not in self.witnesses}
         return len(blind) < len({self.h.maybe(o, self.stop) for _, o, _ in self.witnesses}) / 2
 
+    def minute_frees(self, key: Event) -> bool:
+        """After a minute a shard deals an upload that is new. An earlier one also needs as many of the earlier owners as would finish it."""
+        h, since = self.h, self.rewound["t"]
+        if key["t"] < since + 60 * SECOND:
+            return False
+        if not any(e["t"] < since for e in h.statuses.get(key["in"], ())) and not h.largest_exposure(key["in"], since):
+            return True
+        if any(e["o"] == key["o"] and e["t0"] < self.parted for e in h.held[key["j"], key["task"]] if e["t"] < self.parted + 3 * SECOND):
+            return True  # That is no deal: the shard still has the charge, and sends its key again.
+        blind = {m["o"] for m in self.rewound["cheats"]} | {e["o"] for e in self.during("enrolled") if e["t0"] < key["t"]}
+        earlier = {e["o"] for e in h.of["invited"] if e["t0"] < since}
+        terms = h.jobs[key["j"]]["terms"]
+        reads = h.quorum(key["j"]) * (2 if terms["combine"] else 1)
+        return len(blind & earlier) >= math.ceil(reads * int(terms["groups"]) / h.cap(key["j"]))
+
     def check_keys(self) -> list[Event]:
         """Returns the keys that the docs allow: a shard's, before the verdict, if the first owners to answer may have had no proof."""
         h, allowed = self.h, []
@@ -65,10 +82,12 @@ class Rewind:
         late: list[Event] = []
         unmustered: dict[int, list[Event]] = {shard: [] for shard in noticing}
         for e in self.during("key"):
-            if e["t"] < alone_until:
-                first.append(e)
-            elif e["t0"] > proved or e["t"] > proved + 3 * SECOND:
+            if e["t0"] > proved or e["t"] > proved + 3 * SECOND:
                 late.append(e)
+            elif self.minute_frees(e):
+                allowed.append(e)
+            elif e["t"] < alone_until:
+                first.append(e)
             elif self.shard.get(e["j"]) in noticing:
                 unmustered[self.shard[e["j"]]].append(e)
             else:
@@ -97,6 +116,7 @@ class Rewind:
 
 def check_across(events: list[Event], findings: Findings) -> None:
     h, allowed = History(events, findings), set[int]()
+    check_numbers(h)
     for snapshot, rewound in forks(events):
         rewind = Rewind(h, snapshot, rewound)
         allowed.update(map(id, rewind.check_keys()))
