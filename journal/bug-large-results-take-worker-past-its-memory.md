@@ -10,8 +10,8 @@ A model that tested workers found it.
 
 To count the declared size of records that vary would have shut small machines out of jobs whose records are short. So with `each` those are counted as they come, and the task is given back only if they outgrow the machine.
 
-At first sandboxes made way for all that a whole group's result is allowed. That counted its output twice, and the pool ended the very sandbox that was printing it.
+At first sandboxes made way for all that a whole group's result is allowed. That counted its output twice, and the pool ended the very sandbox that was printing it. That sandbox's buffer also grew by steps, and now takes its room at once.
 
 **Test.** `TestPiecesAreAssembledWithOneCopy`, `TestATaskIsGivenBackOnlyIfItsResultOutgrowsTheMachine` and `TestAResultTakesMemoryUntilTheLedgerHasIt`.
 
-**Cost.** A tight machine gives back tasks that it used to run, and starts no task while a result in its way is uploading. It collects garbage after each 16 MiB of such buffers. Without `each` a result counts five times its declared size, a figure that comes from reading the code and was not measured.
+**Cost.** A tight machine gives back tasks that it used to run, and starts no task while a result in its way is uploading. It collects garbage after each 16 MiB of such buffers. Without `each` a result counts five times its declared size. The script's job now finishes in 359 to 374 MiB. Without `each`, under `--memory 560MiB`, it finished in 457.

@@ -63,12 +63,13 @@ type Lending struct {
 	OwnersUntried int `json:"owners_untried,omitempty"`
 }
 
-// MemoryMiB counts as a machine does: it holds a group of the usual size both as stored and opened, beside the function's memory.
+// MemoryMiB counts as a machine does: it holds a group of the usual size both as stored and opened, beside the function's memory and its result's.
 // With no recordBytes a group is taken not to have been compressed. A manifest's sizes have up to an eighth of padding.
 func (t Terms) MemoryMiB(inputBytes, recordBytes uint64) uint64 {
 	padded := max(1, inputBytes/uint64(t.Groups))
 	stored := min(padded, cmp.Or(recordBytes, padded))
-	return (uint64(t.Function.ModuleMemory()) + stored + max(stored, padded-padded/9) + 1<<20 - 1) >> 20
+	call := t.Function.ModuleMemory() + t.Function.LeastResultMemory(int(t.Documents/uint64(t.Groups)))
+	return (uint64(call) + stored + max(stored, padded-padded/9) + 1<<20 - 1) >> 20
 }
 
 // Plan works out what a fleet of so many owners can do for the job.

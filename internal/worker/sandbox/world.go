@@ -67,6 +67,10 @@ func (w *world) print(p []byte) (int, error) {
 	if len(w.output)+len(p) > w.mostOutput {
 		panic(ErrOutputTooLarge)
 	}
+	if size := len(w.output) + len(p); size > cap(w.output) && size > maxOutput {
+		// Growing by steps would leave four times as much garbage. Pages that are never written take no memory.
+		w.output = append(make([]byte, 0, w.mostOutput), w.output...)
+	}
 	w.output = append(w.output, p...)
 	return len(p), nil
 }
