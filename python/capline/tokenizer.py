@@ -49,11 +49,11 @@ def write_tokenizer(out: Writer, tokenizer: Tokenizer, spelled: int = 0, marks: 
 def check_mark(text: str, model: Json, tokenizer: Tokenizer, byte_level: bool) -> None:
     """A document's text must have some way to be read without the mark."""
     token = tokenizer.model.token_to_id(text)
-    if token is None or model.get("byte_fallback"):
+    if token is None:
         return
     if len(text) == 1:
         raise Refusal(f"its chat template has the mark {text!r}, and its tokenizer has no other token for that character in a document")
-    if not byte_level and (text == model.get("unk_token") or token == model.get("unk_id")):
+    if not (byte_level or model.get("byte_fallback")) and (text == model.get("unk_token") or token == model.get("unk_id")):
         raise Refusal(f"its chat template has the mark {text!r}, which any character that its tokenizer lacks would become")
 
 

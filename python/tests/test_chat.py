@@ -69,6 +69,13 @@ def test_a_word_does_not_become_a_mark_through_the_vocabulary(model, tmp_path, r
     assert has_tokens(row, [NUMBERS[text] for text in [*"Well?", "</", "s>", "[E", "]", "</s>", "[E]", "<s>"]])
 
 
+def test_a_character_that_is_a_special_token_stays_in_a_document(tmp_path, run):
+    tokenizer = tiny.byte_tokenizer(template())
+    tokenizer.add_special_tokens({"pad_token": "~"})
+    source = prompter(tmp_path, tokenizer)
+    assert has_tokens(*run(source, "prompt")(["a~b"]), source.tokenize("a~b")[0])
+
+
 def test_a_mark_that_stands_for_what_is_unknown_is_refused(tmp_path, run):
     backend = Tokenizer(models.BPE(unk_token="</s>"))
     backend.train_from_iterator(SAMPLES, trainers.BpeTrainer(vocab_size=300, special_tokens=list(tiny.SPECIAL.values())))

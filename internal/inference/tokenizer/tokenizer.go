@@ -40,10 +40,11 @@ func (t *Tokenizer) Open(data Data) {
 }
 
 // ReserveSpecial keeps words from becoming special tokens, which a vocabulary may list beside the others.
+// It spares single characters, such as a "!" that pads, since they have no other spelling. The converter refuses such a mark.
 func (t *Tokenizer) ReserveSpecial() {
 	reserved := map[uint32]bool{}
 	for _, token := range t.Added.Tokens {
-		if token.Special && strings.TrimSpace(token.Text) != "" {
+		if token.Special && utf8.RuneCountInString(strings.TrimSpace(token.Text)) > 1 {
 			reserved[token.ID] = true
 		}
 	}
