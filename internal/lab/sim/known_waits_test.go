@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
+	"capline/internal/worker/agent"
+)
+
+func TestALeaderWhoseDiskTakesNoLargeResults(t *testing.T) {
+	failure := perform(t, 3, func(w *world) {
+		w.open()
+		j := w.submitLarge(2, 1<<20)
+		leader := w.health().Leader(must.Get(w.customer.Status(w.ctx, j.ID())).Shard)
+		w.demand(os.WriteFile(setup.LedgerConfig{Data: w.ledgers[leader-1].volume.dir}.UploadsDir(), nil, 0o600), "putting a file in the spool's place")
+		w.volunteer(2)
+		time.Sleep(90 * time.Second)
+		if status := must.Get(w.customer.Status(w.ctx, j.ID())); strings.Contains(status.Reason, "disk") && w.health().Leader(status.Shard) == leader {
+			w.failf("it keeps the lead: %s", status.Reason)
+		}
+	})
+	knownbugs.Expect(t, "leader-with-a-full-disk-keeps-lead", strings.Contains(failure, "it keeps the lead"), "the job waits beside two sound ledgers")
+}
+
+func TestAReadOfASlowStoreThatALedgerPassesOn(t *testing.T) {
+	failure := perform(t, 3, func(w *world) {
+		w.otherStore = func(p *process) blob.Store { return slowReader{storeLine{p, w.bucket}} }
+		w.plan.file.Cluster.Placers = 3 // A leader that lacks half of the placers gives way.
+		w.open()
+		w.volunteer(2)
+		j := w.submitLarge(2, 1536)
+		w.awaitFinished(j)
+		leader, placer := w.ledgers[w.health().Leader(layout.Directory)-1].host, w.placers[0].host
+		cuts := [][2]*host{{leader, placer}, {placer, leader}}
+		for _, h := range w.network.hosts {
+			if strings.HasPrefix(h.name, "customer") {
+				cuts = append(cuts, [2]*host{h, w.placers[1].host}, [2]*host{h, w.placers[2].host})
+			}
+		}
+		w.network.cut(cuts)
+		time.Sleep(20 * time.Second)
+		ctx, cancel := context.WithTimeout(w.ctx, 6*time.Minute)
+		defer cancel()
+		for _, err := range w.customer.Results(ctx, j, client.GroupTask(0)) {
+			w.demand(err, "reading by way of a follower")
+		}
+	})
+	knownbugs.Expect(t, "passed-on-read-has-six-seconds", strings.Contains(failure, "by way of a follower"), "the read fails while the store makes headway")
+}
+
+// A countedConn adds up what it has read.
+type countedConn struct {
+	net.Conn
+
+	read *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
+func TestARecordThatIsUnderWayWhenItsJobEnds(t *testing.T) {
+	failure := perform(t, 3, func(w *world) {
+		w.open()
+		var read atomic.Int64
+		w.volunteerWith(2, agent.Hooks{WrapConn: func(conn net.Conn) net.Conn { return countedConn{conn, &read} }})
+		w.slowDown("machine", 2)
+		var text []byte
+		for len(text) < 2<<20 {
+			text = fmt.Append(text, api.NewSecret().Hash())
+		}
+		input := client.InputOf([][]client.Document{{{ID: "long", Bytes: text}}})
+		j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true}))
+		must.Get(w.customer.Submit(w.ctx, j, input, nil))
+		time.Sleep(20 * time.Second)
+		must.Get(w.customer.Cancel(w.ctx, j.ID()))
+		read.Store(0)
+		if time.Sleep(3 * time.Minute); read.Load() > 3<<19 {
+			w.failf("machines got %d bytes of a cancelled job", read.Load())
+		}
+	})
+	knownbugs.Expect(t, "record-is-sent-after-its-job-ends", strings.Contains(failure, "bytes of a cancelled job"), "two machines get the rest of a group of 1 MiB")
+}
+
+func TestMachinesThatANewLeaderHasYetToHear(t *testing.T) {
+	failure := perform(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(12)
+		online := func() int {
+			return len(slices.DeleteFunc(must.Get(w.operator.Machines(w.ctx, "")), func(m client.Machine) bool { return !m.Online }))
+		}
+		time.Sleep(2 * time.Minute)
+		before := online()
+		w.cutFromLedgers(w.ledgers[w.health().Leader(layout.Directory)-1])
+		time.Sleep(8 * time.Second)
+		if after := online(); after < before {
+			w.failf("only %d of %d are shown as online", after, before)
+		}
+	})
+	knownbugs.Expect(t, "election-shows-machines-offline", strings.Contains(failure, "are shown as online"), "machines that never left are listed as offline")
+}
