@@ -17,3 +17,5 @@ A ledger that has dropped a secret makes sure of a collection in each of the nex
 The runtime reads the setting only as it starts, so a ledger executes itself again, in the same process. `GODEBUG=clobberfree=0` turns it off.
 
 **What stays.** Registers, and so what a signal saves of them. A group key on a stack that the collector moved while a reply was being built. The store client's buffers, which have held a job's wrapping key. On Windows the setting must be in the environment.
+
+The wrapping key could not be found again. On a bucket, no ledger had it 18 s after one job's end, nor any of twelve jobs' keys a minute after theirs. Nothing clears those buffers, so later requests probably overwrite them.
