@@ -42,15 +42,25 @@ func TestASoundRowStaysWhateverRunsLater(t *testing.T) {
 
 func TestEveryCommandTellsOfAKeptDocumentThatFailed(t *testing.T) {
 	t.Parallel()
+	t.Run("with its family", func(t *testing.T) {
+		checkToldOfAKeptDocument(t, hungryModule(t), "missing or in doubt for 50 documents")
+	})
+	t.Run("alone", func(t *testing.T) {
+		checkToldOfAKeptDocument(t, fileOf(t, "alone.wasm", string(functiontest.Reactor(t, functiontest.Alone))), "1 in all")
+	})
+}
+
+func checkToldOfAKeptDocument(t *testing.T, module, count string) {
+	t.Parallel()
 	p, texts := newCluster(t), numbered(0, 60)
 	p.addWorkers("owner", 5)
 	texts[7] = "a feast"
 	input := exportOf(t, texts, firstAreKin(50))
 	id := strings.TrimSpace(p.exits(7, "failed on 1 document that ran on this machine", "submit", input, "--cap", "70%", "--no-combine", "--merge-margin", "1",
-		"--large-families", "local", "--function", hungryModule(t), "--function-memory", "64", "--wait").stdout)
+		"--large-families", "local", "--function", module, "--function-memory", "64", "--wait").stdout)
 	var advice string
 	for _, args := range [][]string{{"status", id, "--follow"}, {"results", id, "--partial"}, {"rerun", id, "--failed"}} {
-		if advice = p.exits(7, "missing or in doubt for 50 documents", args...).stderr; strings.Contains(advice, "capline rerun") {
+		if advice = p.exits(7, count, args...).stderr; strings.Contains(advice, "capline rerun") {
 			t.Errorf("%s advises a rerun: %s", args[0], advice)
 		}
 	}

@@ -219,6 +219,26 @@ func TestAFolderThatDoesNotTellWhatWasKeptStopsANewJob(t *testing.T) {
 	}
 }
 
+func TestWhatThisReleaseKeptStaysKeptThoughItsFolderIsDamaged(t *testing.T) {
+	t.Parallel()
+	cluster := newIdleCustomer(t)
+	for i, c := range []struct {
+		file    string
+		missing bool
+	}{{"job.json", false}, {"kept", false}, {"origin", false}, {"kept", true}, {"origin", true}} {
+		firm := cluster.another(i)
+		path := filepath.Join(firm.home, "jobs", firm.submit(append(keepingLarge, batchOf(t, 0, 100, "F", 50))...).ID.String(), c.file)
+		if whole := must.Get(os.ReadFile(path)); c.missing {
+			noError(t, os.Remove(path))
+		} else {
+			noError(t, os.WriteFile(path, whole[:len(whole)/2], 0o600))
+		}
+		if delta := firm.submit(append(keepingLarge, underOtherIDs(t, batchOf(t, 1000, 100, "F", 7)))...); delta.Local != 7 {
+			t.Errorf("%+v: %d were kept", c, delta.Local)
+		}
+	}
+}
+
 func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
 	const documents = spec.MaxGroupDocs + 1
 	firm, input := newIdleCustomer(t), batchOf(t, 0, documents, "F", documents)

@@ -276,6 +276,14 @@ func TestAMachineWhoseOwnerWasRevokedEndsAfterARestore(t *testing.T) {
 }
 
 func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
+	checkListAfterWaivedRestore(t, false)
+}
+
+func TestAWaivedRestoreKeepsAListOfWhichTheBackupHasACopy(t *testing.T) {
+	checkListAfterWaivedRestore(t, true)
+}
+
+func checkListAfterWaivedRestore(t *testing.T, recent bool) {
 	r := newRig(t, localcluster.Options{})
 	before := r.backUp()
 	job := must.Get(r.submit(t.Context()))
@@ -285,8 +293,10 @@ func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
-	for _, copied := range must.Get(filepath.Glob(filepath.Join(abandoned, "copy-*"))) { // as if the list were over ten minutes old
-		check(t, os.Remove(copied))
+	for _, copied := range must.Get(filepath.Glob(filepath.Join(abandoned, "copy-*"))) {
+		if !recent { // as if the list were over ten minutes old
+			check(t, os.Remove(copied))
+		}
 	}
 	// On the way back the lists go, and the earlier release reads none of the later pieces.
 	check(t, errors.Join(os.RemoveAll(r.inStore("archives", "sent")), os.Rename(r.inStore("register"), aside)))
@@ -294,7 +304,12 @@ func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
 	must.Get(r.operator.Fleet(t.Context()))
 	check(t, os.CopyFS(r.inStore("register"), os.DirFS(aside)))
 	r.restore(abandoned, "--register-lost")
-	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) != 1 || uploads[0].Listed {
+	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) != 1 || uploads[0].Listed != recent {
 		t.Errorf("a submit must compare its documents with %+v", uploads)
+	}
+	if recent {
+		r.await("the list to be written back", func() bool {
+			return len(must.Get(filepath.Glob(r.inStore("archives", "sent", "*", "*", "heads", "*", job.ID().String())))) > 0
+		})
 	}
 }

@@ -114,6 +114,12 @@ def test_ids_come_back_whole(given, returned, tmp_path):
     pq.write_table(pa.table({"id": given, "text": [f"text {n}" for n in range(len(given))]}), tmp_path / "written")
     rows = quiet.run_locally(tmp_path / "written")
     assert rows["id"].combine_chunks() == (returned or given)
+    frame = {"id": given, "text": [f"text {n}" for n in range(len(given))]}
+    if returned and returned.type == pa.string():
+        with pytest.raises(capline.BadInput, match="does not join"):
+            quiet.run_locally(frame)
+    else:
+        assert quiet.run_locally(frame) == rows
 
 
 def test_columns_that_parquet_cannot_hold_are_no_obstacle():

@@ -1,5 +1,5 @@
 // Alone is a reactor that declares each, and tells if it ever sees a second document: its label counts those that it has
-// seen, and its field repeats the document. Its summary counts documents, and it crashes on "panic".
+// seen, and its field repeats the document. Its summary counts documents. It crashes on "panic", and needs 100 MiB for "a feast".
 package main
 
 import (
@@ -9,7 +9,10 @@ import (
 	"strconv"
 )
 
-var seen int
+var (
+	seen int
+	meal []byte
+)
 
 func main() {}
 
@@ -33,6 +36,8 @@ func run() {
 	for _, doc := range items() {
 		if seen++; doc == "panic" {
 			panic(doc)
+		} else if doc == "a feast" {
+			meal = make([]byte, 100<<20)
 		}
 		say(`["` + strconv.Itoa(seen) + `",` + strconv.Quote(doc) + "]")
 	}
