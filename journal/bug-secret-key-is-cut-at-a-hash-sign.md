@@ -4,8 +4,6 @@
 
 **Cause.** The S3 library has its own reader of Amazon's files, which differs from Amazon's.
 
-**Fix.** Amazon's SDK loads the profile and runs its command. Its chain of sources is not used, since that ends at the instance's metadata address.
+**Fix.** Capline reads the profile with the INI library, and Amazon's SDK runs its command. The SDK's own loader was tried first: see `bug-sound-aws-config-blocks-every-bucket.md`.
 
 **Test.** `TestAKeyInAFileIsReadWhole`, for customers and servers. `TestAProfilesEndpointForS3IsUsed` covers a profile's `services` endpoint, which was ignored.
-
-**Cost.** A larger program. The SDK passes over a first profile that follows a byte-order mark, which the old reader took. Such a file is now refused by name.

@@ -4,6 +4,6 @@
 
 **Cause.** The S3 library has its own reader of Amazon's files, which differs from Amazon's.
 
-**Fix.** Amazon's SDK loads the profile and runs its command. Its chain of sources is not used, since that ends at the instance's metadata address.
+**Fix.** Capline reads the profile with the INI library, and Amazon's SDK runs its command. The SDK's own loader was tried first: see `bug-sound-aws-config-blocks-every-bucket.md`.
 
 **Test.** `TestProfilesAreReadAsAmazonsToolsReadThem`.

@@ -80,7 +80,7 @@ def test_a_text_is_never_cut(tmp_path):
         write_frame({"id": [1], "text": np.array(["page one\0page two"])}, file)
     assert pq.read_table(tmp_path / "frame")["text"].to_pylist() == ["page one\0page two"]
     for cell in [np.array(["page"] * 2000), "half a pair: \ud83d"]:
-        with pytest.raises(capline.BadInput, match='row 2, "text"'):
+        with pytest.raises(capline.BadInput, match='row 2[,:] "text"'):
             quiet.run_locally({"id": [1, 2], "text": ["a", cell]})
 
 
@@ -103,3 +103,17 @@ def test_an_error_is_raised_in_a_process_that_ignores_its_children():
             quiet.run_locally({"id": [1, 1], "text": ["a", "b"]})
     finally:
         signal.signal(signal.SIGCHLD, before)
+
+
+def test_values_that_python_or_parquet_cannot_hold_are_no_obstacle():
+    columns, loop = documents("odd", 2), {}
+    loop["of"] = [loop]
+    endless = duckdb.from_arrow(pa.table(columns)).select("*, {'term': interval 1 month, 'until': 'infinity'::date} as kept")
+    for frame in [endless, columns | {"loop": [loop, loop]}, columns | {"never": pa.array([0, 2**63 - 1], pa.timestamp("s"))}]:
+        assert quiet.run_locally(frame) == quiet.run_locally(columns)
+
+
+def test_lists_among_strings_stay_lists(tmp_path):
+    with open(tmp_path / "frame", "wb") as file:
+        write_frame({"attachments": [["b", "c"], "", "d"]}, file)
+    assert pq.read_table(tmp_path / "frame")["attachments"].to_pylist() == [["b", "c"], None, ["d"]]

@@ -57,13 +57,12 @@ func OpenInput(location string, patience time.Duration) (*Input, error) {
 		return nil, fmt.Errorf("the URL's options: %w", err)
 	}
 	profile, err := usersFiles().load()
-	if err != nil && !isNoProfile(err) {
-		return nil, fmt.Errorf("the AWS profile %q: %w", profileName(), err)
+	if err != nil && !errors.Is(err, errNoProfile) {
+		return nil, err
 	}
-	forS3, _, _ := profile.GetServiceBaseEndpoint(context.Background(), "S3") // It cannot fail.
 	for option, usual := range map[string]string{
-		"endpoint": cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), forS3, profile.BaseEndpoint),
-		"region":   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile.Region),
+		"endpoint": cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), profile.get("s3.endpoint_url"), profile.get("endpoint_url")),
+		"region":   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile.get("region")),
 	} {
 		if usual != "" && !query.Has(option) {
 			query.Set(option, usual)
@@ -80,7 +79,7 @@ func usersSource(asked string) (*source, error) {
 	}
 	profile := &source{Provider: &profileKeys{files: usersFiles()}, name: fmt.Sprintf("the AWS profile %q", profileName())}
 	_, err := profile.RetrieveWithCredContext(nil)
-	if os.Getenv("AWS_PROFILE") == "" && isNoProfile(err) {
+	if os.Getenv("AWS_PROFILE") == "" && errors.Is(err, errNoProfile) {
 		return environmentSource(), nil
 	}
 	return profile, err

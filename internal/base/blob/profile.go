@@ -1,50 +1,76 @@
 package blob
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
-	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"gopkg.in/ini.v1"
 )
 
-// Amazon's own library reads its files, since the S3 library cuts a key at a # and a command at its spaces. Only a profile is
-// loaded, and never Amazon's chain of sources, which ends at the instance's metadata address.
+// Amazon's files are read here. The S3 library cuts a key at a # and a command at its spaces, and Amazon's own refuses a
+// profile for settings and roles that Capline does not use.
 
 // profileFiles are where a profile may be. A server has no config file.
 type profileFiles struct{ config, credentials string }
 
 func usersFiles() profileFiles {
+	home, _ := os.UserHomeDir() // With none there is no file.
+	folder := filepath.Join(cmp.Or(home, "/"), ".aws")
 	return profileFiles{
-		cmp.Or(os.Getenv("AWS_CONFIG_FILE"), config.DefaultSharedConfigFilename()),
-		cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), config.DefaultSharedCredentialsFilename()),
+		cmp.Or(os.Getenv("AWS_CONFIG_FILE"), filepath.Join(folder, "config")),
+		cmp.Or(os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(folder, "credentials")),
 	}
 }
 
 func profileName() string { return cmp.Or(os.Getenv("AWS_PROFILE"), "default") }
 
-func (f profileFiles) load() (config.SharedConfig, error) {
+// A profile has settings as they are written. A nested one is named like s3.endpoint_url.
+type profile map[string]string
+
+func (p profile) get(name string) string { return strings.Trim(p[name], `"'`) }
+
+var errNoProfile = errors.New("there is no such profile")
+
+func (f profileFiles) load() (profile, error) {
+	options := ini.LoadOptions{Loose: true, InsensitiveKeys: true, IgnoreContinuation: true, SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true, AllowNestedValues: true}
+	var files []*ini.File
 	for _, path := range []string{f.config, f.credentials} {
-		// The library would pass over the first profile, or the whole file, and requests might then go to Amazon.
-		if content, err := os.ReadFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return config.SharedConfig{}, err
-		} else if bytes.HasPrefix(content, []byte("\ufeff")) || bytes.IndexByte(content, 0) >= 0 {
-			return config.SharedConfig{}, fmt.Errorf("%s has a byte-order mark or is UTF-16, which Amazon's tools do not read: save it as plain UTF-8", path)
+		file, err := ini.LoadSources(options, path)
+		if err != nil { // The parser's own error repeats a line, which may hold a secret.
+			return nil, fmt.Errorf("%s cannot be read as one of Amazon's files of settings", path)
 		}
+		files = append(files, file)
 	}
-	return config.LoadSharedConfigProfile(context.Background(), profileName(), func(o *config.LoadSharedConfigOptions) {
-		o.ConfigFiles, o.CredentialsFiles = []string{f.config}, []string{f.credentials}
-	})
+	p, name := profile{}, profileName()
+	inDefault := name == "default" && p.add(files[0], name)
+	inConfig, inCredentials := p.add(files[0], "profile "+name), p.add(files[1], name)
+	if p.add(files[0], "services "+p.get("services")); !inDefault && !inConfig && !inCredentials {
+		return nil, errNoProfile
+	}
+	return p, nil
 }
 
-func isNoProfile(err error) bool {
-	return errors.As(err, new(config.SharedConfigProfileNotExistError))
+func (p profile) add(file *ini.File, name string) (found bool) {
+	section, err := file.GetSection(name)
+	if err != nil {
+		return false
+	}
+	for _, key := range section.Keys() {
+		p[key.Name()] = key.Value()
+		for _, nested := range key.NestedValues() {
+			name, value, _ := strings.Cut(nested, "=")
+			p[key.Name()+"."+strings.TrimSpace(name)] = strings.TrimSpace(value)
+		}
+	}
+	return true
 }
 
 // profileKeys gives a profile's keys, or those of its command or its SSO login.
@@ -53,23 +79,23 @@ type profileKeys struct {
 	files profileFiles
 }
 
-func (p *profileKeys) Retrieve() (credentials.Value, error) { return p.RetrieveWithCredContext(nil) }
+func (k *profileKeys) Retrieve() (credentials.Value, error) { return k.RetrieveWithCredContext(nil) }
 
-func (p *profileKeys) RetrieveWithCredContext(cc *credentials.CredContext) (value credentials.Value, _ error) {
-	profile, err := p.files.load()
-	keys := profile.Credentials
+func (k *profileKeys) RetrieveWithCredContext(cc *credentials.CredContext) (value credentials.Value, _ error) {
+	p, err := k.files.load()
+	keys := aws.Credentials{AccessKeyID: p.get("aws_access_key_id"), SecretAccessKey: p.get("aws_secret_access_key"), SessionToken: p.get("aws_session_token")}
 	switch {
 	case err != nil, keys.HasKeys():
-	case profile.SSOSessionName+profile.SSOStartURL+profile.SSORoleName != "":
-		value, err = new(credentials.FileAWSCredentials).RetrieveWithCredContext(cc)
-	case profile.CredentialProcess != "":
-		keys, err = processcreds.NewProvider(profile.CredentialProcess).Retrieve(context.Background())
-	case p.files.config == "":
+	case keys.AccessKeyID+keys.SecretAccessKey != "":
 		err = errors.New("the profile needs both aws_access_key_id and aws_secret_access_key")
+	case p["sso_session"]+p["sso_start_url"]+p["sso_role_name"] != "":
+		value, err = new(credentials.FileAWSCredentials).RetrieveWithCredContext(cc)
+	case p["credential_process"] != "":
+		keys, err = processcreds.NewProvider(p["credential_process"]).Retrieve(context.Background())
 	}
 	if keys.HasKeys() {
 		value = credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken, Expiration: keys.Expires, SignerType: credentials.SignatureV4}
 	}
-	p.SetExpiration(value.Expiration, credentials.DefaultExpiryWindow) // With none they have expired, and the files are read again.
+	k.SetExpiration(value.Expiration, credentials.DefaultExpiryWindow) // With none they have expired, and the files are read again.
 	return value, err
 }

@@ -3,7 +3,6 @@ package blob
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"capline/internal/base/must"
@@ -22,22 +21,18 @@ func useProfile(t *testing.T, config, keys string) {
 
 func TestAKeyInAFileIsReadWhole(t *testing.T) {
 	const secret = "made#up;secret"
-	const file = "[default]\r\naws_access_key_id = a\r\naws_secret_access_key = " + secret + "\r\n"
+	const file = "\ufeff[default]\r\naws_access_key_id = a\r\naws_secret_access_key = " + secret + "\r\n"
 	for _, sourceFor := range []func(string) (*source, error){usersSource, chooseSource} {
-		useProfile(t, "", file)
+		useProfile(t, "[default]\nrole_arn = r\nsource_profile = default\n", file)
 		if keys, err := must.Get(sourceFor("")).RetrieveWithCredContext(nil); err != nil || keys.SecretAccessKey != secret {
 			t.Errorf("the secret is %q: %v", keys.SecretAccessKey, err)
 		}
-	}
-	useProfile(t, "", "\ufeff"+file)
-	if _, err := OpenInput("s3://bkt/key", 0); err == nil || !strings.Contains(err.Error(), "byte-order mark") {
-		t.Errorf("a file that the library misreads gave %v", err)
 	}
 }
 
 // Opening an input makes no request.
 func TestAProfilesEndpointForS3IsUsed(t *testing.T) {
-	useProfile(t, "[default]\nservices = own\nendpoint_url = http://127.0.0.1:1\n[services own]\ns3 =\n  endpoint_url = http://127.0.0.1:2\n", "")
+	useProfile(t, "[default]\nretry_mode = legacy\nrole_arn = r\nsource_profile = elsewhere\nservices = own\nendpoint_url = http://127.0.0.1:1\n[services own]\ns3 =\n  endpoint_url = http://127.0.0.1:2\n", "")
 	if host := must.Get(OpenInput("s3://bkt/key", 0)).core.EndpointURL().Host; host != "127.0.0.1:2" {
 		t.Errorf("requests would go to %s", host)
 	}

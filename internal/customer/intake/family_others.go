@@ -33,10 +33,14 @@ func (h *header) findOthers(plain []string) {
 	for _, i := range h.mayBeUnread {
 		if familyNames.has(plain[i]) {
 			h.others.families = append(h.others.families, i)
-		} else if namesRelatives.MatchString(plain[i]) && !namesOtherTies.MatchString(plain[i]) && !ofText.MatchString(plain[i]) && !slices.Contains(slices.Concat(h.columns[:]...), i) {
+		} else if isForRelatives(plain[i]) && !slices.Contains(slices.Concat(h.columns[:]...), i) {
 			h.others.relatives, h.others.measures = append(h.others.relatives, i), append(h.others.measures, measuresRelatives.MatchString(plain[i]))
 		}
 	}
+}
+
+func isForRelatives(plain string) bool {
+	return namesRelatives.MatchString(plain) && !familyNames.has(plain) && !namesOtherTies.MatchString(plain) && !ofText.MatchString(plain)
 }
 
 // A relative is a name in a cell of such a column, which may be a document's.
@@ -53,20 +57,24 @@ func (h *header) readOthers(r *record, cellOf func(column int) []byte) {
 		}
 	}
 	for n, i := range h.others.relatives {
-		note := func(id []byte) {
-			if !isPlaceholder(id) && string(id) != "0" && (!h.others.measures[n] || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
-				r.relatives = append(r.relatives, relative{nameHash(id), h.names[i]})
-			}
+		r.addRelatives(h.names[i], cellOf(i), h.others.measures[n])
+	}
+}
+
+func (r *record) addRelatives(column string, cell []byte, isMeasure bool) {
+	note := func(id []byte) {
+		if !isPlaceholder(id) && string(id) != "0" && (!isMeasure || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
+			r.relatives = append(r.relatives, relative{nameHash(id), column})
 		}
-		for item := range bytes.FieldsFuncSeq(cellOf(i), func(c rune) bool { return c == ',' || c == ';' || c == '|' || c == '\n' || c == '®' }) {
-			item = bytes.Trim(item, " \t\r\"'[]{}()")
-			note(item)
-			if words := bytes.Fields(item); len(words) > 1 {
-				areNumbers := !slices.ContainsFunc(words, func(word []byte) bool { return !isNumber(word) })
-				for _, word := range words {
-					if areNumbers || !isNumber(word) { // The 3 of "Exhibit 3 signed.pdf" is no ID.
-						note(word)
-					}
+	}
+	for item := range bytes.FieldsFuncSeq(cell, func(c rune) bool { return c == ',' || c == ';' || c == '|' || c == '\n' || c == '®' }) {
+		item = bytes.Trim(item, " \t\r\"'[]{}()")
+		note(item)
+		if words := bytes.Fields(item); len(words) > 1 {
+			areNumbers := !slices.ContainsFunc(words, func(word []byte) bool { return !isNumber(word) })
+			for _, word := range words {
+				if areNumbers || !isNumber(word) { // The 3 of "Exhibit 3 signed.pdf" is no ID.
+					note(word)
 				}
 			}
 		}

@@ -25,6 +25,7 @@ func TestAFamilyColumnMustAgreeWithListsOfAttachments(t *testing.T) {
 		"files' names":        {files: table("Attachments", "Exhibit 7 signed.pdf"), want: asTable},
 		"settled by the flag": {files: table("AttachmentIDs", "ATT-2"), options: Options{FamilyKey: "id"}, want: asTable},
 		"an array":            {files: lines(`"attachments":["A2"]`), refusal: parted},
+		"within an object":    {files: lines(`"meta":{"attachments":["A2"]}`), refusal: parted},
 		"objects":             {files: lines(`"attachments":[{"id":"A2","text":"d"}]`), refusal: parted},
 		"objects' sizes":      {files: lines(`"attachments":[{"A2":"x","size":7}]`), want: asLines},
 	})

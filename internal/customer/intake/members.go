@@ -1,6 +1,9 @@
 package intake
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -16,6 +19,27 @@ func (p *jsonParser) raiseNamed() {
 			}
 		}
 	}
+}
+
+// readRelativesWithin is header.readOthers for the members of a line's objects.
+func (p *jsonParser) readRelativesWithin(r *record, name string, value jsontext.Value) {
+	var members map[string]jsontext.Value
+	if value.Kind() != '{' || strings.Count(name, ".") >= deepestKey || !mayNameRelatives(value) || json.Unmarshal(value, &members, lenient) != nil {
+		return
+	}
+	for _, key := range slices.Sorted(maps.Keys(members)) {
+		if plain := plainName(key); isForRelatives(plain) {
+			r.addRelatives(name+"."+key, listOf(members[key]), measuresRelatives.MatchString(plain))
+		} else if !namesOtherTies.MatchString(plain) {
+			p.readRelativesWithin(r, name+"."+key, members[key])
+		}
+	}
+}
+
+// mayNameRelatives spares most objects a second decoding.
+func mayNameRelatives(object []byte) bool {
+	object = bytes.ToLower(object)
+	return slices.ContainsFunc([]string{"att", "child", "parent", "fam"}, func(word string) bool { return bytes.Contains(object, []byte(word)) })
 }
 
 // memberOf is nil if there is no such member, and null if what should hold it is. A key may have dots of its own.
