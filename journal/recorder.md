@@ -163,6 +163,7 @@ Seed 43's record is gone, but the code shows two ways in which the plant for "do
 And the plant could take a job whose results nobody had read before that status. Both are mended.
 
 The first run with these found that [an old store's tags](../docs/guarantees.md#machines-show-an-old-store) stayed if the owner's other tag had changed before the proof.
+The proof now takes every tag, so the operator waits for its line in the log before it gives them again.
 Three things that the manual now says are allowed, each only after a rewind: tags are void, a rerun of an earlier upload is cancelled, and new uploads are dealt after a minute.
 The new check of late witnesses at first also blamed keys that a shard sent again after that minute. Each had been charged and delivered before the snapshot.
 

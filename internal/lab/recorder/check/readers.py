@@ -9,11 +9,10 @@ from history import NEVER, SECOND, Event, History, Names, succeeded
 
 
 class Tags:
-    """An enrollment starts with none, and the operator waits for each change. A restore on a store that went back voids those before it."""
+    """An enrollment starts with none, and the operator waits for each change. Proof that the store went back voids all so far."""
 
     def __init__(self, h: History) -> None:
-        rewinds = [f for f in h.of["fault"] if f["what"].endswith("rewind")]
-        self.voids = [e["t"] for e in h.of["restored"] if any(f["t0"] < e["t"] < f["t"] for f in rewinds)]
+        self.voids = h.of["voided"]
         self.changes: dict[tuple[str, str], list[Event]] = defaultdict(list)
         for e in h.of["tags?"] + list(filter(succeeded, h.of["tags"])):
             for name in e["names"]:
@@ -22,7 +21,7 @@ class Tags:
     def possible(self, name: str, tag: str, since: float, until: float) -> set[bool]:
         changes = self.changes[name, tag]
         done = max((e["t0"] for e in changes if e["k"] == "tags" and e["t"] < since), default=0)
-        stands = done and not any(done < t < until for t in self.voids)
+        stands = done and not any(done < e["t"] and e["t0"] < until for e in self.voids)
         return {e["has"] for e in changes if done <= e["t0"] < until} | (set() if stands else {False})
 
     def surely_lack(self, members: Names, required: set[str], since: float, until: float) -> bool:
