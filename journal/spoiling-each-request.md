@@ -11,3 +11,5 @@ It fails unless each kind in `internal/lab/sim/testdata/requests.txt` met the fa
 - **One failure can keep a later request from being made,** as when a swap puts off its search for old versions. The scene then lives another life, and spoils only what is still unmet.
 - **Later it found one.** The time to join an upload's parts doubled with each stall, up to two hours, also for a small archive. An upload of one part now gets two minutes each time. Only the second seed stalls a request's repeats, or checks that the list is whole.
 - **Shared data is uploaded, checked and left without a submit.** With a real module the scene hung, presumably since the sandbox's process stops the simulated clock. Ledgers sample their copies by lot, so a `HEAD` of a blob that the story writes and they copy need not be listed. A wider exemption had hidden the look at `archives/ended/`, which is no sample.
+- **Small archives stopped going in parts,** once the ledgers' copies gave their size, and six kinds were never made. The rig now hides an archive's size until the joining of parts has been spoilt. A later life writes it whole, which is demanded too.
+  The rig then demanded that a join be given up 11 s after its status, which is [a bug since fixed](bug-assembly-with-long-pauses-blocks-results.md). That one request now has the same two minutes after its status as before it. Keeping 10 s for an upload of one part passed too, but that was the very case of that bug.

@@ -70,7 +70,7 @@ func (s *spoilingStore) ways() map[string]blobtest.Rule {
 			_, _ = w.Write(answer.Body.Bytes()[:answer.Body.Len()/2])
 			_ = http.NewResponseController(w).Flush()
 		}
-		s.stall(r, longestStall)
+		s.stall(r, longestSilence(r))
 	}
 	ways[lateRequest] = func(_ http.ResponseWriter, r *http.Request, store http.Handler) {
 		s.stall(r, longestSilence(r))
@@ -80,7 +80,7 @@ func (s *spoilingStore) ways() map[string]blobtest.Rule {
 	return ways
 }
 
-// longestSilence is how long a request may be awaited whose answer has not begun. A sound store may join an upload's parts in silence.
+// longestSilence is how long a request may be awaited. A sound store may join an upload's parts in silence, before its status or after it.
 func longestSilence(r *http.Request) time.Duration {
 	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
 		return 2*time.Minute + longestStall
@@ -189,6 +189,14 @@ func (s *spoilingStore) kindsSpoilt() map[string]bool {
 		kinds[turn[1]] = true
 	}
 	return kinds
+}
+
+// takesInParts reports whether a blob is to go as a large archive does, since a story's are all small.
+// That ends with the first life in which the joining of parts is spared, so that a whole write meets the fault too.
+func (s *spoilingStore) takesInParts(key string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return variable.ReplaceAllString(key, "*") == "archives/*/*" && !s.spared["POST?uploadId archives/*/*"]
 }
 
 // await returns once a kind of request has been spoilt.

@@ -35,6 +35,9 @@ func (s witnessed) demand(d deed, do func() error) error {
 }
 
 func (s witnessed) Put(ctx context.Context, key string, r io.Reader, size int64) error {
+	if s.bucket.takesInParts(key) {
+		size = blob.UnknownSize
+	}
 	return s.demand(deed{"write", key}, func() error { return s.Store.Put(ctx, key, r, size) })
 }
 
