@@ -269,3 +269,24 @@ func TestAnElectionDoesNotWaitForOwnersWhoAreAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAfterARollbackNoTagWaitsForAWatermarkToTakeIt(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		first := func() client.Account { return must.Get(w.operator.Accounts(w.ctx, client.Owner))[0] }
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: []string{first().Name}, Give: []string{theTag}}))
+		w.backUp()
+		before := w.takeImage()
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: []string{first().Name}, Take: []string{theTag}}))
+		w.finish(w.customer)
+		back := fleet.kill()
+		w.putBack(before)()
+		back()
+		w.expectStopped(fleet, fleet.keys())
+		fleet.kill()
+		if w.restoreFrom(0); len(first().Tags) > 0 {
+			w.failf("an owner has %q again", first().Tags)
+		}
+	})
+}

@@ -254,6 +254,28 @@ func TestAShardSalvagedAheadOfItsDirectoryFollowsAgain(t *testing.T) {
 	}
 }
 
+func TestAShardThatWasAheadHearsOfAMachinesRevocation(t *testing.T) {
+	for _, inBackup := range []bool{true, false} {
+		s := newSaga(t, 1)
+		machine := s.do(Command{Enroll: &Enroll{Enrollment: 1, Key: hashOf(1)}}).Machine
+		backup := s.backUp()
+		s.do(Command{Standing: &SetStanding{By: admin, Seen: s.Version(), Standing: Revoked, Machines: []ident.Machine{machine}}})
+		if s.save(); inBackup {
+			backup = s.backUp()
+		}
+		ahead := s.Version() + 5 // by another history's versions, which lack the revocation
+		if err := s.Restore(bytes.NewReader(backup)); err != nil {
+			t.Fatal(err)
+		}
+		s.Restart(s.Layout(), map[ident.Shard]Copy{1: {Version: ahead}})
+		s.beginLife()
+		s.do(Command{Inherit: &Inherit{First: true, Facts: slices.Concat(s.pieces...), Last: true}})
+		if told := s.Update(1, ahead).Machines; len(told) != 1 || told[0].ID != machine || !told[0].Barred {
+			t.Errorf("in the backup: %t; the shard is told %+v", inBackup, told)
+		}
+	}
+}
+
 func TestASnapshotOfAnotherVersionIsRefusedByName(t *testing.T) {
 	data := snapshotOf(t, founded(t, 1))
 	data[len(snapshotMagic)] = 99

@@ -90,6 +90,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 	if c.Last {
 		s.Lists = slices.DeleteFunc(slices.Clone(s.Lists), func(l List) bool { return slices.Contains(c.Unlisted, l.Job) })
 		s.indexLists()
+		if c.History.RolledBack > 0 { // The backup may be from before the verdict. A later life's tags were given after it.
+			s.dropTagsOfLives(LifeOf(c.History.RolledBack))
+		}
 		if s.Begun {
 			s.reconcile(c.Reach != nil)
 		}

@@ -55,10 +55,13 @@ type History struct {
 	// Epochs has the last version that each made.
 	Epochs    map[uint64]uint64 `json:"epochs,omitempty"`
 	ListsLost uint64            `json:"lists_lost,omitempty"`
+	// RolledBack is the version of the last verdict of a rollback.
+	RolledBack uint64 `json:"rolled_back,omitempty"`
 }
 
 // Add takes in another piece's.
 func (h *History) Add(other History) {
+	h.RolledBack = max(h.RolledBack, other.RolledBack)
 	if h.ListsLost = max(h.ListsLost, other.ListsLost); h.Epochs == nil {
 		h.Epochs = map[uint64]uint64{}
 	}
@@ -69,7 +72,7 @@ func (h *History) Add(other History) {
 
 // HistoryFact goes with the Facts after a version. Release c84e5ac0 takes it for one about placers that changes nothing.
 func (s *State) HistoryFact(since uint64) Fact {
-	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack)}
+	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack), RolledBack: s.RolledBack}
 	for i, last := len(s.Epochs)-1, s.Latest; i >= 0 && last > since; i-- {
 		if e := s.Epochs[i]; e.After < last {
 			h.Epochs[e.ID], last = max(h.Epochs[e.ID], last), e.After

@@ -21,6 +21,9 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []id
 	defer s.forgetTouches()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.noteListsLost(s.RolledBack)
+	if s.IsRolledBack() {
+		s.dropTags()
+	}
 	s.Starting = Start{}
 	s.RolledBack, s.Doubting, s.Inquiry = 0, Doubt{}, Inquest{}
 	s.dropUnsavedReleases()

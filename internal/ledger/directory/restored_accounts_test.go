@@ -78,6 +78,30 @@ func TestTagsAndListsAreNotTrustedWhereTheirRecordIsLost(t *testing.T) {
 	}
 }
 
+func TestARestoreAfterAProvenRollbackTakesTheTagsThatCameBeforeIt(t *testing.T) {
+	for _, known := range []struct{ toBackup, toRegister bool }{{true, true}, {true, false}, {false, true}} {
+		s := newSaga(t, 2)
+		s.tag("owner-1", "nda")
+		s.save()
+		backup, last := s.backUp(), Inherit{}
+		if s.do(Command{Rollback: new(struct{})}); known.toBackup {
+			backup = s.backUp()
+		}
+		if known.toRegister {
+			s.save()
+			last.History.Add(*s.HistoryFact(0).History)
+		}
+		if s.restoreWith(backup, last); s.Account(Owner, 1).Tags != "" {
+			t.Errorf("%+v: the cluster opens with a tag that the lost history may have taken", known)
+		}
+		s.tag("owner-2", "nda")
+		s.save()
+		if s.restoreWith(backup, last); s.Account(Owner, 1).Tags != "" || s.Account(Owner, 2).Tags != "nda" {
+			t.Errorf("%+v: a second restore leaves %+v", known, s.Accounts(Owner))
+		}
+	}
+}
+
 func TestNewNumbersPassThoseThatALostHistoryMayHaveGiven(t *testing.T) {
 	s := newSaga(t, 1)
 	s.restoreWith(s.backUp(), Inherit{})

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -99,10 +100,13 @@ func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
 }
 
 // dropTags takes them all, since a ruling that took one may be lost. An enrollment's version does not say which were given since.
-func (s *State) dropTags() {
+func (s *State) dropTags() { s.dropTagsOfLives(math.MaxUint32) }
+
+// dropTagsOfLives takes those that were last set in a life up to the given one.
+func (s *State) dropTagsOfLives(upTo uint32) {
 	s.Barring = s.nextPressingVersion()
 	for i := range s.accounts[Owner] {
-		if s.accounts[Owner][i].Tags != "" {
+		if a := &s.accounts[Owner][i]; a.Tags != "" && LifeOf(a.Tagged) <= upTo {
 			s.putTags(uint32(i+1), "", s.Barring)
 		}
 	}
@@ -204,6 +208,9 @@ func (s *State) CheckReaders(readers job.Readers) error {
 
 // Holders yields, in order, each owner that has all of some tags. It goes through the enrollments with the rarest of them.
 func (s *State) Holders(tags job.Tags, yield func(owner ident.Enrollment)) {
+	if s.CheckTags(tags) != nil { // A tag's last holder may have gone since the caller checked.
+		return
+	}
 	rarest := slices.MinFunc(tags.List(), func(a, b string) int { return s.byTag[a].count - s.byTag[b].count })
 	enough := tags // the last set that had them all, which neighbours mostly share
 	for at, word := range s.byTag[rarest].bits {

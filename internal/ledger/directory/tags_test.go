@@ -42,7 +42,7 @@ func TestAMergedOwnerHasOnlyTheTagsThatAllItsEnrollmentsDo(t *testing.T) {
 	if err := s.Restore(bytes.NewReader(snapshotOf(t, first))); err != nil {
 		t.Fatal(err)
 	}
-	for tags, want := range map[job.Tags][]ident.Enrollment{"nda": {1}, "eu": {3}, "eu nda": nil} {
+	for tags, want := range map[job.Tags][]ident.Enrollment{"nda": {1}, "eu": {3}, "eu nda": nil, "gone": nil, "eu gone": nil} {
 		var got []ident.Enrollment
 		s.Holders(tags, func(owner ident.Enrollment) { got = append(got, owner) })
 		if !slices.Equal(got, want) {
