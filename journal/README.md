@@ -154,6 +154,7 @@ Each bug of `7781b03`, and each that its fixes caused, has a file `bug-NAME.md`.
 | [drill-links.md](drill-links.md) | Drills have cores, links and a slow store, and their machines were compared with real workers. |
 | [simulator.md](simulator.md) | The real servers, agent and client on a simulated network, clock, disk and store. |
 | [spoiling-each-request.md](spoiling-each-request.md) | Each kind of request to the store meets each fault, on the simulator's clock. |
+| [leads-on-ledgers.md](leads-on-ledgers.md) | Which suspected faults of moves, marks and restores happen, and a fix of a fork that failed. |
 | [recorder.md](recorder.md) | An outside checker forks its record at a rollback. It found a suspended placer that served, and jobs that lost their audits. |
 | [tests-that-failed-by-chance.md](tests-that-failed-by-chance.md) | The gate names the keys that it drops, and a test's processes die with it. |
 | [short-tests.md](short-tests.md) | The costly rigs skip their tests under `-short`, and what only the whole suite found. |

@@ -2,17 +2,22 @@ package ledger_test
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/archive"
+	"capline/internal/ledger/escrow"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/pack"
 )
@@ -37,6 +42,22 @@ func TestAnArchivesCopiesOutlastTheReplacementOfEveryLedger(t *testing.T) {
 	}
 }
 
+func TestAMoveFromTheOnlyHoldersOfACopy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a job on a cluster")
+	}
+	r, blobs := newRigWithFolder(t)
+	r.startFleet()
+	job, err := r.runJob()
+	check(t, err)
+	r.leaveOnly(r.Ledgers[0])
+	check(t, os.RemoveAll(must.Get(setup.LoadLedger(r.Ledgers[0].Config)).CopiesDir())) // as when the other two took the copies
+	check(t, os.RemoveAll(filepath.Join(blobs, "archives", job.ID().String())))
+	refusal := r.Health(t.Context()).CheckMove(2, nil)
+	knownbugs.Expect(t, "moves-shut-out-the-last-copies", refusal == nil && r.Health(t.Context()).CheckMove(3, nil) == nil,
+		fmt.Sprint("a move from a last holder of an archive is refused with: ", refusal))
+}
+
 // A power cut can keep the names of a store's last blobs, and lose their bytes.
 func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 	if testing.Short() {
@@ -55,10 +76,14 @@ func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(blobs, "marks")))
 	for _, folder := range []string{"archives", "register"} {
 		check(t, filepath.WalkDir(filepath.Join(blobs, folder), func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() {
-				err = os.Truncate(path, 0)
+			switch {
+			case err != nil || entry.IsDir():
+				return err
+			case folder == "register" && !r.hasSoundCopy(path):
+				// The kill cut its write off. Had it been acknowledged, the restore would miss it, and refuse.
+				return os.Remove(path)
 			}
-			return err
+			return os.Truncate(path, 0)
 		}))
 	}
 	r.salvageAndRestore()
@@ -126,6 +151,15 @@ func (r *rig) submitRefusedRerun(input *client.Job) {
 	if _, err = api.Submit.Call(r.t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: secret, Manifest: hash, Input: r.secretOf(input)}); err == nil {
 		r.t.Fatal("a rerun with a wider cap was taken")
 	}
+}
+
+// hasSoundCopy leaves out the drafts that copiesOf finds.
+func (r *rig) hasSoundCopy(stored string) bool {
+	copies := r.copiesOf(stored)
+	return slices.ContainsFunc(r.Ledgers, func(p *localcluster.Process) bool {
+		sound := escrow.SoundFiles(must.Get(setup.LoadLedger(p.Config)).CopiesDir())
+		return slices.ContainsFunc(sound, func(path string) bool { return slices.Contains(copies, path) })
+	})
 }
 
 // copiesOf returns the ledgers' files that hold a file of the store.
