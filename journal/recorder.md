@@ -175,6 +175,7 @@ The new check of late witnesses at first also blamed keys that a shard sent agai
 - Saved work, parameters, mirrors and the timing of a job's end are not recorded, nor is the replacement of a whole zone. A lost zone need not be survived by dealing, only by answers.
 - No run needs `cluster vouch`, since the fleet always returns. No `replace` is undone, and machines' own links are never slow.
 - On a host that stalls every minute, any ledger may be called slow.
+- Five older plants were missed on the record of seed 9107, two minutes with two rewinds and no other main fault: `data_goes_early`, `lost_tags`, `hidden_forbidden_reader`, `lenient_audits` and `lost_work`. Those of 9102 and 9104 catch them. They probably spoilt only what a rewind excuses, but the record was deleted before anybody looked. `muster_ends_early` had nothing to spoil in any of the three.
 - A ledger on an old or empty disk admits a shut-out placer until it has reached a peer, which it tries as it starts.
 - A loss of only the writes between two samples, with later writes after it, may go unseen for ten minutes. Reads fall back on the copies, but a restore from an ordinary backup would not.
 - A spare manifest is outside the quota, and its reading outside the ledger's share of memory for manifests.
