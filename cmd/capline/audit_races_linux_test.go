@@ -11,6 +11,7 @@ import (
 
 	"capline/client"
 	"capline/internal/customer/audit"
+	"capline/internal/ledger/archive"
 	"capline/internal/proto/pack"
 )
 
@@ -56,7 +57,9 @@ func TestAnAuditThatADeletionOvertakesDoesNotBlameTheStore(t *testing.T) {
 	p.awaitJob(job.ID.String(), archived)
 
 	manifest := filepath.Join(p.home, "cluster", "blobs", pack.Manifests.Key(job.ID, job.Manifest))
-	must(t, errors.Join(os.Remove(manifest), os.WriteFile(manifest, []byte("damaged"), 0o600)))
+	for _, path := range []string{manifest, filepath.Join(p.home, "cluster", "blobs", archive.SpareKey(job.ID, job.Manifest))} {
+		must(t, errors.Join(os.Remove(path), os.WriteFile(path, []byte("damaged"), 0o600)))
+	}
 	p.exits(1, "damaged the manifest", "audit", job.ID.String())
 
 	// With a pipe for its manifest, the ledger's read of that lasts until the job has been deleted.
