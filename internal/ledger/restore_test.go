@@ -148,6 +148,11 @@ func (r *rig) checkNoKeysSince(ended time.Time, old ...*client.Job) {
 }
 
 func TestARestoreWithoutTheRegisterFindsArchivesAndOpensNoSecondBudget(t *testing.T) {
+	t.Run("a later job is lost", func(t *testing.T) { checkRestoreWithoutTheRegister(t, true) })
+	t.Run("a later job is taken back", func(t *testing.T) { checkRestoreWithoutTheRegister(t, false) })
+}
+
+func checkRestoreWithoutTheRegister(t *testing.T, laterIsLost bool) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	running, seen := r.halfRun()
@@ -156,21 +161,26 @@ func TestARestoreWithoutTheRegisterFindsArchivesAndOpensNoSecondBudget(t *testin
 	r.holdCombines.Store(false)
 	later, err := r.runJob()
 	check(t, err)
-	r.await("an archive", func() bool { return r.status(running).Archived })
+	r.await("the archives", func() bool { return r.status(running).Archived && (laterIsLost || r.status(later).Archived) })
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
 	ended := time.Now()
 	check(t, os.RemoveAll(r.inStore("register")))
-	check(t, os.RemoveAll(r.inStore("archives", later.ID().String()))) // or the restore would take the job back
+	if laterIsLost {
+		check(t, os.RemoveAll(r.inStore("archives", later.ID().String())))
+	}
 
 	r.restore(backup, "--register-lost")
 	r.checkEndedWith(running, seen, client.Finished)
-	if _, err := r.customer.Submit(t.Context(), later, documents(rigGroups), nil); err == nil {
+	if _, err := r.customer.Submit(t.Context(), later, documents(rigGroups), nil); laterIsLost && err == nil {
 		t.Error("a job that the cluster does not know was opened again")
 	}
-	if _, err := r.replaySubmit(later); api.CodeOf(err) != api.Conflict {
+	if _, err := r.replaySubmit(later); laterIsLost && api.CodeOf(err) != api.Conflict {
 		t.Errorf("a replay of that job's submit gave: %v", err)
+	}
+	if !laterIsLost && r.status(later).State != client.Finished {
+		t.Errorf("the job that was taken back is %s", r.status(later).State)
 	}
 	r.checkNoKeysSince(ended, running, later)
 }
