@@ -11,6 +11,7 @@ from .encoder import KINDS, Encoder
 from .modelfile import Json
 from .saved import check_files
 from .saved_modules import IN_A_CHAT, check_modules
+from .saved_tokenizer import restore_steps
 from .source import Expected, read_weights, reading
 from .weights import Weights
 
@@ -24,7 +25,9 @@ def read_embedder(source: str) -> Any:
         subfolder = check_modules(source)
         check_files(source, "embed", KINDS, subfolder)
         read_weights(source, "embed", transformers.AutoModel, unused=("pooler.",), subfolder=subfolder)
-        return SentenceTransformer(source, device="cpu").float()
+        model = SentenceTransformer(source, device="cpu").float()
+        restore_steps(model.tokenizer, source, subfolder)
+        return model
 
 
 class Embedder:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from . import Refusal
 from .modelfile import Json
 from .saved import check_files
+from .saved_tokenizer import restore_steps
 from .weights import Weights
 
 Numbers = NDArray[np.float64]
@@ -66,7 +67,10 @@ def read_model(source: str, task: str, kinds: Collection[str], loader: Any, dtyp
     """Returns a model and its tokenizer. It runs no code of the model's own."""
     with reading(source):
         check_files(source, task, kinds)
-        return read_weights(source, task, loader, dtype=dtype), transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+        model = read_weights(source, task, loader, dtype=dtype)
+        tokenizer = transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
+        restore_steps(tokenizer, source)
+        return model, tokenizer
 
 
 def read_weights(source: str, task: str, loader: Any, unused: tuple[str, ...] = (), **options: Any) -> Any:
