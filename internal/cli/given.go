@@ -23,8 +23,10 @@ type givenReport struct {
 	Documents []string `json:"documents"`
 	// Forbidden has those of the groups that a merge has shown it to be a forbidden reader of.
 	Forbidden []uint32 `json:"forbidden_groups,omitempty"`
-	terms     client.Terms
-	local     *jobdir.Job
+	// ReadersIncomplete tells that a run's record is lost, which may have had more of those.
+	ReadersIncomplete bool `json:"readers_incomplete,omitempty"`
+	terms             client.Terms
+	local             *jobdir.Job
 }
 
 func (a *app) givenCommand() *cobra.Command {
@@ -93,6 +95,8 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids expor
 		return exitErrorf(exitOverCap, "a merge has shown that this owner is a forbidden reader, who is excluded or lacks a required tag: `capline status JOB --exposed` lists what it should not have read")
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.Partial }):
 		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap, or past it if it has been merged since")
+	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.ReadersIncomplete }):
+		return exitErrorf(exitIncomplete, "the cluster has lost one run's record, so it cannot tell whether this owner was a forbidden reader of that run")
 	}
 	return nil
 }
@@ -120,6 +124,7 @@ func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, ow
 	if err != nil {
 		return report, err
 	}
+	report.ReadersIncomplete = status.ReadersIncomplete
 	for _, o := range status.Overruns {
 		if o.Forbidden && slices.Contains(o.Enrollments, report.Enrollments[0]) {
 			report.Forbidden = o.Groups

@@ -67,7 +67,7 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 	}
 	matter, total := matterAudit{Verdict: audit.Verified}, shares{}
 	var whole jobdir.Size
-	var failures, overruns error
+	var failures, overruns, gaps error
 	inDocuments := true
 	for _, j := range jobs {
 		result, err := a.auditJob(ctx, c, j.ID, known, flags)
@@ -76,10 +76,12 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 		}
 		if err := result.outcome(); exitCode(err) == exitOverCap {
 			overruns = cmp.Or(overruns, fmt.Errorf("job %s: %w", words.ShortID(j.ID), err))
+		} else if exitCode(err) == exitIncomplete {
+			gaps = cmp.Or(gaps, fmt.Errorf("job %s: %w", words.ShortID(j.ID), err))
 		} else if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("job %s: %w", words.ShortID(j.ID), err))
 		}
-		if result.Verdict != audit.Verified && matter.Verdict != audit.Failed {
+		if result.Verdict != audit.Verified && matter.Verdict != audit.Failed && (result.Verdict != audit.Partial || matter.Verdict == audit.Verified) {
 			matter.Verdict = result.Verdict
 		}
 		for owner, size := range result.shares {
@@ -100,7 +102,7 @@ func (a *app) auditMatter(ctx context.Context, args []string, known audit.Known,
 		matter.Exposure = &exposure{jobdir.Size{Groups: matter.Exposure.Most.Groups}, jobdir.Size{Groups: whole.Groups}}
 	}
 	matter.conclude(overruns != nil)
-	return cmp.Or(a.emit(matter, matter.print), failures, overruns)
+	return cmp.Or(a.emit(matter, matter.print), failures, overruns, gaps)
 }
 
 // countOnce takes out of the sums, for the whole and for each owner, the documents that they count more than once.
@@ -144,6 +146,8 @@ func (m *matterAudit) conclude(overCap bool) {
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that AN OWNER WHO MAY NOT READ A JOB WAS GIVEN PART OF IT."
 	case overCap:
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that A CAP WAS EXCEEDED."
+	case m.Verdict == audit.Partial:
+		m.Conclusion = "PARTIAL. The cluster followed every rule in the records that it has, but cannot rule out a forbidden reader."
 	case m.Verdict == audit.Qualified:
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has left some results without an independent check."
 	}

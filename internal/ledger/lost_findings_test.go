@@ -9,6 +9,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/customer/audit"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -79,4 +80,81 @@ func TestARerunThatLeftNoHandoutStillAnswersForGroupsThatItGaveAgain(t *testing.
 	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
 	overruns := m.status(first.Job).Overruns
 	knownbugs.Expect(t, "old-deleted-rerun-hides-a-forbidden-reader", len(overruns) == 0, fmt.Sprintf("an excluded owner read all of it, and the status has %v", overruns))
+}
+
+func TestAnAuditVerifiesNothingOnceChargesAreLost(t *testing.T) {
+	m := newMatter(t)
+	reader, _, rival := m.enroll(true), m.enroll(true), m.enroll(false)
+	first := m.run(job.Readers{})
+	rerun := m.run(job.Readers{Exclude: job.EnrollmentsOf(rival)})
+	m.delete(rerun)
+	m.loseFolder("archives", "charges", first.ID().String())
+	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
+	report, _, err := audit.Job(t.Context(), m.customer, audit.Known{Job: first.ID()})
+	if err != nil || !report.Incomplete || !report.ReadersIncomplete {
+		t.Fatalf("the audit gives %+v, %v", report, err)
+	}
+	knownbugs.Expect(t, "audit-verifies-with-lost-charges", report.Verdict == audit.Verified, fmt.Sprintf("the verdict is %s", report.Verdict))
+}
+
+func (m *matter) loseFolder(names ...string) {
+	for _, stored := range must.Get(filepath.Glob(filepath.Join(m.blobs, filepath.Join(names...), "*"))) {
+		for _, path := range append(m.copiesOf(stored), stored) {
+			check(m.t, os.RemoveAll(path))
+		}
+	}
+}
+
+// saysIncomplete holds the first run's status, and every line of a dry run, to admit a loss.
+func (m *matter) saysIncomplete(a, b ident.Enrollment) {
+	if s := m.status(m.runs[0].Job); !s.ExposureIncomplete {
+		m.t.Errorf("the status calls its record whole, with the findings %v", s.Overruns)
+	}
+	effects := must.Get(m.operator.PreviewMerge(m.t.Context(), nameOf(a), nameOf(b))).Effects
+	if len(effects) == 0 || slices.ContainsFunc(effects, func(e api.JobEffect) bool { return !e.Partial }) {
+		m.t.Errorf("the dry run says %+v", effects)
+	}
+}
+
+func TestALostHandoutIsAdmittedUntilItIsPutBack(t *testing.T) {
+	m := newMatter(t)
+	reader, _, rival := m.enroll(true), m.enroll(true), m.enroll(false)
+	first := m.run(job.Readers{})
+	rerun := m.run(job.Readers{Exclude: job.EnrollmentsOf(rival)})
+	m.delete(rerun)
+	stored := filepath.Join(m.blobs, "archives", "charges", first.ID().String(), rerun.ID().String()+"-handout")
+	handout := must.Get(os.ReadFile(stored))
+	m.loseHandout(rerun)
+	if m.status(first.Job).ExposureIncomplete {
+		t.Error("the status doubts its findings, though nobody has been merged")
+	}
+	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
+	m.saysIncomplete(reader, rival)
+	if report, _, err := audit.Job(t.Context(), m.customer, audit.Known{Job: first.ID()}); err != nil || report.Verdict != audit.Partial {
+		t.Errorf("the audit gives %+v, %v", report, err)
+	}
+	m.enroll(true)
+	m.run(job.Readers{}) // The charges are whole.
+	check(t, os.WriteFile(stored, handout, 0o600))
+	if s := m.status(first.Job); s.ExposureIncomplete || len(s.Overruns) != 1 {
+		t.Errorf("with the handout back, the findings are %v, and incomplete: %t", s.Overruns, s.ExposureIncomplete)
+	}
+}
+
+func TestOtherRunsAdmitThatAMiddleRunsArchiveIsLost(t *testing.T) {
+	m := newMatter(t)
+	reader, _, rival := m.enroll(true), m.enroll(true), m.enroll(false)
+	m.run(job.Readers{})
+	middle := m.run(job.Readers{Exclude: job.EnrollmentsOf(rival)})
+	m.enroll(true)
+	m.run(job.Readers{Exclude: job.EnrollmentsOf(reader)})
+	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
+	for _, p := range m.Ledgers {
+		p.Kill()
+	}
+	m.loseFolder("archives", middle.ID().String())
+	for _, p := range m.Ledgers {
+		check(t, p.Start())
+	}
+	m.saysIncomplete(reader, rival)
 }

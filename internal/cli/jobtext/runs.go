@@ -9,7 +9,7 @@ import (
 
 // CanRerun reports whether a job's documents were uploaded whole, by a release that has reruns, and still have their record of who read them.
 func CanRerun(s api.JobStatus) bool {
-	return s.Terms.Documents > 0 && (s.Rerun != nil || s.Stored == s.Terms.Groups) && !s.ExposureIncomplete && !s.Released
+	return s.Terms.Documents > 0 && (s.Rerun != nil || s.Stored == s.Terms.Groups) && !s.LacksCharges() && !s.Released
 }
 
 // Remedy names the commands that can give a job the labels that it lacks.
@@ -32,7 +32,9 @@ func OverRuns(s api.JobStatus) (text string) {
 	if s.Runs > 1 {
 		text = fmt.Sprintf(", over all %d runs", s.Runs)
 	}
-	if s.ExposureIncomplete {
+	if s.ChargesKept {
+		text += "; one run's record is lost, so a forbidden reader of it may be missed"
+	} else if s.ExposureIncomplete {
 		text += "; part of the record is lost, so an owner may have read more, up to the cap, or past it if it has been merged since"
 	}
 	return text

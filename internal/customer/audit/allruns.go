@@ -61,6 +61,14 @@ func (report *Report) takeForbidden(status client.JobStatus) {
 	}
 }
 
+// takeLoss verifies nothing where the cluster has no word to give for a run.
+// Lost charges look like a restore, after which the verdict is of what is left, and the report is Incomplete.
+func (report *Report) takeLoss(status client.JobStatus) {
+	if report.ReadersIncomplete = status.ReadersIncomplete; status.ChargesKept && report.Verdict == Verified {
+		report.Verdict = Partial
+	}
+}
+
 // takeDoubts adds those that the status shows about the rows that a rerun takes over, and that no record at hand has.
 func (report *Report) takeDoubts(status client.JobStatus) {
 	rerun := report.Rerun
@@ -144,6 +152,9 @@ func (report *Report) aboutOtherRuns() (findings, limits []string) {
 	}
 	if report.lacksCharges() {
 		findings = append(findings, "Earlier runs not counted: this rerun had not taken over their charges, and gave nothing out. Only their own records show what owners could read.")
+	}
+	if report.ReadersIncomplete {
+		findings = append(findings, "Forbidden readers may be missed: the cluster has lost its record of what one run gave to whom.")
 	}
 	if report.Incomplete {
 		findings = append(findings, "Record lost: the cluster lacks part of what was given out, as after a restore. An owner may have been given more, up to the cap, or past it if it has been merged since.")

@@ -108,6 +108,7 @@ func allRuns(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundl
 	if err == nil && report.Violation == nil {
 		report.takeForbidden(status)
 		report.takeDoubts(status)
+		report.takeLoss(status)
 	}
 	return report, bundle, err
 }

@@ -19,7 +19,7 @@ const (
 	// Qualified means that the ledger followed every rule, but a merge has since shown an owner
 	// to be over the cap or none of the job's readers, or a result to lack independent agreement.
 	Qualified Verdict = "qualified"
-	// Partial means that the bundles at hand show nothing amiss, but have Gaps in which a finding could lie.
+	// Partial means that the records at hand show nothing amiss, but a finding could lie in bundles' Gaps, or in a run that the cluster has lost.
 	Partial Verdict = "partial"
 	// Failed means that the record is not genuine, or shows a rule broken.
 	Failed Verdict = "failed"
@@ -49,6 +49,8 @@ type Report struct {
 	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
 	AllRuns    *AllRuns `json:"all_runs,omitempty"`
 	Incomplete bool     `json:"exposure_incomplete,omitempty"`
+	// ReadersIncomplete tells that what it has lost may have had a forbidden reader.
+	ReadersIncomplete bool `json:"readers_incomplete,omitempty"`
 	// ForbiddenElsewhere has the forbidden readers that the cluster reports, and that no audited record shows in full.
 	ForbiddenElsewhere []job.Overrun `json:"forbidden_elsewhere,omitempty"`
 	// Gaps says what the records at hand leave open. An audit at the cluster takes its word for that.

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"capline/internal/kernel"
@@ -28,6 +27,8 @@ type count struct {
 	inherited doubts
 	// forbidden has those findings of the other runs. Each run answers for them by its own terms, so none has them all.
 	forbidden []job.Overrun
+	// unsure tells that a run whose own record is lost may have more of them.
+	unsure bool
 }
 
 var errBeingDeleted = api.Errorf(api.Unavailable, "a run of the job's documents is just being deleted")
@@ -53,7 +54,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
 			return all, err
 		}
-		if all.forbidden, err = c.forbiddenInOtherRuns(ctx, bound, runs, merged); err != nil {
+		if all.forbidden, all.unsure, err = c.forbiddenInOtherRuns(ctx, bound, runs, merged); err != nil {
 			return all, err
 		}
 	}
@@ -77,7 +78,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		}
 		all.partial = all.partial || run.EndUnconfirmed || job.EndedByRestore(all.Status.Reason)
 		switch {
-		case errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged:
+		case isLostRecord(err):
 			all.partial = true
 		case api.CodeOf(err) == api.NotFound:
 			return all, errBeingDeleted
@@ -91,7 +92,8 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 
 // show puts the exposure over all runs in the place of a job's own.
 func (all *count) show(status *api.JobStatus) {
-	status.Runs, status.ExposureIncomplete, status.LatestDeleted = all.runs, all.partial, all.latestGone
+	status.Runs, status.ExposureIncomplete, status.LatestDeleted = all.runs, all.partial || all.unsure, all.latestGone
+	status.ReadersIncomplete, status.ChargesKept = all.unsure, all.unsure && !all.partial
 	if all.runs > 1 {
 		status.Overruns = foundIn(status.ID, status.Overruns)
 	}
@@ -218,7 +220,7 @@ func (c *caller) checkRunsEnded(ctx context.Context, id ident.Job) error {
 	if err := c.checkEnded(ctx, &runs[len(runs)-1]); err != nil {
 		return err
 	}
-	if input.Released || input.ExposureIncomplete || input.Stored < input.Terms.Groups {
+	if input.Released || input.LacksCharges() || input.Stored < input.Terms.Groups {
 		return api.Errorf(api.Refused, "the documents of job %s cannot be run again, since they were not uploaded whole, were sent again, or lost their record in a restore: "+finishLocally, input.ID)
 	}
 	return nil

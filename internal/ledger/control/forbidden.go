@@ -23,18 +23,16 @@ func hasRecord(run *directory.Job) bool {
 func (c *caller) began(run *directory.Job) bool { return run.Bound != 0 && run.Bound <= c.seen }
 
 // forbiddenInOtherRuns gathers what the other runs of a job's documents gave to owners who turned out to be none of their readers.
-// merged is the version of the last merge.
-func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job, runs []directory.Job, merged uint64) (found []job.Overrun, _ error) {
+// merged is the version of the last merge. unsure tells that a run whose own record is lost may have more.
+func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job, runs []directory.Job, merged uint64) (found []job.Overrun, unsure bool, _ error) {
 	for at, run := range runs {
 		var answer finding
+		var inferred bool
 		var err error
 		switch {
 		case run.Order.Terms.Readers.IsZero() || !c.began(&run):
 		case !hasRecord(&run):
-			answer, err = c.once(ctx, recount{run.Order.ID, true}, func(ctx context.Context) (f finding, err error) {
-				f.Status.Overruns, err = c.forbiddenInGone(ctx, runs, at)
-				return f, err
-			})
+			answer, inferred, err = c.forbiddenInGone(ctx, runs, at)
 		case run.Order.ID == bound.Order.ID:
 		case run.Place == directory.Live:
 			if err = c.directory.AwaitShard(ctx, run.Shard, merged); err != nil {
@@ -45,11 +43,19 @@ func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job,
 			_, answer, err = c.ask(ctx, run.Order.ID, query{})
 		}
 		if err != nil && api.CodeOf(err) != api.Damaged {
-			return nil, unlessDeleted(err)
+			return nil, false, unlessDeleted(err)
 		}
+		// A run that a restore lost has no charges either, and countAllRuns says so.
+		unsure = unsure || (err != nil || inferred && run.Place.Gone()) && mayPrecede(&run, merged)
 		found = append(found, foundIn(run.Order.ID, job.Forbidden(answer.Status.Overruns))...)
 	}
-	return found, nil
+	return found, unsure, nil
+}
+
+// mayPrecede reports whether a run may have begun before the last merge, without which it has no forbidden reader.
+// The register does not keep that order, as directory.State.ShutOutSince says.
+func mayPrecede(run *directory.Job, merged uint64) bool {
+	return merged > run.Bound || run.Dropped == 0 && merged > 0
 }
 
 // foundIn returns a copy of a run's findings in which the forbidden readers name it.
@@ -63,23 +69,35 @@ func foundIn(run ident.Job, overruns []job.Overrun) []job.Overrun {
 	return overruns
 }
 
-func (c *caller) forbiddenInGone(ctx context.Context, runs []directory.Job, at int) ([]job.Overrun, error) {
-	h, _, err := c.handoutOf(ctx, runs, at, nil)
-	if err != nil {
-		return nil, err
+// forbiddenInGone looks for a missing handout at each call, since it may have been put back.
+func (c *caller) forbiddenInGone(ctx context.Context, runs []directory.Job, at int) (_ finding, inferred bool, _ error) {
+	run := &runs[at].Order
+	found, err := c.once(ctx, recount{run: run.ID, forbidden: true}, func(ctx context.Context) (f finding, _ error) {
+		h, err := c.handoutOf(ctx, run)
+		if err == nil {
+			f.Status.Overruns = h.Forbidden
+		}
+		return f, err
+	})
+	if inferred = isLostRecord(err); inferred {
+		found, err = c.once(ctx, recount{run: run.ID, forbidden: true, inferred: true}, func(ctx context.Context) (f finding, _ error) {
+			h, _, err := c.inferHandout(ctx, runs, at, nil)
+			f.Status.Overruns = h.Forbidden
+			return f, err
+		})
 	}
-	return h.Forbidden, nil
+	return found, inferred, err
 }
 
-// handoutOf returns, as of today's merges, what a run with no record gave out, and the terms that it answers by.
-// The grants to some enrollments, which are in order, are sure to be in it.
-func (c *caller) handoutOf(ctx context.Context, runs []directory.Job, at int, wanted []ident.Enrollment) (*archive.Handout, job.Readers, error) {
-	run := &runs[at].Order
+func isLostRecord(err error) bool {
+	return errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged
+}
+
+// handoutOf returns, as of today's merges, what a run with no record gave out.
+func (c *caller) handoutOf(ctx context.Context, run *job.Order) (*archive.Handout, error) {
 	h, err := c.Archives.ReadHandout(ctx, run)
-	if errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {
-		return c.inferHandout(ctx, runs, at, wanted)
-	} else if err != nil {
-		return nil, job.Readers{}, err
+	if err != nil {
+		return nil, err
 	}
 	var merges []roster.Merge
 	var tags job.MergeTags
@@ -88,11 +106,12 @@ func (c *caller) handoutOf(ctx context.Context, runs []directory.Job, at int, wa
 		tags = state.TagsOfMerges(merges)
 	})
 	h.CatchUp(run.Terms.Readers, merges, tags)
-	return h, run.Terms.Readers, nil
+	return h, nil
 }
 
 // inferHandout is for a run that left none. It takes what the charges gained between the nearest runs that have records.
 // That may be the work of several runs, so it answers by the terms of the first, which bind them all.
+// It has only the grants to owners who are shut out and to the wanted enrollments, and none of a group that they had before.
 func (c *caller) inferHandout(ctx context.Context, runs []directory.Job, at int, wanted []ident.Enrollment) (*archive.Handout, job.Readers, error) {
 	for at > 0 && !hasRecord(&runs[at-1]) {
 		at--

@@ -74,7 +74,7 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 		} else if err != nil {
 			return nil, err
 		}
-		partial = partial || runs[at].EndUnconfirmed || job.EndedByRestore(status.Reason)
+		partial = partial || effect.Problem != "" || runs[at].EndUnconfirmed || job.EndedByRestore(status.Reason)
 		if effects, forbidden = append(effects, effect), forbidden || effect.ForbiddenGroups > 0; status.Stored > 0 {
 			exposure, counted = max(exposure, effect.Exposure), at+1
 		}
@@ -85,7 +85,9 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 	later, err := c.grantsByLatest(ctx, runs[counted:], p.members)
 	for at := 0; at < len(runs) && err == nil && !forbidden; at++ {
 		if run := &runs[at]; !hasRecord(run) && !run.Order.Terms.Readers.IsZero() {
-			forbidden, err = c.wouldBeForbidden(ctx, runs, at, p)
+			var inferred bool
+			forbidden, inferred, err = c.wouldBeForbidden(ctx, runs, at, p)
+			partial = partial || inferred && !forbidden && c.began(run)
 		}
 	}
 	if err != nil && api.CodeOf(err) != api.Damaged {
@@ -123,11 +125,15 @@ func (c *caller) previewRun(ctx context.Context, run *directory.Job, p *proposal
 	return effect, found.Status, err
 }
 
-func (c *caller) wouldBeForbidden(ctx context.Context, runs []directory.Job, at int, p *proposal) (bool, error) {
-	h, readers, err := c.handoutOf(ctx, runs, at, p.members)
-	if err != nil {
-		return false, err
+func (c *caller) wouldBeForbidden(ctx context.Context, runs []directory.Job, at int, p *proposal) (forbidden, inferred bool, _ error) {
+	readers := runs[at].Order.Terms.Readers
+	h, err := c.handoutOf(ctx, &runs[at].Order)
+	if inferred = isLostRecord(err); inferred {
+		h, readers, err = c.inferHandout(ctx, runs, at, p.members)
 	}
-	_, forbidden := readers.Judge(p.members, p.tagsFor(readers), h.Forbidden, h.Grants.To)
-	return forbidden, nil
+	if err != nil {
+		return false, inferred, err
+	}
+	_, forbidden = readers.Judge(p.members, p.tagsFor(readers), h.Forbidden, h.Grants.To)
+	return forbidden, inferred, nil
 }

@@ -19,6 +19,8 @@ const maxCounted = 512
 type recount struct {
 	run       ident.Job
 	forbidden bool
+	// inferred tells that those come from the charges, for lack of a handout.
+	inferred bool
 }
 
 type countedCharges struct {

@@ -150,6 +150,10 @@ type JobStatus struct {
 	CountedIn ident.Job `json:"counted_in,omitzero"`
 	// ExposureIncomplete tells that the cluster has lost part of its record, so that owners may have read more, up to the cap.
 	ExposureIncomplete bool `json:"exposure_incomplete,omitempty"`
+	// ReadersIncomplete adds that a run's archive or handout is lost, which may have had a forbidden reader.
+	// ChargesKept tells that nothing else is, so that the documents can still be run again.
+	ReadersIncomplete bool `json:"readers_incomplete,omitempty"`
+	ChargesKept       bool `json:"charges_kept,omitempty"`
 	// Released tells that nobody read the documents, and that they may be submitted again, but not rerun.
 	Released bool `json:"released,omitempty"`
 	// LatestReaders are those of LatestRun, which the next run must keep.
@@ -164,6 +168,9 @@ type JobStatus struct {
 	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.
 	Problem string `json:"problem,omitempty"`
 }
+
+// LacksCharges reports whether the cluster has lost some of what a rerun would have to inherit.
+func (s JobStatus) LacksCharges() bool { return s.ExposureIncomplete && !s.ChargesKept }
 
 // MaxJobsPage is the most jobs in a JobList.
 const MaxJobsPage = 1000
