@@ -51,3 +51,16 @@ func TestTheLeadIsNotHandedToANodeWhoseStoreAils(t *testing.T) {
 		t.Fatal(f.Describe())
 	}
 }
+
+func TestANodeThatStartedJustBeforeItsStoreIsSoonHandedTheLead(t *testing.T) {
+	f := newPreferring(t, 1)
+	f.Kill(1)
+	f.Run(3 * time.Second)
+	f.CutFromStore(1)
+	f.Start(1)
+	f.Run(300 * time.Millisecond)
+	f.Heal()
+	if !f.RunUntil(4*time.Second, func() bool { return f.Leader() == 1 }) {
+		t.Fatal(f.Describe())
+	}
+}

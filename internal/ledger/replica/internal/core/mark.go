@@ -82,8 +82,13 @@ func (r *Replica[T]) givesUpForStore() bool {
 
 func (r *Replica[T]) tickMark() {
 	m := &r.marks
-	if err := cmp.Or(m.readErr, m.writeErr); err != nil && !errors.Is(err, ErrMarkLost) && r.now <= m.retryAt || m.busy && r.now-m.readAt >= ailsAfter {
+	err := cmp.Or(m.readErr, m.writeErr)
+	failed := err != nil && !errors.Is(err, ErrMarkLost) && r.now <= m.retryAt
+	if failed && m.known || m.busy && r.now-m.readAt >= ailsAfter {
 		m.ailsUntil = r.now + ailsFor
+	} else if failed {
+		// A node may start a moment before its store is ready, which says nothing of its line once that works.
+		m.ailsUntil = max(m.ailsUntil, m.retryAt+ailsAfter)
 	}
 	if r.leads() && r.givesUpForStore() {
 		r.config.Logger.Warn("giving up the lead, because the mark cannot be written", "error", cmp.Or(m.readErr, m.writeErr, errMarkStuck))
