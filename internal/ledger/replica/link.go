@@ -32,7 +32,8 @@ type link struct {
 	host  *Host
 	queue *queue[*wire.Message]
 	// peerUp cuts short the wait before the next dial.
-	peerUp chan struct{}
+	peerUp  chan struct{}
+	padding padding
 }
 
 func (h *Host) send(to Member, m *wire.Message) {
@@ -96,9 +97,13 @@ func (l *link) feed(conn net.Conn) {
 	}()
 	var messages []*wire.Message
 	var buf []byte
+	l.padding.reset()
 	for {
 		messages = l.queue.take(messages)
 		for i, m := range messages {
+			if m.Report != nil && m.Report.Padded {
+				m.Report.Trails = !l.padding.take(time.Now())
+			}
 			if buf = appendMessage(buf, m); len(buf) >= writeSize || i == len(messages)-1 {
 				_, _ = conn.Write(buf) // watch meets the same error
 				buf = buf[:0]

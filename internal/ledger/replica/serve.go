@@ -46,6 +46,9 @@ func (h *Host) serveMessages(conn net.Conn, g greeting) error {
 		if err != nil {
 			return err
 		}
+		if m.Report != nil && m.Report.GotPadded {
+			h.paddingArrived(g.from)
+		}
 		if group := h.group(m.Group); group != nil {
 			group.receive(m)
 		}

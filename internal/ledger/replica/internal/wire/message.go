@@ -38,6 +38,8 @@ type Report struct {
 	Lost bool
 	// Padded makes it as large as entries are, and sends it their way. GotPadded is the answer to that.
 	Padded, GotPadded bool
+	// Trails leaves out the padding, for a report that follows another's on its connection. It is not encoded.
+	Trails bool
 	// Round is the sender's round of questions, and Answers the latest of the
 	// receiver's that it has seen.
 	Round, Answers uint64
@@ -91,7 +93,9 @@ func (m *Message) Append(b []byte) []byte {
 		flags |= flagIf(r.Padded, flagPadded) | flagIf(r.GotPadded, flagGotPadded)
 		b = AppendUints(b, flags, r.Round, r.Answers, r.Term, r.Last.Term, r.Last.Index, r.Barrier.Term, r.Barrier.Index)
 		b = appendMembers(AppendMembership(b, r.Known), r.Pending)
-		if r.Padded {
+		if r.Padded && r.Trails {
+			b = appendBytes(b, nil)
+		} else if r.Padded {
 			b = appendBytes(b, make([]byte, paddingSize))
 		}
 		return b
