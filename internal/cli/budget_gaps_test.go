@@ -16,6 +16,7 @@ import (
 )
 
 func TestAFreshBudgetWithoutTheKeyDoesNotSendWhatAColleagueKept(t *testing.T) {
+	t.Parallel()
 	cluster := newIdleCustomer(t)
 	token := must.Get(cluster.operator.Invite(t.Context(), client.Customer, "two"))[0].Token.Encode()
 	keeper, colleague := idleCustomer{t: t, home: t.TempDir()}, idleCustomer{t: t, home: t.TempDir()}

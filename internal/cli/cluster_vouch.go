@@ -15,7 +15,8 @@ If those machines are gone, this ends the wait on your word, and the ledgers log
 
 Give it only if the blob store is the one that the cluster last used, and no copy or snapshot of it.
 Otherwise an owner may read more than the cap, and no audit will show it.`,
-		Args: cobra.NoArgs,
+		Example: "  capline cluster vouch",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := a.connect(profile.Operator)
 			if err != nil {

@@ -21,6 +21,7 @@ func familyModule(t *testing.T) string {
 }
 
 func TestAFunctionOfWholeFamiliesIsNotRunOnFilesThatWereJoinedUnasked(t *testing.T) {
+	t.Parallel()
 	firm, mail, module := newIdleCustomer(t), t.TempDir(), familyModule(t)
 	for _, name := range []string{"ann", "bob"} {
 		rows := fmt.Sprintf(`{"id":"%s1","family":"F0","text":"a mail of %[1]s"}`+"\n"+`{"id":"%[1]s2","family":"F1","text":"a note of %[1]s"}`+"\n", name)
@@ -54,6 +55,7 @@ func paramsFile(t *testing.T, params string) string {
 }
 
 func TestAKeptFamilyThatRunsInPiecesIsInDoubt(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	input := []string{batchOf(t, 0, spec.MaxGroupDocs+21, "F", spec.MaxGroupDocs+1), "--function", familyModule(t), "--large-families", "local", "--docs-per-group", "20"}
 	id := firm.submit(append(input, "--cap", "100%")...).ID.String()
@@ -65,6 +67,7 @@ func TestAKeptFamilyThatRunsInPiecesIsInDoubt(t *testing.T) {
 }
 
 func TestFinishTakesLongLinesAndSavesThemBeforeTheyFillItsMemory(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	input, module := batchOf(t, 0, 45, "", 0), filepath.Join(t.TempDir(), "f.wasm")
 	noError(t, os.WriteFile(module, embedder.Module(900_000, 900_000), 0o600))

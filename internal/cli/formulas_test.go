@@ -49,6 +49,7 @@ func TestEveryRowOfJSONLinesHasEveryKey(t *testing.T) {
 }
 
 func TestAnIDThatCouldRunAsAFormulaIsRefusedBeforeAnyRowUnlessAFlagChooses(t *testing.T) {
+	t.Parallel()
 	firm, input := newIdleCustomer(t), filepath.Join(t.TempDir(), "videos.jsonl")
 	var rows []byte
 	for i := range 10_000 { // They fill more than a buffer.

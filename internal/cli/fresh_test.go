@@ -47,6 +47,7 @@ func TestAFreshBudgetIsGivenOnceWhereverItsCommandWasInterrupted(t *testing.T) {
 }
 
 func TestAFreshBudgetIsGivenAgainOnlyAfterItsCommandHasSucceeded(t *testing.T) {
+	t.Parallel()
 	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
 	args := []string{input, "--cap", "40%", "--fresh-budget"}
 	waiting := slices.Concat([]string{"submit", "--wait=1ms"}, args)
@@ -68,6 +69,7 @@ func TestAFreshBudgetIsGivenAgainOnlyAfterItsCommandHasSucceeded(t *testing.T) {
 }
 
 func TestOnlyAnotherNameGivesABudgetBesideAJobThatAwaitsItsCommand(t *testing.T) {
+	t.Parallel()
 	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
 	fresh := []string{"submit", "--cap", "40%", "--fresh-budget"}
 	firm.submitUnanswered(append(fresh, input, "--wait=1ms"))
@@ -98,6 +100,7 @@ func (c idleCustomer) submitUnanswered(args []string) (id string) {
 }
 
 func TestRepeatingTheLastReleasesFreshBudgetSendsNothing(t *testing.T) {
+	t.Parallel()
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	args := []string{batchOf(t, 0, 100, "", 0), "--cap", "40%", "--fresh-budget"}
 	firm.submitWith(release, args[:3]...)
@@ -114,6 +117,7 @@ func writtenLater(t *testing.T, path string) string {
 }
 
 func TestAFailedCommandOfAnEarlierReleaseThatLostRowsGetsNoFurtherBudget(t *testing.T) {
+	t.Parallel()
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	rows := []byte("DocID,Type,Text\n")
 	for i := range 100 {

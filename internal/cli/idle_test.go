@@ -97,6 +97,7 @@ func underOtherIDs(t *testing.T, export string) string {
 }
 
 func TestAKeptFamilyIsKeptUnderOtherIDsAndByItsName(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	first := firm.submit(append(keepingLarge, batchOf(t, 10, 100, "BOARD", 50))...)
 	if first.Local != 50 {
@@ -112,6 +113,7 @@ func TestAKeptFamilyIsKeptUnderOtherIDsAndByItsName(t *testing.T) {
 }
 
 func TestAFamilyThatNoGroupHoldsIsKeptByItsNameThoughUnderTheCap(t *testing.T) {
+	t.Parallel()
 	const members = spec.MaxGroupDocs + 1
 	firm, flags := newIdleCustomer(t), []string{"--cap", "100%", "--large-families", "local", "--only-new", "--docs-per-group", "100"}
 	firm.submit(append(flags, batchOf(t, 0, 2*members+100, "BOARD", members))...)
@@ -121,6 +123,7 @@ func TestAFamilyThatNoGroupHoldsIsKeptByItsNameThoughUnderTheCap(t *testing.T) {
 }
 
 func TestWhatTheLastReleaseKeptStaysKeptOnceItsJobIsDeleted(t *testing.T) {
+	t.Parallel()
 	release, firm := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	args := append(keepingLarge, batchOf(t, 0, 100, "F", 50))
 	firm.submitWith(release, args...)
@@ -137,6 +140,7 @@ func (c idleCustomer) colleague() idleCustomer {
 }
 
 func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
+	t.Parallel()
 	release, cluster := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
 	next := clustertest.Release(t, "73d01d6")
 	// What the job sent is left out. Nobody read it, so once it is deleted the rest is sent again.
@@ -240,6 +244,7 @@ func TestWhatThisReleaseKeptStaysKeptThoughItsFolderIsDamaged(t *testing.T) {
 }
 
 func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
+	t.Parallel()
 	const documents = spec.MaxGroupDocs + 1
 	firm, input := newIdleCustomer(t), batchOf(t, 0, documents, "F", documents)
 	said := firm.run(exitHeld, append([]string{"submit", input}, keepingLarge...)...)
@@ -258,6 +263,7 @@ func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
 }
 
 func TestAJobThatIsNamedLikeATimeIsNotTakenForTheLimit(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	for i, name := range []string{"1h", "2h"} {
 		firm.submit(batchOf(t, 100*i, 20, "", 0), "--cap", "100%", "--name", name)
@@ -307,6 +313,7 @@ func TestFilesAreKnownUnderAnotherEncoding(t *testing.T) {
 }
 
 func TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem(t *testing.T) {
+	t.Parallel()
 	firm, module := newIdleCustomer(t), filepath.Join(t.TempDir(), "topics.wasm")
 	noError(t, os.WriteFile(module, functiontest.Example(t), 0o600))
 	input := exportOf(t, 900, func(row int) (string, string) {

@@ -39,6 +39,7 @@ func expectWords(t *testing.T, said string, wanted ...string) {
 }
 
 func TestAJobThatWasNotAskedAboutFamiliesIsAskedBeforeAFunctionSeesItsGroups(t *testing.T) {
+	t.Parallel()
 	firm, whole, each := newIdleCustomer(t), moduleThatSays(t, `{"abi": 1}`), moduleThatSays(t, `{"abi": 1, "each": true}`)
 	input := bundled(t, "lease")
 	expectWords(t, firm.run(exitUsage, "submit", input, "--cap", "100%", "--function", whole), `--family-column "Bundle"`)
@@ -63,6 +64,7 @@ func TestAJobThatWasNotAskedAboutFamiliesIsAskedBeforeAFunctionSeesItsGroups(t *
 }
 
 func TestAJobOfPDFsIsNotRunAgainByAFunctionThatReadsText(t *testing.T) {
+	t.Parallel()
 	firm, folder := newIdleCustomer(t), filepath.Dir(fileNamed(t, "memo.pdf", "%PDF-1.7"))
 	expectWords(t, firm.run(exitUsage, "submit", folder, "--cap", "100%"), `"memo.pdf" is a PDF`)
 	firm.submit(folder, "--cap", "100%", "--name", "scans", "--function", moduleThatSays(t, `{"abi": 1, "bytes": true}`))

@@ -105,6 +105,7 @@ func (c course) isWhole(command string) bool {
 }
 
 func TestSuccessMeansAWholeJobWhereverACommandWasInterrupted(t *testing.T) {
+	t.Parallel()
 	operator, changing := newIdleCustomer(t).operator, rand.New(rand.NewPCG(*interruptSeed, 0))
 	reading := rand.New(rand.NewPCG(*interruptSeed, 1))
 	steps := map[string]int64{}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
+	t.Parallel()
 	// One copy is in no family, and one is in a family of three. Blank documents are no copies.
 	batch := func(from, members int) []string {
 		return append([]string{exportOf(t, 200, func(row int) (family, text string) {
@@ -38,6 +39,7 @@ func TestCopiesOfAKeptFamilysTextsAreKeptInTheSameBatch(t *testing.T) {
 }
 
 func TestWhatAProgramKeepsIsOnRecordByItsTextsBeforeItsJobOpens(t *testing.T) {
+	t.Parallel()
 	firm, root := newIdleCustomer(t), t.TempDir()
 	c := must.Get(client.New(strings.TrimSpace(firm.run(exitOK, "login", "--share")), client.Options{}))
 	defer c.Close()
@@ -93,6 +95,7 @@ func TestWhatAProgramKeepsIsOnRecordByItsTextsBeforeItsJobOpens(t *testing.T) {
 }
 
 func TestOnlyTheFlagThatNamesItsJobSendsAKeptFamily(t *testing.T) {
+	t.Parallel()
 	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "BOARD", 50)
 	keeper := firm.submit(append(keepingLarge, input)...).ID.String()
 	firm.run(exitOK, "cancel", keeper)
@@ -120,6 +123,7 @@ func sharingAText(t *testing.T, families int) []string {
 }
 
 func TestACommonTextOfAKeptFamilyIsSentOnlyIfAFlagNamesIt(t *testing.T) {
+	t.Parallel()
 	cluster := newIdleCustomer(t)
 	for families, kept := range map[int]int{9: 418, 20: 440, 21: 400, 100: 400} {
 		firm, args := cluster.another(families), sharingAText(t, families)

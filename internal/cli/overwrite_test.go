@@ -16,6 +16,7 @@ import (
 )
 
 func TestNotEvenOverwriteReplacesWhatTheCommandReadsOrAFileOfTheProfile(t *testing.T) {
+	t.Parallel()
 	firm, mail, shards, texts := newIdleCustomer(t), t.TempDir(), t.TempDir(), t.TempDir()
 	write := func(text string, path ...string) string {
 		noError(t, safefile.Write(filepath.Join(path...), []byte(text)))
@@ -53,6 +54,7 @@ func TestNotEvenOverwriteReplacesWhatTheCommandReadsOrAFileOfTheProfile(t *testi
 }
 
 func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
+	t.Parallel()
 	firm, dir := newIdleCustomer(t), t.TempDir()
 	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "mail")
 	firm.run(exitOK, "cancel", "mail")
@@ -68,6 +70,7 @@ func TestASavedAuditGoesWhereALinkLeads(t *testing.T) {
 }
 
 func TestAnAuditThatIsSavedToStandardOutputHasThatToItself(t *testing.T) {
+	t.Parallel()
 	firm, path := newIdleCustomer(t), filepath.Join(t.TempDir(), "mail.bundle")
 	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "mail")
 	firm.run(exitOK, "cancel", "mail")
@@ -100,6 +103,7 @@ func (c idleCustomer) replaces(args ...string) bool {
 }
 
 func TestAFileThatTheProfileDidNotWriteNeedsOverwriteWhateverItLooksLike(t *testing.T) {
+	t.Parallel()
 	firm, input, path := newIdleCustomer(t), batchOf(t, 0, 20, "", 0), filepath.Join(t.TempDir(), "rows.csv")
 	firm.submit(input, "--cap", "100%", "--name", "mail")
 	firm.run(exitOK, "cancel", "mail")

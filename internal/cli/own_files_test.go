@@ -21,6 +21,7 @@ func matterOf(t *testing.T, letters int) string {
 }
 
 func TestWhatCaplineWroteInAFolderIsLeftOutAndNamed(t *testing.T) {
+	t.Parallel()
 	firm, matter := newIdleCustomer(t), matterOf(t, 40)
 	home := filepath.Join(matter, "profile")
 	noError(t, os.Rename(firm.home, home))

@@ -80,6 +80,7 @@ func TestNoSmallerCapWorksThanTheOneThatIsAdvised(t *testing.T) {
 }
 
 func TestTheBuiltInClassifierIsCalledAStandIn(t *testing.T) {
+	t.Parallel()
 	firm, input := newIdleCustomer(t), batchOf(t, 0, 20, "", 0)
 	for _, line := range [][]string{{"try", input}, {"submit", input, "--cap", "100%", "--name", "mail"}, {"status", "mail"}, {"finish", "mail", input}, {"results", "mail"}} {
 		var said strings.Builder

@@ -53,6 +53,7 @@ func pipedAs(t *testing.T, content []byte) string {
 }
 
 func TestRowsThatLoseBytesAreNotSentAgainInAnyFormatOrThroughAPipe(t *testing.T) {
+	t.Parallel()
 	cluster, customers := newIdleCustomer(t), 0
 	shiftJIS := must.Get(japanese.ShiftJIS.NewEncoder().String(lostText))
 	for way, give := range map[string]func(*testing.T, []byte) string{"named": savedAs, "piped": pipedAs} {
@@ -72,6 +73,7 @@ func TestRowsThatLoseBytesAreNotSentAgainInAnyFormatOrThroughAPipe(t *testing.T)
 }
 
 func TestAFewLostBytesMakeNoOtherMatterKnown(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{lostText, "utf-8", ""}.args(t, 20)...)
 	for format := range loadFormats {
@@ -83,6 +85,7 @@ func TestAFewLostBytesMakeNoOtherMatterKnown(t *testing.T) {
 }
 
 func TestADATThatIsReadWithNoEncodingSharesItsBudgetWithOtherReadings(t *testing.T) {
+	t.Parallel()
 	cluster := newIdleCustomer(t)
 	shiftJIS := must.Get(japanese.ShiftJIS.NewEncoder().String(lostText))
 	dat := func(encoding string) func(int) []string {
@@ -101,6 +104,7 @@ func TestADATThatIsReadWithNoEncodingSharesItsBudgetWithOtherReadings(t *testing
 }
 
 func TestAReplacementCharacterThatAFileHoldsMakesNoOtherMatterKnown(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{"the lease", "utf-8", ""}.args(t, 20)...)
 	dat := savedAs(t, bytes.Replace(loadFileOf("DAT", 20, func(int) string { return "file" }), []byte("text"), []byte("TextPath"), 1))
@@ -119,6 +123,7 @@ func TestAReplacementCharacterThatAFileHoldsMakesNoOtherMatterKnown(t *testing.T
 }
 
 func TestARowIsKnownThoughAByteOfItsLettersIsADATsLineBreak(t *testing.T) {
+	t.Parallel()
 	cluster := newIdleCustomer(t)
 	// Each has the byte AE in a letter. A | is a line break, and lineBreak how the DAT file has it.
 	for i, c := range []struct{ text, charset, lineBreak string }{

@@ -23,6 +23,7 @@ func resavedExport(t *testing.T, submit func(args []string), words, rows, edited
 }
 
 func TestRecodedRowsAreKnownAfterManyEditedOnes(t *testing.T) {
+	t.Parallel()
 	cluster := newIdleCustomer(t)
 	for i, c := range []struct{ words, rows, edited int }{{1, 400, 300}, {1000, 20, 10}, {1000, 40, 39}} {
 		firm := cluster.another(i)
@@ -34,6 +35,7 @@ func TestRecodedRowsAreKnownAfterManyEditedOnes(t *testing.T) {
 }
 
 func TestARowIsKnownWhicheverBytesItsReadingLost(t *testing.T) {
+	t.Parallel()
 	const text = "商品の製造は行いません。" // Shift-JIS has 81, 8D, 8F and 90 in it, which Windows-1252 lacks.
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{text, "utf-8", ""}.args(t, 20)...)

@@ -26,6 +26,7 @@ func (e encodedExport) args(t *testing.T, rows int) []string {
 }
 
 func TestARowIsKnownWhicheverEncodingItIsSavedInOrReadUnder(t *testing.T) {
+	t.Parallel()
 	const japanese, russian, advised = "契約です。", "Договор", "windows-1252"
 	cluster := newIdleCustomer(t)
 	for i, c := range []struct {
@@ -56,6 +57,7 @@ func renumbered(t *testing.T, args []string) []string {
 }
 
 func TestAMisreadExportIsKnownInAnotherEncodingUnderNewIDs(t *testing.T) {
+	t.Parallel()
 	const russian, advised = "Договор", "windows-1252"
 	cluster := newIdleCustomer(t)
 	for i, c := range []struct {
@@ -80,6 +82,7 @@ func TestAMisreadExportIsKnownInAnotherEncodingUnderNewIDs(t *testing.T) {
 }
 
 func TestALoneSignMakesNoOtherMatterKnown(t *testing.T) {
+	t.Parallel()
 	cluster := newIdleCustomer(t)
 	export := func(id, text, charset string) []string {
 		path := filepath.Join(t.TempDir(), "export.csv")
@@ -100,6 +103,7 @@ func TestALoneSignMakesNoOtherMatterKnown(t *testing.T) {
 }
 
 func TestAnExportThatIsMisreadInTwoEncodingsIsKnown(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	firm.submit(encodedExport{"Договор", "windows-1251", "windows-1252"}.args(t, 20)...)
 	sent := firm.submit(encodedExport{"Договор", "koi8-r", "windows-1252"}.args(t, 30)...).Documents

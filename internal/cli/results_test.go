@@ -7,6 +7,7 @@ import (
 )
 
 func TestResultsNeverReplaceTheJobsInput(t *testing.T) {
+	t.Parallel()
 	firm, input := newIdleCustomer(t), batchOf(t, 0, 20, "", 0)
 	command := []string{"results", firm.submit(input, "--cap", "100%").ID.String(), "--partial", "--overwrite", "-o", input}
 	if said := firm.run(exitUsage, command...); !strings.Contains(said, "is the input of") {
@@ -17,6 +18,7 @@ func TestResultsNeverReplaceTheJobsInput(t *testing.T) {
 }
 
 func TestAMendedFunctionIsNotRunWithoutParameters(t *testing.T) {
+	t.Parallel()
 	firm, input, module := newIdleCustomer(t), batchOf(t, 0, 20, "", 0), familyModule(t)
 	id := firm.submit(input, "--cap", "100%", "--function", module, "--params", paramsFile(t, "first")).ID.String()
 	firm.run(exitOK, "cancel", id)
@@ -27,6 +29,7 @@ func TestAMendedFunctionIsNotRunWithoutParameters(t *testing.T) {
 
 // Such a cursor is what a restore from an earlier backup leaves.
 func TestACursorThatIsPastTheJobsGroupsIsStale(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	id := firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%").ID.String()
 	firm.run(exitOK, "cancel", id)
@@ -37,6 +40,7 @@ func TestACursorThatIsPastTheJobsGroupsIsStale(t *testing.T) {
 }
 
 func TestSinceTellsOfKeptDocumentsThatWaitForFinish(t *testing.T) {
+	t.Parallel()
 	firm := newIdleCustomer(t)
 	id := firm.submit(append(keepingLarge, batchOf(t, 10, 100, "BOARD", 50))...).ID.String()
 	firm.run(exitOK, "cancel", id)

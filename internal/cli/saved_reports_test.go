@@ -13,6 +13,7 @@ import (
 )
 
 func TestReportsThatWereSavedAsJSONAreLeftOut(t *testing.T) {
+	t.Parallel()
 	firm, matter := newIdleCustomer(t), matterOf(t, 40)
 	must.Get(firm.operator.Invite(t.Context(), client.Owner, "alice"))
 	firm.submit(batchOf(t, 0, 20, "", 0), "--cap", "100%", "--name", "memos")

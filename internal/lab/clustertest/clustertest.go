@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,10 +23,22 @@ func Binary(t testing.TB) string {
 	long.Test(t)
 	dependOnSources(t)
 	binary := filepath.Join(t.TempDir(), "capline.exe")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "capline/cmd/capline").CombinedOutput(); err != nil {
-		t.Fatalf("building capline: %v\n%s", err, out)
+	built.Lock()
+	defer built.Unlock()
+	if !slices.ContainsFunc(built.paths, func(other string) bool { return os.Link(other, binary) == nil }) {
+		if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "capline/cmd/capline").CombinedOutput(); err != nil {
+			t.Fatalf("building capline: %v\n%s", err, out)
+		}
 	}
+	built.paths = append(built.paths, binary)
 	return binary
+}
+
+// built has the binaries that tests were given, each of which goes with its test. Tests that run side by side share
+// one file, since linking dozens at once would starve their clusters.
+var built struct {
+	sync.Mutex
+	paths []string
 }
 
 // dependOnSources looks at every source file of the binary. go test sees what a test looks at but not what
