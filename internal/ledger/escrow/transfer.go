@@ -163,10 +163,18 @@ func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, 
 func (s *Store) send(ctx context.Context, node layout.Node, l label, open func() (io.ReadCloser, error)) error {
 	body, err := open()
 	if err == nil {
-		body, err = s.request(ctx, http.MethodPut, node, l.path(), headway.Reader(ctx, body)) // The request closes its body.
+		body, err = s.request(ctx, http.MethodPut, node, l.path(), smallReads{headway.Reader(ctx, body)}) // The request closes its body.
 	}
 	if err != nil {
 		return err
 	}
 	return body.Close()
 }
+
+// smallReads keeps a request's HTTP/2 frames small. A server answers only whole frames, so on a slow line a large one
+// is a silence, for which the client's ping ends the connection.
+type smallReads struct{ io.ReadCloser }
+
+const frameSize = 32 << 10
+
+func (r smallReads) Read(p []byte) (int, error) { return r.ReadCloser.Read(p[:min(len(p), frameSize)]) }
