@@ -7,3 +7,5 @@
 **Fix.** A download waits until the shards have answered, for at most two minutes, and until the data of the tasks in hand has its room.
 
 **Test.** `TestARestartEvictsNoDataOfATaskInHand`.
+
+**A fault in the first fix.** A file that had displaced another still counted as untried, and waited for itself. The earlier script `parked-job-blocks-other-jobs-data` caught that, and `TestDataThatHasDisplacedOtherDataIsFetched` now does.

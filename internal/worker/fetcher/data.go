@@ -244,7 +244,7 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 		}
 		if short, isShort := errors.AsType[datacache.Shortfall](err); isShort {
 			var freed bool
-			if f.loop.Change(func() { freed = f.displace(file, int64(short)) }); freed {
+			if f.loop.Change(func() { file.tried, freed = true, f.displace(file, int64(short)) }); freed {
 				hurry()
 				continue
 			}

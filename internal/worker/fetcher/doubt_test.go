@@ -12,6 +12,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/pack"
 	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/datacache"
@@ -107,4 +108,22 @@ func TestASilentChangeReachesNoResult(t *testing.T) {
 		stands = kept()
 	})
 	knownbugs.Expect(t, "silent-change-between-checks", stands, "a bit changed during a task")
+}
+
+func TestDataThatHasDisplacedOtherDataIsFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rigWithData(t)
+		r.config.Store.(*datacache.Cache).Limit = int64(r.data.Bytes)
+		content := []byte("other weights")
+		data, index, _ := pack.IndexData(bytes.NewReader(content))
+		r.loop.Change(func() {
+			r.blobs[data.Index.String()], r.blobs[index[0].String()] = index.Encode(), content
+			r.needs = append(wire.Needs{{Job: ident.Job{2}, Data: data}}, r.needs...)
+			r.reviewData()
+		})
+		time.Sleep(time.Minute)
+		if synctest.Wait(); r.findData(data).path == "" {
+			t.Error("the machine lacks it")
+		}
+	})
 }
