@@ -32,6 +32,21 @@ func scripts() []string { return must.Get(filepath.Glob("testdata/*/*/repro.py")
 
 func nameOf(script string) string { return filepath.Base(filepath.Dir(script)) }
 
+var row = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
+
+func TestTheReadmeHasALineForEachKnownIssue(t *testing.T) {
+	named := func(path string, start *regexp.Regexp) (names []string) {
+		for _, match := range start.FindAllSubmatch(must.Get(os.ReadFile(filepath.Join(root, path))), -1) {
+			names = append(names, string(match[1]))
+		}
+		slices.Sort(names)
+		return names
+	}
+	if lines, rows := named("README.md", regexp.MustCompile("(?m)^- `([^`]+)`: ")), named("docs/known-issues.md", row); !slices.Equal(lines, rows) {
+		t.Errorf("the README has\n%s\nand docs/known-issues.md has\n%s", lines, rows)
+	}
+}
+
 func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
 	tested := map[string]bool{}
 	for _, script := range scripts() {
@@ -51,7 +66,7 @@ func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
 	issues := string(must.Get(os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))))
 	_, limits, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(root, "docs", "guarantees.md")))), "\n### Limits of the model\n")
 	limits, _, _ = strings.Cut(limits, "\n#")
-	for _, match := range regexp.MustCompile("(?m)^\\| `([^`]+)` \\|").FindAllStringSubmatch(issues+limits, -1) {
+	for _, match := range row.FindAllStringSubmatch(issues+limits, -1) {
 		if !tested[match[1]] {
 			t.Errorf("the known issue %s has no test", match[1])
 		}
