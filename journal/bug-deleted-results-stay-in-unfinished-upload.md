@@ -13,3 +13,5 @@
 **What failed.** MinIO finds no upload by a prefix. Listing the whole bucket's worked only until MinIO restarted. So each upload in parts now has a note beside it that gives its key.
 `TestACommandThatSucceedsOnASpoilingStoreHasHadItsEffect` then found that a note which was written twice left a version behind.
 A model that tried to break the fix found that a store with no listing of uploads kept every deletion pending. Its `NotImplemented` now ends the search, and such a store must expire its own uploads.
+
+**Script.** A small archive no longer goes in parts. The port in `scripts/bugs/store` has one of 18 MB, and shows the bug on `014f506e`.

@@ -9,3 +9,5 @@ Found by a model that tested the ledgers. After a power cut that took the upload
 **Test.** `TestABlobGoesInOneRequestOrItsKeyIsNotedFirst` and `TestAWriteInPartsThatLeftNoTraceIsDeletedByItsWholeKey`.
 
 **Cost.** One more small write for each large blob, and one more listing for each deletion.
+
+**Script.** Its small archive no longer goes in parts, so it says "right" without a power cut. The port in `scripts/bugs/ledgers` has one of 18 MB, demands the power cut, and shows the bug on `c84e5ac0`.
