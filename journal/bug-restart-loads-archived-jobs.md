@@ -7,3 +7,4 @@
 - **Test:** `TestAShardIsSnapshottedWhenItHasDroppedMuch`.
 - **Cost:** More snapshots while large jobs end.
 - **What did not work:** Keeping the room back until every replica had taken its snapshot was not built: one slow disk would refuse submits, and a new job takes far longer to fill its room than the snapshot takes.
+- **Script:** Its small jobs each had a document with the same 300 letters, which `submit` now takes for one that was sent. The port in `scripts/bugs/servers` gives each its own, and shows the bug on `014f506e`.
