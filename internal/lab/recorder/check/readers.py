@@ -12,7 +12,7 @@ class Tags:
     """An enrollment starts with none, and the operator waits for each change. Proof that the store went back voids all so far."""
 
     def __init__(self, h: History) -> None:
-        self.voids = h.of["voided"]
+        self.voids = [e for e in h.of["voided"] if e["logged"]]
         self.changes: dict[tuple[str, str], list[Event]] = defaultdict(list)
         for e in h.of["tags?"] + list(filter(succeeded, h.of["tags"])):
             for name in e["names"]:

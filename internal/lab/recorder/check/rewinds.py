@@ -67,10 +67,12 @@ class Rewind:
         if any(e["o"] == key["o"] and e["t0"] < self.parted for e in h.held[key["j"], key["task"]] if e["t"] < self.parted + 3 * SECOND):
             return True  # That is no deal: the shard still has the charge, and sends its key again.
         blind = {m["o"] for m in self.rewound["cheats"]} | {e["o"] for e in self.during("enrolled") if e["t0"] < key["t"]}
-        earlier = {e["o"] for e in h.of["invited"] if e["t0"] < since}
+        earlier = {e["o"] for e in h.of["invited"] if e["t0"] < self.parted}
         terms = h.jobs[key["j"]]["terms"]
         reads = h.quorum(key["j"]) * (2 if terms["combine"] else 1)
-        return len(blind & earlier) >= math.ceil(reads * int(terms["groups"]) / h.cap(key["j"]))
+        groups, cap = int(terms["groups"]), h.cap(key["j"])
+        needed = reads if cap >= groups else math.ceil(reads * groups / cap) + reads - 1
+        return len({h.surely(o, self.parted) for o in blind & earlier}) >= needed
 
     def check_keys(self) -> list[Event]:
         """Returns the keys that the docs allow: a shard's, before the verdict, if the first owners to answer may have had no proof."""
