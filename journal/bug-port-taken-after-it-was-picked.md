@@ -7,3 +7,6 @@
 **Fix.** `freeport.Check` holds back forks while it listens.
 
 **Test.** `TestAReservedPortIsFreeWhileOtherProgramsStart` failed 5 runs of 5 without the fix, and none of 40 with it.
+
+**It came back.** A later run lost a port in `capline up`, which forks nothing while it picks. Who took it is again unknown; a cluster that is being restarted holds no guards, and is the likeliest.
+So a port that was in use within the last minute is now picked last, and a new cluster that loses one is founded again on others. `TestANewClusterTakesOtherPortsIfOneIsTakenFromIt` shows the latter.

@@ -56,7 +56,7 @@ func OpenInput(location string, patience time.Duration) (*Input, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the URL's options: %w", err)
 	}
-	profile, err := usersFiles().load()
+	profile, err := profileFiles{config: usersFiles().config}.load()
 	if err != nil && !errors.Is(err, errNoProfile) {
 		return nil, err
 	}

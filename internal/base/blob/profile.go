@@ -1,12 +1,16 @@
 package blob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -35,27 +39,53 @@ func profileName() string { return cmp.Or(os.Getenv("AWS_PROFILE"), "default") }
 // A profile has settings as they are written. A nested one is named like s3.endpoint_url.
 type profile map[string]string
 
-func (p profile) get(name string) string { return strings.Trim(p[name], `"'`) }
+func (p profile) get(name string) string {
+	return strings.Trim(comment.ReplaceAllString(p[name], ""), `"'`)
+}
+
+var comment = regexp.MustCompile(`\s+[#;].*`)
 
 var errNoProfile = errors.New("there is no such profile")
 
 func (f profileFiles) load() (profile, error) {
-	options := ini.LoadOptions{Loose: true, InsensitiveKeys: true, IgnoreContinuation: true, SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true, AllowNestedValues: true}
+	options := ini.LoadOptions{InsensitiveKeys: true, IgnoreContinuation: true, SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true, AllowNestedValues: true}
 	var files []*ini.File
 	for _, path := range []string{f.config, f.credentials} {
-		file, err := ini.LoadSources(options, path)
+		content, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		file, err := ini.LoadSources(options, flushLeft(content))
 		if err != nil { // The parser's own error repeats a line, which may hold a secret.
 			return nil, fmt.Errorf("%s cannot be read as one of Amazon's files of settings", path)
 		}
 		files = append(files, file)
 	}
 	p, name := profile{}, profileName()
-	inDefault := name == "default" && p.add(files[0], name)
-	inConfig, inCredentials := p.add(files[0], "profile "+name), p.add(files[1], name)
-	if p.add(files[0], "services "+p.get("services")); !inDefault && !inConfig && !inCredentials {
+	found := []bool{name == "default" && p.add(files[0], name), p.add(files[0], "profile "+name), p.add(files[1], "profile "+name), p.add(files[1], name)}
+	if p.add(files[0], "services "+p.get("services")); !slices.Contains(found, true) {
 		return nil, errNoProfile
 	}
 	return p, nil
+}
+
+// flushLeft keeps a line's indent only if it is deeper than the last setting's, as Amazon's tools understand nesting.
+// The library takes any indent for that.
+func flushLeft(content []byte) (flushed []byte) {
+	outer := len(content)
+	for line := range bytes.Lines(content) {
+		text := bytes.TrimLeft(line, " \t\ufeff")
+		switch indent := len(line) - len(text); {
+		case len(bytes.TrimSpace(text)) == 0, text[0] == '#', text[0] == ';':
+			continue
+		case text[0] == '[':
+			line, outer = text, len(content)
+		case indent <= outer:
+			line, outer = text, indent
+		}
+		flushed = append(flushed, line...)
+	}
+	return flushed
 }
 
 func (p profile) add(file *ini.File, name string) (found bool) {

@@ -37,3 +37,20 @@ func TestAProfilesEndpointForS3IsUsed(t *testing.T) {
 		t.Errorf("requests would go to %s", host)
 	}
 }
+
+func TestAProfileIsReadHoweverItIsLaidOut(t *testing.T) {
+	for _, file := range []string{
+		"[profile default]\naws_access_key_id = a\naws_secret_access_key = s\n",
+		"[default]\n  cli_pager =\n  aws_access_key_id = a\n  aws_secret_access_key = s\t# until May\n",
+	} {
+		useProfile(t, "", file)
+		if keys, err := must.Get(chooseSource("")).RetrieveWithCredContext(nil); err != nil || keys.SecretAccessKey != "s" {
+			t.Errorf("%q gives the secret %q: %v", file, keys.SecretAccessKey, err)
+		}
+	}
+	useProfile(t, "", "[other]\nthe rest of a token\n")
+	t.Setenv("AWS_ACCESS_KEY_ID", "a")
+	if _, err := OpenInput("s3://bkt/key?endpoint=http://127.0.0.1:1", 0); err != nil {
+		t.Errorf("a file that is not needed gave %v", err)
+	}
+}

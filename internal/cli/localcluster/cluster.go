@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"capline/internal/base/hostmemory"
@@ -65,25 +66,41 @@ type Cluster struct {
 }
 
 // Start founds or reopens a cluster, and returns once it serves. ctx bounds only the start.
-func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
-	if options.Binary == "" {
-		if options.Binary, err = os.Executable(); err != nil {
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	const mostTries = 3
+	for try := 1; ; try++ {
+		c := &Cluster{options: options, home: Home(options.Dir)}
+		err := c.start(ctx)
+		// No guard keeps other programs off a port before its server has it. A new cluster holds nothing yet, so it can take others.
+		if err == nil || !c.isNew || try == mostTries || !strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
+			return c, err
+		}
+		if err := os.RemoveAll(c.home); err != nil {
 			return nil, err
 		}
 	}
-	c := &Cluster{options: options, home: Home(options.Dir)}
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	options := &c.options
+	if options.Binary == "" {
+		if options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
 	defer func() {
 		if err != nil {
 			c.Stop()
 		}
 	}()
-	if c.isNew = setup.CheckEmpty(c.home) == nil; c.isNew {
+	if setup.CheckEmpty(c.home) == nil {
 		if err := c.found(); err != nil {
-			return nil, err
+			return err
 		}
+		c.isNew = true
 	}
 	if err := c.load(); err != nil {
-		return nil, err
+		return err
 	}
 	if options.ShareMemory && os.Getenv("GOMEMLIMIT") == "" {
 		for _, p := range c.Ledgers {
@@ -92,10 +109,10 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	for _, p := range c.Processes() {
 		if err := p.Start(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return c, c.WaitReady(ctx)
+	return c.WaitReady(ctx)
 }
 
 // Home is where a cluster in dir keeps what `capline init` writes.

@@ -29,11 +29,13 @@ type reservations struct {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
+// reserveAny prefers a port that was not in use just now, since a cluster that is being restarted holds no guards.
 func (r *reservations) reserveAny() (string, error) {
-	for _, n := range rand.Perm(setup.MetricsOffset) {
-		port := firstPort + n
-		if r.take(port) == nil {
-			return loopback(port), nil
+	for _, check := range []func(string) error{freeport.CheckUnused, freeport.Check} {
+		for _, n := range rand.Perm(setup.MetricsOffset) {
+			if port := firstPort + n; r.take(port, check) == nil {
+				return loopback(port), nil
+			}
 		}
 	}
 	return "", errors.New("no loopback port is free")
@@ -49,7 +51,7 @@ func (r *reservations) reserve(addr string) error {
 	}
 	parsed, err := netip.ParseAddrPort(addr)
 	if err == nil {
-		err = r.take(int(parsed.Port()))
+		err = r.take(int(parsed.Port()), freeport.Check)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot use %s, so this cluster may be running already: %w", addr, err)
@@ -57,13 +59,13 @@ func (r *reservations) reserve(addr string) error {
 	return nil
 }
 
-func (r *reservations) take(port int) error {
+func (r *reservations) take(port int, check func(addr string) error) error {
 	guard, err := net.Listen("tcp", loopback(port+guardOffset))
 	if err != nil {
 		return err
 	}
 	for _, needed := range []int{port, port + setup.MetricsOffset} {
-		if err := freeport.Check(loopback(needed)); err != nil {
+		if err := check(loopback(needed)); err != nil {
 			return errors.Join(err, guard.Close())
 		}
 	}

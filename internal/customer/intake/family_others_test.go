@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"capline/internal/lab/knownbugs"
 )
 
 func TestAFamilyColumnMustAgreeWithListsOfAttachments(t *testing.T) {
@@ -57,4 +59,10 @@ func TestALooseDocumentJoinsNoFamilyThatOnlyHasItsNumber(t *testing.T) {
 		"two counters":     {files: load("id,FamilyID,text\n1,1,a\n2,1,b\n3,,c\n4,2,d\n5,2,e\n6,3,f\n7,3,g\n"), refusal: "line 4: column \"FamilyID\" seems to count"},
 		"parents' numbers": {files: load("id,FamilyID,text\n1,,a\n2,1,b\n3,,c\n4,3,d\n"), want: "1=a 2=b / 3=c 4=d"},
 	})
+}
+
+func TestKnownAParentWithinAnObjectIsIgnored(t *testing.T) {
+	path := loadFile(t, rowsOf(`{"id":"A%d","text":"a","meta":{"family":"F"}}`, 0, 2)+`{"id":"B","text":"b","meta":{"parent_id":"A0"}}`)
+	in, err := Scan(t.Context(), path, Options{FamilyColumn: "meta.family", DocsPerGroup: 1})
+	knownbugs.Expect(t, "parent-id-in-a-struct-is-ignored", err == nil && in.Close() == nil && in.Groups > 1, "B is parted from its parent")
 }

@@ -91,6 +91,8 @@ func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind,
 	if err == nil {
 		var part []byte
 		if part, err = f.fromPlacer(race, file, kind, hash); err == nil {
+			end(errMirrorOutrun)
+			<-mirrored // The mirror's rest must have begun before the next part asks.
 			return part, nil
 		}
 	}

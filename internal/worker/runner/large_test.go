@@ -96,7 +96,8 @@ func TestSavedRecordsThatVaryAreNotPaddedToTheLongest(t *testing.T) {
 	folder := saved.Folder(t.TempDir())
 	m := newBench(t.Context(), Config{Cores: 1, Saved: folder})
 	m.loop.Haste = 40 // Every piece is then worth a write.
-	m.runEmbedder(t, 4, 100, 1000)
+	s, program := m.embedding(t, 4, 100, 1000)
+	m.give(s).check(t, program) // It stays open, since closing it deletes the files.
 	var size int64
 	for _, file := range filesIn(folder) {
 		size += must.Get(os.Stat(file)).Size()
