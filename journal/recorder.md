@@ -182,3 +182,8 @@ The new check of late witnesses at first also blamed keys that a shard sent agai
 - Losses last seconds, so no run sees a copy released after ten minutes. None takes a mark altogether, or a restore's tombstones, or comes together with the loss of disks.
 - Few runs see a status in the middle of an upload, so the limit's share of one is seldom checked.
 - No rewind resumes a running host, or crosses a restore.
+
+## A check of lost tags that was too tight
+
+A model that read the checker saw that it allowed tags to go in any restore on an old store. It was tightened to those in which a ledger logged that tags are void.
+Seeds 9201 to 9203 then failed, because a restore after a proven rollback takes the tags itself, as the manual says, and logs no such line. The check now wants the line or that proof, and the three records pass it.

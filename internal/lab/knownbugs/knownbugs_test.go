@@ -52,7 +52,7 @@ func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
 	for _, script := range scripts() {
 		tested[nameOf(script)] = true
 	}
-	expectation := regexp.MustCompile(`(?:knownbugs\.Expect\(t, |pytest\.mark\.xfail\(reason=)"([^"]+)"`)
+	expectation := regexp.MustCompile(`(?:\bExpect\(t, |pytest\.mark\.xfail\(reason=)"([^"]+)"`)
 	if err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && (strings.HasSuffix(path, "_test.go") || path == filepath.Join(root, "python", "tests", "test_known.py")) {
 			for _, match := range expectation.FindAllSubmatch(must.Get(os.ReadFile(path)), -1) {

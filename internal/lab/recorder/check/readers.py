@@ -8,11 +8,17 @@ from collections.abc import Iterator
 from history import NEVER, SECOND, Event, History, Names, succeeded
 
 
+def follows_proof(h: History, restore: Event) -> bool:
+    """The first restore after a machine has proved a rollback takes the tags itself."""
+    since = max((e["t"] for e in h.of["restored"] if e["t"] < restore["t0"]), default=0)
+    return any(e["proved"] and since < e["t"] < restore["t0"] for e in h.of["verdict"])
+
+
 class Tags:
     """An enrollment starts with none, and the operator waits for each change. Proof that the store went back voids all so far."""
 
     def __init__(self, h: History) -> None:
-        self.voids = [e for e in h.of["voided"] if e["logged"]]
+        self.voids = [e for e in h.of["voided"] if e["logged"] or follows_proof(h, e)]
         self.changes: dict[tuple[str, str], list[Event]] = defaultdict(list)
         for e in h.of["tags?"] + list(filter(succeeded, h.of["tags"])):
             for name in e["names"]:

@@ -1,0 +1,14 @@
+# What the fixes since `c84e5ac0` cost `real-fleet`
+
+`c84e5ac0` and `ab7c3d29` ran in turn on 32 cores, three times each. Other tenants slowed the second run of each, and that of `ab7c3d29` badly.
+
+| | `ab7c3d29` | `c84e5ac0` |
+|---|---|---|
+| seconds, where the floor is 188.7 | 223, 234, 226 | 222, 223, 221 |
+| reads a group in the worst job, where the drill allows 4.02 | **4.065, 4.107, 4.022** | **4.023**, 4.013, 4.014 |
+| the servers' CPU, s | 393, 489, 375 | 378, 352, 352 |
+| a ledger's peak memory, MiB | 1,066, 1,026, 1,020 | 1,058, 1,009, 1,024 |
+| a placer's own, MiB | 424 to 452 | 181 to 237 |
+
+The drill failed for its reads alone, in the runs in bold. The cause has not been traced, nor that of the placers' memory. The changes to waits, retries and placers' queues are the first to look at.
+That is the known issue `real-fleet-spends-more-reads`.
