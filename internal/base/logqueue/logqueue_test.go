@@ -46,7 +46,9 @@ func TestAStalledReaderCostsBoundedMemoryAndHearsWhatItMissed(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r, q := start()
 			before := Lost()
-			write(t, q, slices.Repeat([]string{strings.Repeat("x", size)}, count)...)
+			lines := slices.Repeat([]string{strings.Repeat("x", size)}, count)
+			write(t, q, lines[0]) // The reader must have stalled. If it took this line later, that would free a place and make two gaps.
+			write(t, q, lines[1:]...)
 			close(r.open)
 			q.Close(time.Second)
 			kept := len(r.lines) - 1
