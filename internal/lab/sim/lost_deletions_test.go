@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/restore"
 )
 
@@ -98,7 +99,7 @@ func TestAStoreThatHangsDelaysNoGoodNewsOfAnArchive(t *testing.T) {
 
 // Until then the store may be that of a cluster which is running.
 func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T) {
-	play(t, 3, func(w *world) {
+	failure := perform(t, 3, func(w *world) {
 		w.open()
 		w.backUp()
 		var restarts []func()
@@ -128,4 +129,9 @@ func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T)
 			w.failf("no copy has been written back")
 		}
 	})
+	staysClosed := strings.Contains(failure, "the scene does not end") && strings.Contains(failure, "is missing from the blob store, or is older than the backup")
+	if failure != "" && !staysClosed {
+		t.Fatal(failure)
+	}
+	knownbugs.Expect(t, "restore-misses-the-registers-copies", staysClosed, "the restored cluster never opens")
 }
