@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"capline/internal/lab/knownbugs"
+	"capline/internal/base/must"
+	"capline/internal/base/safefile"
+	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/restore"
 )
 
@@ -99,7 +102,7 @@ func TestAStoreThatHangsDelaysNoGoodNewsOfAnArchive(t *testing.T) {
 
 // Until then the store may be that of a cluster which is running.
 func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
+	play(t, 3, func(w *world) {
 		w.open()
 		w.backUp()
 		var restarts []func()
@@ -110,7 +113,9 @@ func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T)
 		earlier := restore.Marks(nil, w.ledgers[0].config.Vault()).Name
 		w.install(w.backups[0])
 		for i, p := range w.ledgers { // as in a salvage
-			_ = os.CopyFS(filepath.Join(p.volume.dir, "copies"), os.DirFS(filepath.Join(disks[i], "copies"))) // One may have none.
+			for _, file := range escrow.SoundFiles(filepath.Join(disks[i], "copies")) { // The backup has brought some already.
+				w.demand(safefile.WriteFrom(filepath.Join(p.config.CopiesDir(), filepath.Base(file)), bytes.NewReader(must.Get(os.ReadFile(file)))), "moving a copy")
+			}
 		}
 		inStore := func() bool {
 			return slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), func(key string) bool { return strings.HasPrefix(key, "register/"+earlier) })
@@ -129,9 +134,4 @@ func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T)
 			w.failf("no copy has been written back")
 		}
 	})
-	staysClosed := strings.Contains(failure, "the scene does not end") && strings.Contains(failure, "is missing from the blob store, or is older than the backup")
-	if failure != "" && !staysClosed {
-		t.Fatal(failure)
-	}
-	knownbugs.Expect(t, "restore-misses-the-registers-copies", staysClosed, "the restored cluster never opens")
 }
