@@ -16,6 +16,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/ledger/backup"
 	"capline/internal/ledger/muster"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
 )
@@ -28,7 +29,7 @@ func TestTheOperatorsSequences(t *testing.T) {
 		t.Run(fmt.Sprintf("%05d", seed), func(t *testing.T) {
 			play(t, 3, func(w *world) {
 				w.open()
-				s := &sequence{world: w, dice: rand.New(rand.NewPCG(seed, 0)), fleet: w.addKeepers("owner", 5)}
+				s := &sequence{world: w, dice: rand.New(rand.NewPCG(seed, 0)), whim: rand.New(rand.NewPCG(seed, 1)), fleet: w.addKeepers("owner", 5)}
 				for range 2 {
 					s.episode()
 				}
@@ -40,8 +41,9 @@ func TestTheOperatorsSequences(t *testing.T) {
 // A sequence is a cluster's life under random changes, restarts, restores and rollbacks.
 type sequence struct {
 	*world
-	dice  *rand.Rand
-	fleet keepers
+	// dice decides what befalls the cluster, and whim how the operator goes about it.
+	dice, whim *rand.Rand
+	fleet      keepers
 	// archived has the jobs whose archives the store has never lost.
 	archived []*client.Job
 }
@@ -55,7 +57,12 @@ func (s *sequence) episode() {
 		upload, err = s.submit(s.ctx, s.customer)
 	}
 	s.demand(err, "submitting")
-	s.backUp()
+	if s.whim.IntN(4) == 0 {
+		s.moveHouse()
+	}
+	for had := len(s.backups); len(s.backups) == had; time.Sleep(time.Second) {
+		s.backUp()
+	}
 	before, forgetful := s.takeImage(), s.fleet[0].identity.Load()
 	s.fleet.order((*agent.Agent).Resume)
 	if s.awaitEnd(upload); s.dice.IntN(2) == 0 { // It is a rerun that may be lost.
@@ -77,6 +84,10 @@ func (s *sequence) episode() {
 // changeLedgers adds some, and removes each again that never starts or soon dies.
 func (s *sequence) changeLedgers() {
 	for range s.dice.IntN(3) {
+		s.awaitHealth(func(h layout.Health) bool { // The command refuses until then.
+			_, err := h.Layout.Add("next:1")
+			return err == nil
+		})
 		added := s.join(layout.Layout.Add)
 		if fate := s.dice.IntN(3); fate == 0 {
 			added.start()
@@ -90,7 +101,15 @@ func (s *sequence) changeLedgers() {
 			must.Get(s.changeLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(added.config.Node) }))
 			s.ledgers = s.ledgers[:len(s.ledgers)-1]
 		}
+		s.waitOrNot()
+	}
+}
+
+func (s *sequence) waitOrNot() {
+	if s.whim.IntN(2) == 0 {
 		s.awaitWhole()
+	} else {
+		time.Sleep(between(s.whim, 0, pick(s.whim, time.Second, 15*time.Second)))
 	}
 }
 
@@ -110,19 +129,67 @@ func (s *sequence) beLate() {
 	time.Sleep(between(s.dice, 0, pick(s.dice, time.Second, 2*muster.Patience)))
 }
 
-// restoreAny restores any backup so far, onto the first three hosts.
-func (s *sequence) restoreAny() {
-	killAll(s.ledgers[3:])
-	s.ledgers = s.ledgers[:3]
-	var options backup.Options
-	for _, p := range s.ledgers {
+// salvage makes a backup of some ledgers, which are down. It reports whether that has every group.
+func (w *world) salvage(ledgers []*program) (dir string, whole bool) {
+	var disks []setup.LedgerConfig
+	for _, p := range ledgers {
+		disk := p.config
+		disk.Data = w.copyFolder(p.volume.dir)
+		w.demand(p.volume.disk.Export(disk.GroupsDir()), "reading a disk")
+		disks = append(disks, disk)
+	}
+	dir = filepath.Join(w.newFolder(), "salvage")
+	_, err := backup.Salvage(dir, disks)
+	w.say("the operator salvages %s: %v", namesOf(ledgers), err)
+	return dir, err == nil
+}
+
+// reinstall restores onto the first three hosts, which are down.
+func (w *world) reinstall(from string) backup.Restored {
+	w.ledgers = w.ledgers[:3]
+	config, dir := w.ledgers[0].config, filepath.Join(w.newFolder(), "restored")
+	options := backup.Options{Store: setup.GuardStore(w.storeOf(w.visitor("restorer")), config.Blobs, config.Vault().Root())}
+	for _, p := range w.ledgers {
 		options.Addrs = append(options.Addrs, p.addr.String())
 	}
-	restart, dir := killAll(s.ledgers), filepath.Join(s.newFolder(), "restored")
-	must.Get(backup.Restore(dir, pick(s.dice, s.backups...), s.ledgers[0].config, options))
-	s.mount(dir)
+	restored, err := backup.Restore(dir, from, config, options)
+	w.demand(err, "restoring")
+	w.say("the operator restores %s, which is resumed: %t %s", from, restored.Resumed, restored.NotResumed)
+	w.mount(dir)
+	return restored
+}
+
+func (s *sequence) stopLedgers() (restart func()) {
+	killAll(s.ledgers[3:])
+	return killAll(s.ledgers[:3])
+}
+
+// moveHouse salvages every disk of a sound cluster, which must cost it no job.
+func (s *sequence) moveHouse() {
+	restart := s.stopLedgers()
+	from, _ := s.salvage(s.ledgers)
+	if restored := s.reinstall(from); !restored.Resumed || len(restored.Ended)+len(restored.Lost) > 0 {
+		s.failf("a salvage of every disk ends jobs: %s", restored.NotResumed)
+	}
 	restart()
-	s.awaitWhole()
+	s.waitOrNot()
+}
+
+// restoreAny restores any backup so far, or a salvage of some disks. The operator may break that off, and begin again.
+func (s *sequence) restoreAny() {
+	restart, from := s.stopLedgers(), pick(s.dice, s.backups...)
+	if disks := slices.DeleteFunc(slices.Clone(s.ledgers), func(*program) bool { return s.whim.IntN(3) == 0 }); len(disks) > 0 && s.whim.IntN(2) == 0 {
+		if salvaged, whole := s.salvage(disks); whole {
+			from = salvaged
+		}
+	}
+	resumed := s.reinstall(from).Resumed
+	if restart(); s.whim.IntN(4) == 0 {
+		time.Sleep(between(s.whim, 0, 15*time.Second))
+		s.restoreAny()
+	} else if !resumed { // That one is not whole before its fleet is back.
+		s.waitOrNot()
+	}
 }
 
 func (s *sequence) loseNothing(upload *client.Job) {
@@ -164,6 +231,10 @@ func (s *sequence) loseARun(upload *client.Job, before image, forgetful *agent.I
 	time.Sleep(30 * time.Second)
 	if s.fleet.keys() > keys && (err != nil || !s.knowsEveryRun(upload, rerun.Job)) {
 		s.failf("%d keys have left of documents whose run was lost", s.fleet.keys()-keys)
+	}
+	for s.hasVerdict() { // A salvage has resumed the history that went back.
+		s.restoreAny()
+		time.Sleep(30 * time.Second)
 	}
 }
 

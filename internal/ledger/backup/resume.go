@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -65,10 +66,11 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	if !r.directory.HasBegun() || r.directory.Closed() || r.directory.IsRolledBack() {
 		return nil, errStopped
 	}
-	store, err := config.OpenStore()
+	opened, err := config.OpenStore()
 	if err != nil {
 		return nil, err
 	}
+	store := cmp.Or(r.store, opened)
 	ctx, cancel := context.WithTimeout(context.Background(), marksWithin)
 	defer cancel()
 	own := restore.Marks(store, config.Vault())

@@ -1,8 +1,12 @@
 package replicasim
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"capline/internal/ledger/replica"
@@ -33,6 +37,20 @@ func (d *Disk) Copy() *Disk {
 		}
 	}
 	return copied
+}
+
+// Export puts the disk's groups in the place of those in a real folder of groups, for a salvage to read.
+func (d *Disk) Export(dir string) (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for group, f := range d.disk.folders {
+		path := filepath.Join(dir, fmt.Sprint("group-", group))
+		err = errors.Join(err, os.RemoveAll(path), os.MkdirAll(path, 0o700))
+		for name, file := range f.files {
+			err = errors.Join(err, os.WriteFile(filepath.Join(path, name), file.data, 0o600))
+		}
+	}
+	return err
 }
 
 // Unmount makes all that the disk's process tries from now on fail, as if it had been killed.
