@@ -4,7 +4,7 @@ Models that read the code suspected these, and had not shown them.
 
 | lead | outcome |
 |---|---|
-| `shares` and `holdsMark` trust any index up to the commit index | It happens in the replicas' simulator: `spared-ledger-returns-to-a-second-history`. |
+| `shares` and `holdsMark` trust any index up to the commit index | [Fixed](bug-spared-ledger-returns-to-a-second-history.md). |
 | `CheckMove` shuts out the last holders of a copy | It allows both moves on a real cluster: `moves-shut-out-the-last-copies`. The survivor cannot know what only the others held, so a refusal would bar every move of a majority. |
 | `Holders` dereferences nil | [Fixed](bug-census-of-a-tag-that-nobody-has-panics.md). |
 | `verifyMove` shuts out a live ledger beyond a partition | By the code it can, since silence looks like death and the operator asked for the move. No entry is lost: the claim comes first, and then a ledger that answers must reach every mark. `TestOldHostsThatConfirmSomethingDuringAMoveAreNotShutOut` shows the refusal. No partition was run. |

@@ -80,7 +80,7 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 	var loops []func(context.Context)
 	if id == layout.Directory {
 		state := directory.New()
-		g, err := replica.Open(n.host, replica.GroupID(id), migrate.Directory{State: state}, seeds)
+		g, err := replica.Open(n.host, replica.GroupID(id), n.watchDirectory(migrate.Directory{State: state}, state), seeds)
 		if err != nil {
 			return err
 		}
@@ -88,7 +88,7 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 		loops = append(loops, func(ctx context.Context) { n.control.RunDirectory(ctx, g, state) })
 	} else {
 		k := new(kernel.Kernel)
-		g, err := replica.Open(n.host, replica.GroupID(id), migrate.Shard(k), seeds)
+		g, err := replica.Open(n.host, replica.GroupID(id), n.watchShard(migrate.Shard(k), k), seeds)
 		if err != nil {
 			return err
 		}

@@ -64,6 +64,8 @@ type node struct {
 	yielding atomic.Pointer[string]
 	// unreached is set while placers reach other ledgers and not this one.
 	unreached atomic.Bool
+	// overwritten is set once a snapshot of another history has replaced a replica's state.
+	overwritten atomic.Bool
 	// peersReach has the placers of each ledger that answered the last comparison.
 	peersReach atomic.Pointer[reachByNode]
 	// tooSmall belongs to followLayout: see lacksMemory.
@@ -185,6 +187,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.seekWarmth(serving) })
+	tasks.Go(func() { n.reportSecondHistory(serving) })
 	tasks.Go(func() { n.weighLeads(serving) })
 	tasks.Go(func() { n.postLedgers(serving) })
 	tasks.Go(func() { n.adoptPlacers(serving) })

@@ -50,9 +50,16 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		}
 	}
 	disks := &salvage{survivors: survivors, tails: tails{}}
-	found, _, err := furthest(disks, layout.Directory, migrate.NewDirectory, func(migrate.Directory) bool { return true })
+	var stopped bool // The disk that has got furthest may be one that a rollback spared, and that never heard the verdict.
+	found, _, err := furthest(disks, layout.Directory, migrate.NewDirectory, func(d migrate.Directory) bool {
+		stopped = stopped || d.IsRolledBack()
+		return true
+	})
 	if err != nil {
 		return Label{}, err
+	}
+	if stopped {
+		found.Do(directory.Command{Rollback: new(struct{})})
 	}
 	var leftOut []ident.Shard
 	var missing error

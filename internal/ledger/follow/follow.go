@@ -48,6 +48,7 @@ func New(config Config) *Feed { return &Feed{Config: config} }
 // Mount serves the other ledgers' calls.
 func (f *Feed) Mount(mux *http.ServeMux) {
 	pollRPC.Mount(mux, f.servePoll)
+	secondHistoryRPC.Mount(mux, f.serveSecondHistory)
 	musteredRPC.Mount(mux, f.serveMustered)
 }
 

@@ -17,6 +17,7 @@ import (
 	"capline/internal/ledger/rpc"
 	"capline/internal/policy"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 )
 
 // judge puts in the directory's log a shard's verdict, or a version that the shard has and the directory seems to lack.
@@ -35,6 +36,26 @@ func (f *Feed) judge(ctx context.Context, d *dirlog.Log, poll poll) (strayed boo
 		f.Logger.Error("the cluster has stopped, since a shard has applied what the directory has lost: see `capline cluster status`", "shard", poll.Shard, "version", poll.Version)
 	}
 	return strayed, err
+}
+
+var secondHistoryRPC = rpc.Path[layout.Node, struct{}]("/v1/control/second-history")
+
+// ReportSecondHistory tells the directory of this ledger's proof that a group has committed two histories.
+func (f *Feed) ReportSecondHistory(ctx context.Context, generation uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
+	defer cancel()
+	_, err := secondHistoryRPC.Call(ctx, f.Mesh, layout.Directory, layout.Node{ID: f.Node, Generation: generation})
+	return err
+}
+
+// serveSecondHistory does not hear a host that has been shut out, whose log the others may rightly have left.
+func (f *Feed) serveSecondHistory(ctx context.Context, from layout.Node) (none struct{}, _ error) {
+	d, err := f.Directory.Leading()
+	if listed, _ := f.Mesh.Layout().Node(from.ID); err == nil && !d.RolledBack() && listed.ID == from.ID && listed.Generation <= from.Generation {
+		f.Logger.Error("the cluster stops, since a ledger has proof that it was rolled back: see `capline cluster status`", "ledger", from.ID)
+		_, err = d.Commit(ctx, directory.Command{Rollback: new(struct{})}, nil)
+	}
+	return none, err
 }
 
 // askAgainAfter spares a cluster that has stopped, whose shards refuse at once.

@@ -112,6 +112,8 @@ type Status struct {
 
 	// Lost is true from a start on an empty or damaged disk until the replica has caught up.
 	Lost bool
+	// Estranged is true once the replica has proof that its group has committed two histories. It then takes no part.
+	Estranged bool
 	// Members are those of the entry at MembersIndex.
 	MembersIndex uint64
 	Members      []MemberStatus

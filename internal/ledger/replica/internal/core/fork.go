@@ -81,9 +81,7 @@ func (r *Replica[T]) findFork(m *wire.Message) (at wire.Position, forked bool) {
 // startOver drops the entries that are not known to be committed, and recovers as after a boot.
 func (r *Replica[T]) startOver(because string) {
 	r.config.Logger.Warn("replica starts over, as a machine has been resumed from a snapshot", "because", because)
-	r.announceLeader(0)
-	r.abandonProposals()
-	r.refuseHeld()
+	r.leaveRaft()
 	keep := wire.Position{Index: r.hard.Commit}
 	if r.holdsMark() {
 		keep.Index = max(keep.Index, r.marks.seen.Index)
@@ -91,10 +89,17 @@ func (r *Replica[T]) startOver(because string) {
 	keep.Term, _ = r.log.Term(keep.Index)
 	cut := store.Append{Hard: r.hard, Prev: keep}
 	r.log.Append(cut)
+	r.writes.queue = append(r.writes.queue, write{Append: cut})
+}
+
+// leaveRaft forgets all that a boot would.
+func (r *Replica[T]) leaveRaft() {
+	r.announceLeader(0)
+	r.abandonProposals()
+	r.refuseHeld()
 	for i := range r.writes.queue {
 		r.writes.queue[i].responses = nil
 	}
-	r.writes.queue = append(r.writes.queue, write{Append: cut})
 	r.boot, r.raft, r.soft, r.peers = r.config.Rand.Uint64()|1, nil, raft.SoftState{}, map[wire.NodeID]*peer{}
 	r.election, r.recovery = election{}, recovery{since: r.now, lost: r.recovery.lost, mentioned: r.recovery.mentioned}
 	r.marks.votes, r.marks.fenced, r.marks.covered = nil, 0, 0

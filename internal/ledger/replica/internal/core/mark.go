@@ -152,6 +152,8 @@ func (r *Replica[T]) finishMarkRead(mark wire.Mark, version string, err error) {
 	}
 	r.noteMark(mark, version)
 	switch {
+	case r.rulesOut(mark.Position, mark.Digest):
+		r.estrange()
 	case r.raft == nil:
 	case r.leftMark():
 		r.startOver("its log has left the history that the mark records")

@@ -67,7 +67,7 @@ func (r *Replica[T]) Receive(m *wire.Message) {
 
 // notePeer records what m's envelope says, and reports whether to read on.
 func (r *Replica[T]) notePeer(m *wire.Message) bool {
-	if m.From == r.config.Node {
+	if m.From == r.config.Node || r.estranged {
 		return false
 	}
 	p := r.peer(m.From)
@@ -142,6 +142,10 @@ func (r *Replica[T]) receiveRaft(m *wire.Message) {
 		}
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		if r.now < r.peer(m.From).buriedUntil {
+			return
+		}
+		if r.rulesOutLeader(m) {
+			r.estrange()
 			return
 		}
 		if message.GetTerm() >= r.hard.Term {

@@ -88,6 +88,8 @@ type Replica[T any] struct {
 	handed   wire.Position
 	applied  uint64
 	retiring bool
+	// estranged lasts until the next boot.
+	estranged bool
 	// tickedAt is the last index at a leader's previous tick.
 	tickedAt uint64
 
@@ -163,6 +165,9 @@ func (r *Replica[T]) Fail(err error) { r.Do(func() { check(err) }) }
 // host has made, so that all its groups' heartbeats can share a packet.
 func (r *Replica[T]) Tick(count int64) {
 	r.Do(func() {
+		if r.estranged {
+			return
+		}
 		r.tickRecovery()
 		r.now++
 		r.tickMark()

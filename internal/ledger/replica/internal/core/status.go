@@ -20,8 +20,8 @@ func (r *Replica[T]) Status() Status {
 		SnapshotIndex: r.snapshots.current.Index, LogBytes: r.log.DiskSize(), SnapshotBytes: r.snapshots.current.Size,
 	}
 	s.Role, s.Waiting = r.role()
-	s.Lost, s.MembersIndex = r.recovery.lost != "", r.known.Index
-	s.HoldsMark, s.MarkIndex = r.holdsMark() && r.marks.readErr == nil, r.marks.seen.Index
+	s.Lost, s.MembersIndex, s.Estranged = r.recovery.lost != "", r.known.Index, r.estranged
+	s.HoldsMark, s.MarkIndex = r.holdsMark() && r.marks.readErr == nil && !r.estranged, r.marks.seen.Index
 	if s.Waiting != "" && r.recovery.lost != "" {
 		s.Waiting += " (" + r.recovery.lost + ")"
 	}
@@ -66,6 +66,9 @@ func (r *Replica[T]) role() (role Role, waiting string) {
 }
 
 func (r *Replica[T]) halt() (halt Halt, why string) {
+	if r.estranged {
+		return RolledBack, estrangedWords
+	}
 	m := &r.marks
 	if err := cmp.Or(m.readErr, m.writeErr); errors.Is(err, ErrMarkLost) {
 		return MarkLost, fmt.Sprintf("cannot tell whether it has been rolled back, because %v: put back the present mark, or restore the cluster", err)
