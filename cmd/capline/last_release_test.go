@@ -13,12 +13,12 @@ import (
 )
 
 // The tests run these releases' real programs, on the same folders as today's.
-const lastRelease, fifthRelease, fourthRelease = "73d01d6", "7781b03", "59ac79b"
+const sixthRelease, fifthRelease, fourthRelease = "73d01d6", "7781b03", "59ac79b"
 
-func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
+func TestTheWayBackToTheSixthReleaseWorks(t *testing.T) {
 	t.Parallel()
 	operator := newPerson(t)
-	operator.program = clustertest.Release(t, lastRelease)
+	operator.program = clustertest.Release(t, sixthRelease)
 	e, old := operator.foundEstate(), operator.program
 	submit := func(first int, flags ...string) string {
 		id := e.ok(append([]string{"submit", folderOf(t, numbered(first, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1"}, flags...)...)
@@ -32,6 +32,7 @@ func TestTheWayBackToTheLastReleaseWorks(t *testing.T) {
 	backup, putListsBack, putProfileBack := e.backup(), keepCopy(t, filepath.Join(e.founded, "blobs", "archives", "sent")), keepCopy(t, e.home)
 
 	e.upgrade()
+	e.ok("cluster", "vouch") // The earlier fleet has gone.
 	workers = e.addWorkers("later", 2)
 	since := submit(20, "--other-matter", ended)
 	e.ok("owners", "suspend", "w0")

@@ -1,0 +1,10 @@
+# A try at a way back to `c84e5ac0`
+
+We upgraded a cluster of `c84e5ac0`, ran and deleted a job, put `archives/sent/` and the profile back, and restored the earlier backup with `c84e5ac0`.
+
+It opened with no flag, since the register's version is the same. It had the later owners and standings, and the earlier job's results and audit.
+But it refused a submit: the register told it of the later job's list, which we had taken away. That errs on the safe side, and is no working cluster.
+To put the register back as well would be a restore on an old store. So the changelog still says that there is no tested way back.
+
+The try showed something else. In one run of two, an upload that was made a second after the upgrade still waited for the earlier fleet after three minutes, where a new one should wait for one.
+The test of the way back to `73d01d6` had the same steps. It now says `cluster vouch`, as the changelog tells an operator whose fleet has gone.
