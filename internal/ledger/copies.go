@@ -3,19 +3,21 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/escrow"
+	"capline/internal/ledger/replica"
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
 )
 
 // openEscrow gives the copies connections of their own, so that a large one delays no other call between ledgers.
-func (n *node) openEscrow() (err error) {
-	n.escrow, err = escrow.Open(escrow.Config{
+func (n *node) openEscrow(as layout.NodeID) (*escrow.Store, error) {
+	return escrow.Open(escrow.Config{
 		Store: &n.writes, Folders: archive.Irreplaceable, Bulk: job.SegmentsFolder, Dir: n.config.CopiesDir(), Logger: n.log,
-		Node: n.config.Node, Client: n.credential.Client().HTTP(pki.Ledger),
+		Node: as, Client: n.credential.Client().HTTP(pki.Ledger),
 		Ledgers:     func() []layout.Node { return n.mesh.Layout().Nodes },
 		Replicas:    func() int { return n.mesh.Layout().Replicas },
 		BeforeParts: func(ctx context.Context, key string) error { return archive.NoteLarge(ctx, n.escrow, key) },
@@ -23,7 +25,6 @@ func (n *node) openEscrow() (err error) {
 			return n.control.Archives.Unwanted(ctx, keys)
 		},
 	})
-	return err
 }
 
 // leave returns errRemoved once nothing needs this ledger's disk any more, and until then nil.
@@ -34,4 +35,19 @@ func (n *node) leave(ctx context.Context) error {
 		n.log.Warn("this ledger has been removed, and stays until another has its copies of recent blobs", "error", err)
 	}
 	return nil
+}
+
+// bequeath is the last act of a host whose number has moved. A move sees that others have its logs, but nobody knows
+// which copies a silent ledger has. It acts under no number, since its own now names one of the ledgers that stay.
+func (n *node) bequeath(ctx context.Context) error {
+	n.findPeers(ctx)
+	copies, err := n.openEscrow(0)
+	if err == nil {
+		defer copies.Close()
+		err = copies.HandOver(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w. But first start it again once it can reach the other ledgers, since it may have the last copies of recent blobs: %w", replica.ErrMoved, err)
+	}
+	return replica.ErrMoved
 }

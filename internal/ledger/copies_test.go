@@ -2,7 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -14,11 +14,11 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pack"
 )
 
@@ -42,7 +42,7 @@ func TestAnArchivesCopiesOutlastTheReplacementOfEveryLedger(t *testing.T) {
 	}
 }
 
-func TestAMoveFromTheOnlyHoldersOfACopy(t *testing.T) {
+func TestAHostWhoseNumberHasMovedHandsOverTheLastCopies(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a job on a cluster")
 	}
@@ -50,12 +50,33 @@ func TestAMoveFromTheOnlyHoldersOfACopy(t *testing.T) {
 	r.startFleet()
 	job, err := r.runJob()
 	check(t, err)
-	r.leaveOnly(r.Ledgers[0])
-	check(t, os.RemoveAll(must.Get(setup.LoadLedger(r.Ledgers[0].Config)).CopiesDir())) // as when the other two took the copies
-	check(t, os.RemoveAll(filepath.Join(blobs, "archives", job.ID().String())))
-	refusal := r.Health(t.Context()).CheckMove(2, nil)
-	knownbugs.Expect(t, "moves-shut-out-the-last-copies", refusal == nil && r.Health(t.Context()).CheckMove(3, nil) == nil,
-		fmt.Sprint("a move from a last holder of an archive is refused with: ", refusal))
+	r.await("an archive", func() bool { return r.status(job).Archived })
+	survivor, former := r.Ledgers[0], r.Ledgers[1]
+	r.leaveOnly(survivor)
+	for _, path := range escrow.SoundFiles(copiesDir(survivor)) { // as when the other two took the copies
+		check(t, os.MkdirAll(copiesDir(former), 0o700))
+		check(t, os.Rename(path, filepath.Join(copiesDir(former), filepath.Base(path))))
+	}
+	archives := filepath.Join(blobs, "archives", job.ID().String())
+	check(t, os.RemoveAll(archives))
+	second, third := r.join("replace", "2"), r.join("replace", "3")
+	check(t, errors.Join(second.Start(), third.Start()))
+	r.await("both moves", func() bool {
+		return !slices.ContainsFunc(r.Health(t.Context()).Nodes, func(n layout.NodeHealth) bool { return n.Error != "" })
+	})
+	r.checkRefusesToStart(former.Config, "has moved to another host")
+	if left := escrow.SoundFiles(copiesDir(former)); len(left) > 0 {
+		t.Fatalf("the former host has kept %d copies", len(left))
+	}
+	r.await("the results", func() bool {
+		results, err := r.results(t.Context(), job)
+		return err == nil && len(results) == rigGroups
+	})
+	r.await("the archive to be written back", func() bool { return len(must.Get(filepath.Glob(archives+"/*"))) > 0 })
+}
+
+func copiesDir(p *localcluster.Process) string {
+	return must.Get(setup.LoadLedger(p.Config)).CopiesDir()
 }
 
 // A power cut can keep the names of a store's last blobs, and lose their bytes.
@@ -76,17 +97,17 @@ func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(blobs, "marks")))
 	for _, folder := range []string{"archives", "register"} {
 		check(t, filepath.WalkDir(filepath.Join(blobs, folder), func(path string, entry fs.DirEntry, err error) error {
-			switch {
-			case err != nil || entry.IsDir():
-				return err
-			case folder == "register" && !r.hasSoundCopy(path):
-				// The kill cut its write off. Had it been acknowledged, the restore would miss it, and refuse.
-				return os.Remove(path)
+			if err == nil && !entry.IsDir() {
+				err = os.Truncate(path, 0)
 			}
-			return os.Truncate(path, 0)
+			return err
 		}))
 	}
+	pieces := must.Get(filepath.Glob(filepath.Join(blobs, "register/*/*/v3-f*")))
 	r.salvageAndRestore()
+	r.await("the register's copies to be written back", func() bool {
+		return slices.ContainsFunc(pieces, func(path string) bool { return must.Get(os.Stat(path)).Size() > 0 })
+	})
 	if results, err := r.results(t.Context(), job); err != nil || !maps.Equal(results, shown) {
 		t.Errorf("%d results are left: %v", len(results), err)
 	}
@@ -151,15 +172,6 @@ func (r *rig) submitRefusedRerun(input *client.Job) {
 	if _, err = api.Submit.Call(r.t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: secret, Manifest: hash, Input: r.secretOf(input)}); err == nil {
 		r.t.Fatal("a rerun with a wider cap was taken")
 	}
-}
-
-// hasSoundCopy leaves out the drafts that copiesOf finds.
-func (r *rig) hasSoundCopy(stored string) bool {
-	copies := r.copiesOf(stored)
-	return slices.ContainsFunc(r.Ledgers, func(p *localcluster.Process) bool {
-		sound := escrow.SoundFiles(must.Get(setup.LoadLedger(p.Config)).CopiesDir())
-		return slices.ContainsFunc(sound, func(path string) bool { return slices.Contains(copies, path) })
-	})
 }
 
 // copiesOf returns the ledgers' files that hold a file of the store.

@@ -105,7 +105,10 @@ func RunIn(ctx context.Context, config setup.LedgerConfig, around Surroundings, 
 	if err != nil {
 		return err
 	}
-	return errors.Join(n.run(ctx, around, registry), n.host.Close())
+	if err = n.run(ctx, around, registry); errors.Is(err, replica.ErrMoved) {
+		err = n.bequeath(ctx)
+	}
+	return errors.Join(err, n.host.Close())
 }
 
 func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
@@ -126,7 +129,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
 	n.mesh.Caller = config.Node
 	n.admission = n.newAdmission()
-	if err = n.openEscrow(); err != nil {
+	if n.escrow, err = n.openEscrow(config.Node); err != nil {
 		return nil, err
 	}
 	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: n.escrow, Escrow: n.escrow, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
@@ -193,6 +196,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.adoptPlacers(serving) })
 	tasks.Go(func() { n.admission.Run(serving) })
 	tasks.Go(func() { n.escrow.Run(serving) })
+	tasks.Go(func() { n.depot.Run(serving) })
 	tasks.Go(func() { n.control.Archives.Recheck(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })

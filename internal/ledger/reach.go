@@ -28,7 +28,7 @@ func (n *node) handicap() replica.Handicap {
 		return replica.Unfit
 	case n.unreached.Load():
 		return replica.Unreached
-	case n.line.ails.Load():
+	case n.line.ails.Load(), n.depot.DiskFailure() != nil:
 		return replica.Ailing
 	}
 	return replica.Well

@@ -55,7 +55,7 @@ func (n *node) troubles() []string {
 	}
 	troubles := append(n.control.Troubles(), n.escrow.Troubles()...)
 	if err := n.depot.DiskFailure(); err != nil {
-		troubles = append(troubles, fmt.Sprintf("ledger %d has a disk that cannot take large results, so their jobs wait: %v", n.config.Node, err))
+		troubles = append(troubles, fmt.Sprintf("ledger %d has a disk that cannot take large results, so their jobs wait unless another can lead: %v", n.config.Node, err))
 	}
 	return troubles
 }

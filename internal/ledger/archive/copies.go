@@ -34,7 +34,7 @@ func (s *Store) serveUnwanted(ctx context.Context, keys []string) (unwanted []st
 	err = d.Barrier(ctx, func(state *directory.State) {
 		closed, begun = state.Closed(), state.HasBegun()
 		for _, key := range keys {
-			if s.Register.Pruned(key) || isUnwanted(state, key) {
+			if s.Register.Pruned(key) || isUnwanted(state, key) || isAbandonedList(state, s.Vault.Incarnation(), key) {
 				unwanted = append(unwanted, key)
 			}
 		}
@@ -65,4 +65,15 @@ func isUnwanted(state *directory.State, key string) bool {
 		return j.Place.Gone()
 	}
 	return false
+}
+
+// isAbandonedList reports whether a key is in the list of an upload that can never open. Another incarnation may have opened its own.
+func isAbandonedList(state *directory.State, own ident.Hash, key string) bool {
+	id, found := jobOf(key)
+	if !found || !strings.HasPrefix(key, "archives/sent/") || !strings.Contains(key, "/"+own.String()+"/"+id.String()) {
+		return false
+	}
+	j, known := state.Job(id)
+	_, listed := state.ListOf(id)
+	return known && j.Place.Gone() && j.Shard == 0 && !listed
 }

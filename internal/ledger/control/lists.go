@@ -207,7 +207,7 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 }
 
 func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error {
-	if err := s.Blobs.Create(ctx, key, sealed); err != nil && !errors.Is(err, blob.ErrExists) {
+	if err := s.Escrow.Ensure(ctx, key, sealed); err != nil {
 		return fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
 	}
 	return nil

@@ -1,9 +1,11 @@
 package depot
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/proto/job"
 )
 
@@ -62,15 +64,16 @@ func (in *Intake) forget(s *segment) {
 }
 
 type diskFailure struct {
-	at  time.Time
-	err error
+	// length is that of the upload which the disk did not take.
+	length int64
+	err    error
 }
 
-func (in *Intake) noteNoDisk(err error) {
+func (in *Intake) noteNoDisk(length int, err error) {
 	if in.DiskFailure() == nil {
 		in.log.Warn("cannot keep a large result on this ledger's disk, so its job waits", "job", in.job, "error", err)
 	}
-	in.diskFailure.Store(&diskFailure{time.Now(), err})
+	in.diskFailure.Store(&diskFailure{int64(length), err})
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.noDiskAt = time.Now()
@@ -78,8 +81,18 @@ func (in *Intake) noteNoDisk(err error) {
 
 // DiskFailure says why the ledger's disk takes no large results, while that is so.
 func (d *Depot) DiskFailure() error {
-	if last := d.diskFailure.Load(); last != nil && time.Since(last.at) < stuckAfter {
+	if last := d.diskFailure.Load(); last != nil {
 		return last.err
 	}
 	return nil
+}
+
+// Run forgets the disk's failure once it would take that upload, until ctx ends. Nothing else would show that, since a ledger
+// with such a disk leaves the lead to others.
+func (d *Depot) Run(ctx context.Context) {
+	for last := d.diskFailure.Load(); sleep.For(ctx, sleep.ToBeat(stuckAfter)); last = d.diskFailure.Load() {
+		if last != nil && d.spool.try(last.length) == nil {
+			d.diskFailure.CompareAndSwap(last, nil)
+		}
+	}
 }

@@ -16,8 +16,12 @@ func TestADiskThatCanNeverTakeAnUploadIsNamedWhileThatLasts(t *testing.T) {
 		if r.Wait() != job.WaitForDisk || r.DiskFailure() == nil {
 			t.Errorf("the job waits for %v", r.Wait())
 		}
-		if time.Sleep(stuckAfter); r.Wait() != job.ResultsMove || r.DiskFailure() != nil {
+		go r.Run(t.Context())
+		if time.Sleep(stuckAfter); r.Wait() != job.ResultsMove {
 			t.Errorf("the job still waits for %v", r.Wait())
+		}
+		if time.Sleep(time.Minute); r.DiskFailure() == nil {
+			t.Error("the disk is no better, and is no longer named")
 		}
 	})
 }

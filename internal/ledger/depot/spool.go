@@ -2,6 +2,8 @@ package depot
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -66,6 +68,18 @@ func (s *spool) open(e ident.Enrollment, length int64, drop func()) (*room, erro
 	}
 	s.byOwner[e] += length
 	return &room{spool: s, enrollment: e, length: length, opened: time.Now(), drop: drop}, nil
+}
+
+// try says why the disk would not take an upload now.
+func (s *spool) try(length int64) error {
+	r, err := s.open(0, length, func() {})
+	if r == nil {
+		return err
+	}
+	defer r.release()
+	path := filepath.Join(s.dir, "trial")
+	defer func() { _ = os.Remove(path) }()
+	return os.WriteFile(path, make([]byte, length), 0o600)
 }
 
 // share is how much one job's uploads may keep while they wait for the store.

@@ -95,7 +95,7 @@ func (in *Intake) extend(machine ident.Machine, e ident.Enrollment, a *arrival) 
 	}
 	switch written, sum, err := u.append(a.Chunk); {
 	case err != nil:
-		in.noteNoDisk(err)
+		in.noteNoDisk(u.length, err)
 		in.drop(machine, u)
 	case written < u.length:
 		a.state, a.offset = unfinished, written
@@ -127,7 +127,7 @@ func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival
 	drop := func() { in.drop(machine, u) }
 	var err error
 	if u.room, err = in.spool.open(e, int64(u.length), drop); err != nil {
-		in.noteNoDisk(err)
+		in.noteNoDisk(u.length, err)
 	}
 	if u.room == nil {
 		return nil

@@ -46,11 +46,32 @@ type Expected struct {
 	// Life and Unended are those that it began with.
 	Life    uint32
 	Unended []string
+	Brought Brought
+}
+
+// Brought is how far a backup's directory had come. It has every fact of its life's pieces up to that version.
+type Brought struct {
+	Version uint64  `json:"version"`
+	History History `json:"history"`
+}
+
+// Covers reports whether the backup has all that a piece up to a version could say.
+func (b Brought) Covers(version uint64) bool {
+	return LifeOf(version) > 0 && LifeOf(version) == LifeOf(b.Version) && version <= b.Version
+}
+
+func (s *State) noteBrought() {
+	switch {
+	case s.IsRolledBack(): // The lost history had the same versions.
+		s.Brought = Brought{}
+	case !s.Inheriting: // Otherwise its last versions are a restore's, and in no piece.
+		s.Brought = Brought{s.Latest, *s.HistoryFact(0).History}
+	}
 }
 
 // ExpectedRegister is for a directory that AwaitsRegister.
 func (s *State) ExpectedRegister() Expected {
-	return Expected{s.Registered, s.Waived, s.Life, s.Unended}
+	return Expected{s.Registered, s.Waived, s.Life, s.Unended, s.Brought}
 }
 
 func (s *State) inherit(c *Inherit) Outcome {

@@ -19,6 +19,7 @@ type Copy struct {
 // What was decided after the backup comes later, by Inherit.
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []ident.Job) {
 	defer s.forgetTouches()
+	s.noteBrought()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.noteListsLost(s.RolledBack)
 	if s.IsRolledBack() {

@@ -54,6 +54,8 @@ type header struct {
 	Inherited  uint64 `json:"inherited,omitempty"`
 	// Waived tells, while Inheriting, that the operator has given up whatever the register has lost.
 	Waived bool `json:"waived,omitempty"`
+	// Brought is what the last restore's backup had.
+	Brought Brought `json:"brought,omitzero"`
 	// LastWaived is the version at which the last such restore opened. A job from before it may have had runs that are forgotten.
 	LastWaived uint64 `json:"last_waived,omitempty"`
 	// RolledBack is the version at which the cluster stopped for a rollback, until it is restored.

@@ -144,6 +144,32 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	return cmp.Or(s.keepFrom(ctx, key, bytes.NewReader(data)), verdict)
 }
 
+// Ensure is Create for a caller to whom an earlier value is as good as its own. The write of that may have been cut off
+// before its copies, and the store may since have lost its bytes.
+func (s *Store) Ensure(ctx context.Context, key string, data []byte) error {
+	if err := s.Create(ctx, key, data); !errors.Is(err, blob.ErrExists) {
+		return err
+	}
+	found := s.poll(ctx, look, scope(key))
+	if len(found.held) > 0 {
+		return nil
+	}
+	body, err := s.Store.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	switch stored, err := io.ReadAll(body); {
+	case err != nil:
+		return err
+	case len(bytes.TrimLeft(stored, "\x00")) > 0:
+		return s.keepFrom(ctx, key, bytes.NewReader(stored))
+	case s.mayHide(found):
+		return fmt.Errorf("blob %s is blank, and %w", key, errHoldersAway)
+	}
+	return s.Put(ctx, key, bytes.NewReader(data), int64(len(data)))
+}
+
 // Adopt returns nil once enough ledgers have a blob that its caller has found, and read whole. The write may have been cut off before its copies.
 func (s *Store) Adopt(ctx context.Context, key string) error {
 	if s.suffice(holders(s.ask(ctx, look, scope(key)))) {

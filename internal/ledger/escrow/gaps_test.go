@@ -2,19 +2,26 @@ package escrow
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"capline/internal/lab/knownbugs"
 )
 
 func TestABlobWhoseRepeatHasOtherBytesIsCopied(t *testing.T) {
-	var copies int
-	play(t, 3, func(s *site, writer *Store) {
-		s.put(s.store, "kept/part", "the first try, whose answer was lost")
-		_ = writer.Create(s.Context(), "kept/part", []byte("sealed anew"))
-		copies = len(writer.ask(s.Context(), census, "kept/part"))
-	})
-	knownbugs.Expect(t, "list-part-can-lack-copies", copies == 0, "a repeat sent other bytes")
+	for left, want := range map[string]string{text: text, "": "sealed anew", "\x00\x00\x00": "sealed anew"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite(t, 3)
+			s.put(s.store, key, left) // the first try, whose answer was lost
+			for _, repeat := range []string{"sealed anew", "and once more"} {
+				s.check(s.ledgers[0].running.Load().Ensure(s.Context(), key, []byte(repeat)))
+			}
+			s.holders(2)
+			s.lose()
+			time.Sleep(time.Minute)
+			s.expect(s.store, want)
+		})
+	}
 }
 
 func TestALostBlobIsCalledLostThoughTwoLedgersStayDead(t *testing.T) {

@@ -69,8 +69,7 @@ type tender struct {
 // Run tends this ledger's copies until ctx ends, after which the Store asks no other ledger anything.
 func (s *Store) Run(ctx context.Context) {
 	t := &tender{Store: s, lanes: map[bool]*semaphore.Weighted{false: semaphore.NewWeighted(atOnce), true: semaphore.NewWeighted(atOnce)}}
-	defer s.config.Client.CloseIdleConnections()
-	defer s.close()
+	defer s.Close()
 	defer t.tasks.Wait()
 	if found := s.own(); len(found) > 0 {
 		t.tasks.Go(func() { t.verify(ctx, found) })
@@ -94,6 +93,12 @@ func (s *Store) Run(ctx context.Context) {
 			t.shelf.retryDisk(ctx)
 		}
 	}
+}
+
+// Close ends the questions that nobody waits for. Run calls it.
+func (s *Store) Close() {
+	s.close()
+	s.config.Client.CloseIdleConnections()
 }
 
 // verify reads copies to their ends, which removes those that are damaged.

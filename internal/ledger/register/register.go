@@ -153,6 +153,9 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 		spare := superseded(spans)
 		for i, s := range spans {
 			facts, err := r.load(ctx, s.key, spare[path.Base(s.incarnation)])
+			if errors.Is(err, errDamaged) && s.lived && expected.Brought.Covers(s.to) {
+				facts, err = []directory.Fact{{History: &expected.Brought.History}}, nil
+			}
 			if err == nil && s.returned && (i == 0 || spans[i-1].incarnation != s.incarnation) {
 				stale, err = r.staleRulings(ctx, spans, s.incarnation)
 			}
@@ -190,6 +193,8 @@ func (r *Register) list(ctx context.Context, prefix string) (keys []string, err 
 	return keys, nil
 }
 
+var errDamaged = errors.New("damaged")
+
 // load gives no facts, and no error, for a spare piece that is damaged.
 func (r *Register) load(ctx context.Context, key string, spare bool) ([]directory.Fact, error) {
 	ctx, cancel := headway.Within(ctx, bulkTimeout)
@@ -208,7 +213,7 @@ func (r *Register) load(ctx context.Context, key string, spare bool) ([]director
 	case err != nil && spare:
 		return nil, nil
 	case err != nil:
-		return nil, fmt.Errorf("%s is damaged (%w): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, err)
+		return nil, fmt.Errorf("%s is %w (%w): put it back in the blob store from a copy, or remove it and restore again with --register-lost", key, errDamaged, err)
 	case !slices.Contains([]string{format, fourthFormat, thirdFormat, secondFormat, firstFormat}, p.Format):
 		return nil, fmt.Errorf("%s has the format %.40q, and this release reads %q: upgrade the ledgers", key, p.Format, format)
 	}

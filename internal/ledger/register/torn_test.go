@@ -21,3 +21,21 @@ func TestAnEmptiedPieceThatWasNeverAcknowledged(t *testing.T) {
 	}
 	knownbugs.Expect(t, "torn-last-piece-holds-a-restore", refusal != nil, fmt.Sprint(refusal))
 }
+
+func TestADamagedPieceIsPassedOverOnlyIfTheBackupHasAllItsFacts(t *testing.T) {
+	const life = 7
+	first, store := directory.FirstVersion(life), newStore(t)
+	old, err := registerOf(store, 1, 1).Begin(t.Context(), life)
+	check(t, err)
+	save(t, old, 0, first+3)
+	check(t, store.Put(t.Context(), old.key(first+3, first+5), strings.NewReader(""), 0))
+	for brought, opens := range map[uint64]bool{0: false, first + 4: false, first + 5: true, first + 9: true, directory.FirstVersion(life + 1): false} {
+		var refusal error
+		for _, refusal = range registerOf(store, 1, 2).Earlier(t.Context(), directory.Expected{Version: first + 3, Brought: directory.Brought{Version: brought}}) {
+			continue
+		}
+		if (refusal == nil) != opens {
+			t.Errorf("with a backup of version %x: %v", brought, refusal)
+		}
+	}
+}
