@@ -62,11 +62,7 @@ func (r statusReport) print(p *page) {
 		p.row("Reason", r.Reason)
 	}
 	if r.Stored < t.Groups && !r.State.Ended() && r.Rerun == nil {
-		upload := fmt.Sprintf("%s of %s so far", words.Number(r.Stored), words.Count(t.Groups, "group"))
-		if !r.ManifestLost {
-			upload += "; if it has stopped, the same submit carries it on"
-		}
-		p.row("Upload", upload)
+		p.row("Upload", fmt.Sprintf("%s of %s so far; if it has stopped, the same submit carries it on", words.Number(r.Stored), words.Count(t.Groups, "group")))
 	}
 	p.row("Progress", r.progressText())
 	if pace := jobtext.Pace(r.Status); pace != "" {

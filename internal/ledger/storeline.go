@@ -25,6 +25,8 @@ const (
 	// A ledger ails once its best of looksToAil looks in a row took clearlyQuicker times as long as its peers' worst, and for ailsFor after.
 	// Single looks would not do, since a store that stalls for all serves any two requests very differently.
 	clearlyQuicker, looksToAil, ailsFor = 3, 4, 10 * time.Second
+	// If the peers are slow too, the store may be such a one, and it takes longToAil looks.
+	longToAil = 8
 	// A store that is bad for all is spared further trials for a while.
 	lookEvery, lookAgainAfter = time.Second, 5 * time.Second
 
@@ -49,19 +51,16 @@ func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
 
 // run makes no request while there is no suspect.
 func (l *storeLine) run(ctx context.Context) {
-	var lately []look
+	lately := make([]look, longToAil)
 	var outdoneAt time.Time
 	for pause := lookEvery; sleep.For(ctx, pause); {
 		latest := l.look(ctx)
 		if pause = lookEvery; latest.own > 0 && !latest.outdone() {
 			pause = lookAgainAfter
 		}
-		lately = append(lately[max(0, len(lately)+1-looksToAil):], latest)
-		kindest := latest
-		for _, earlier := range lately {
-			kindest = look{min(kindest.own, earlier.own), max(kindest.peers, earlier.peers)}
-		}
-		if len(lately) == looksToAil && kindest.outdone() {
+		lately = append(lately[1:], latest)
+		few := kindest(lately[longToAil-looksToAil:])
+		if few.outdone() && (few.peers < slowRequest || few.own == never) || kindest(lately).outdone() {
 			outdoneAt = time.Now()
 		}
 		l.ails.Store(time.Since(outdoneAt) < ailsFor)
@@ -71,9 +70,15 @@ func (l *storeLine) run(ctx context.Context) {
 // A look is how long a request took that went badly here, or zero if none did.
 type look struct{ own, peers time.Duration }
 
-// outdone takes a peer that is not slow itself, unless the request fails here.
-func (l look) outdone() bool {
-	return l.peers < l.own/clearlyQuicker && (l.peers < slowRequest || l.own == never)
+func (l look) outdone() bool { return l.peers < l.own/clearlyQuicker }
+
+// kindest sets this ledger's best against its peers' worst.
+func kindest(looks []look) look {
+	all := looks[0]
+	for _, l := range looks {
+		all = look{min(all.own, l.own), max(all.peers, l.peers)}
+	}
+	return all
 }
 
 func (l *storeLine) look(ctx context.Context) (worst look) {

@@ -58,3 +58,17 @@ func TestAStoreThatStallsUnevenlyForAllMakesNobodyAil(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSlowestOfSlowLinesAils(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &storeLine{
+			try:      func(context.Context, string) time.Duration { return 8 * slowRequest },
+			tryPeers: func(context.Context, string) time.Duration { return slowRequest },
+		}
+		go l.run(t.Context())
+		l.suspect("uploads")
+		if time.Sleep(time.Minute); !l.ails.Load() {
+			t.Error("a ledger whose requests take eight times its peers' does not give way")
+		}
+	})
+}

@@ -143,7 +143,9 @@ func (e *Engine) send(ctx context.Context, seen *surveyed, j *jobdir.Job, in job
 	switch prepared.Submitted {
 	case hash:
 		u.Resuming = true
-		err = j.NoteOffer(prepared.Incarnation, hash)
+		if err = j.NoteOffer(prepared.Incarnation, hash); err == nil {
+			err = u.Put(ctx, pack.Manifests, hash, data) // Its loss may be why the upload broke off.
+		}
 	case ident.Hash{}:
 		if err := k.SampleEarly(ctx); err != nil {
 			return status, err
@@ -167,7 +169,13 @@ func (e *Engine) send(ctx context.Context, seen *surveyed, j *jobdir.Job, in job
 	if err != nil {
 		return status, err
 	}
-	return u.Packs(ctx, k, status, progress)
+	status, err = u.Packs(ctx, k, status, progress)
+	// A placer refuses packs alike if the manifest is lost and if the job is deleted. Only in the first case does it take the manifest again.
+	if api.CodeOf(err) == api.Invalid && u.Put(ctx, pack.Manifests, hash, data) == nil {
+		u.Resuming = true
+		return u.Packs(ctx, k, status, progress)
+	}
+	return status, err
 }
 
 func (e *Engine) uploadHeader(ctx context.Context, j *jobdir.Job, u *upload.Uploader, incarnation, hash ident.Hash, manifest []byte) error {

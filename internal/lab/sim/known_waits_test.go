@@ -21,23 +21,30 @@ import (
 	"capline/internal/worker/agent"
 )
 
-func TestALeaderWhoseDiskTakesNoLargeResults(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
+func TestALeaderWhoseDiskTakesNoLargeResultsGivesWayUntilItDoes(t *testing.T) {
+	play(t, 3, func(w *world) {
 		w.open()
 		j := w.submitLarge(2, 1<<20)
 		leader := w.health().Leader(must.Get(w.customer.Status(w.ctx, j.ID())).Shard)
-		w.demand(os.WriteFile(setup.LedgerConfig{Data: w.ledgers[leader-1].volume.dir}.UploadsDir(), nil, 0o600), "putting a file in the spool's place")
+		spool := setup.LedgerConfig{Data: w.ledgers[leader-1].volume.dir}.UploadsDir()
+		w.demand(os.WriteFile(spool, nil, 0o600), "putting a file in the spool's place")
 		w.volunteer(2)
 		time.Sleep(90 * time.Second)
-		if status := must.Get(w.customer.Status(w.ctx, j.ID())); strings.Contains(status.Reason, "disk") && w.health().Leader(status.Shard) == leader {
-			w.failf("it keeps the lead: %s", status.Reason)
+		status := must.Get(w.customer.Status(w.ctx, j.ID()))
+		if status.State != client.Finished {
+			w.failf("the job is %s: %s", status.State, status.Reason)
+		}
+		w.expectLeadsNothing(leader)
+		w.expectProblem("cannot take large results")
+		w.demand(os.Remove(spool), "mending the disk")
+		if time.Sleep(time.Minute); w.health().Leader(status.Shard) != leader || len(w.health().Problems()) > 0 {
+			w.failf("it does not lead again: %q", w.health().Problems())
 		}
 	})
-	knownbugs.Expect(t, "leader-with-a-full-disk-keeps-lead", strings.Contains(failure, "it keeps the lead"), "the job waits beside two sound ledgers")
 }
 
 func TestAReadOfASlowStoreThatALedgerPassesOn(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
+	play(t, 3, func(w *world) {
 		w.otherStore = func(p *process) blob.Store { return slowReader{storeLine{p, w.bucket}} }
 		w.plan.file.Cluster.Placers = 3 // A leader that lacks half of the placers gives way.
 		w.open()
@@ -59,7 +66,6 @@ func TestAReadOfASlowStoreThatALedgerPassesOn(t *testing.T) {
 			w.demand(err, "reading by way of a follower")
 		}
 	})
-	knownbugs.Expect(t, "passed-on-read-has-six-seconds", strings.Contains(failure, "by way of a follower"), "the read fails while the store makes headway")
 }
 
 // A countedConn adds up what it has read.

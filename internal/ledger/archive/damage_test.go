@@ -10,10 +10,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
-	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
 )
 
@@ -47,13 +44,4 @@ func TestAWriteInPartsThatLeftNoTraceIsDeletedByItsWholeKey(t *testing.T) {
 	if err := errors.Join(NoteLarge(t.Context(), store, key), AbortLarge(t.Context(), store, id)); err != nil || !slices.Equal(store.keys, []string{key}) {
 		t.Errorf("it deleted %q: %v", store.keys, err)
 	}
-}
-
-func TestALostSegmentIsFoundBesideOneThatNoResultUses(t *testing.T) {
-	s, id := new(Store), ident.Job{1}
-	s.Blobs = must.Get(blob.Open(t.TempDir()))
-	if err := s.Blobs.Create(t.Context(), job.Segment{2}.Key(id), []byte("unused")); err != nil {
-		t.Fatal(err)
-	}
-	knownbugs.Expect(t, "unused-segments-hide-a-loss", s.checkSegments(t.Context(), &directory.Archive{Job: id, Results: 6}) == nil, "the segment with the results is missing")
 }

@@ -39,6 +39,8 @@ type unreadable struct {
 	awaited sync.Map
 	// faulty has a faultyArchive under each key that could not be read, until it has been, or its job is deleted.
 	faulty sync.Map
+	// verdicts has a segmentsVerdict for each job whose archive was read for one.
+	verdicts sync.Map
 	// unsought is set from a restore until its store has been searched for every archive.
 	unsought atomic.Bool
 }
@@ -179,7 +181,7 @@ const seekRetry = 250 * time.Millisecond
 
 // seekLost looks for a real job's archive only as a rehearsal opens, since the real cluster may delete it at any time.
 func (s *Store) seekLost(ctx context.Context, d *dirlog.Log) error {
-	unseen, inFolder := map[string]*directory.Archive{}, map[string]int64{}
+	unseen, inFolder := map[string]*directory.Archive{}, map[string]uint64{}
 	var large []*directory.Archive
 	d.Inspect(func(state *directory.State) {
 		for j := range state.AllJobs() {
@@ -199,11 +201,11 @@ func (s *Store) seekLost(ctx context.Context, d *dirlog.Log) error {
 		} else if archive := unseen[info.Key]; archive != nil && archive.Bytes == info.Size {
 			delete(unseen, info.Key)
 		} else if strings.HasPrefix(info.Key, job.SegmentsFolder) {
-			inFolder[path.Dir(info.Key)] += info.Size
+			inFolder[path.Dir(info.Key)] += printOf(info.Key, info.Size)
 		}
 	}
 	for _, archive := range large {
-		if inFolder[job.SegmentsOf(archive.Job)] < archive.Results {
+		if verdict, known := s.verdictOn(archive, inFolder[job.SegmentsOf(archive.Job)]); !known || verdict.fault != nil {
 			s.DoubtSegments(ctx, archive, func() (deleted bool) {
 				d.Inspect(func(state *directory.State) { deleted = isUnwanted(state, archive.Key) })
 				return deleted

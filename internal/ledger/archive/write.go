@@ -175,7 +175,7 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 		if j := state.Job(id); j != nil {
 			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
 			archive.Readers = directory.ReadersOf(j.Exposures())
-			highest, archive.Results = HighestOwner(j), j.StoredBytes()
+			highest = HighestOwner(j)
 		}
 	})
 	if err != nil || write == nil {
@@ -262,6 +262,7 @@ func (s *Store) writeArchive(ctx context.Context, archive *directory.Archive, wr
 func (s *Store) verifyArchive(ctx context.Context, archive *directory.Archive, want *job.Status) (rerun *charges, err error) {
 	var got job.Status
 	err = s.Inspect(ctx, archive, func(j *kernel.Job) {
+		DescribeSegments(archive, j)
 		if got = jobstatus.Of(j); j.Order().Rerun != nil {
 			rerun = chargesIn(j)
 		}

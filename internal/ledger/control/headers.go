@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
+	"io"
 	"maps"
 	"path"
 	"sync"
 	"time"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/capacity"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
@@ -20,7 +23,8 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// A job's header is all of its blobs but the packs. Its submit counts them toward the quota, so none may come later.
+// A job's header is all of its blobs but the packs. Its submit counts them toward the quota, so none may come later,
+// but for a running job's own manifest, which the store may have lost.
 
 const (
 	// leaveLasts is longer than a placer tries to store a blob.
@@ -155,6 +159,30 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	if err := s.headers.allow(claim.Job, upload); err != nil {
 		return false, err
 	}
-	err = d.Barrier(ctx, func(state *directory.State) { open = !state.Knows(claim.Job) && state.AdmitToken(claim.Token) == nil })
+	var mends bool
+	err = d.Barrier(ctx, func(state *directory.State) {
+		j, bound := state.Job(claim.Job)
+		mends = bound && j.Place == directory.Live && j.Order.Manifest == claim.Manifest && upload.Key == pack.Manifests.Key(claim.Job, claim.Manifest)
+		open = (mends || !state.Knows(claim.Job)) && state.AdmitToken(claim.Token) == nil
+	})
+	if err == nil && open && mends {
+		err = s.removeIfDamaged(ctx, upload.Key, claim.Manifest)
+	}
 	return open, err
+}
+
+// removeIfDamaged makes way for a blob that is sent again, since a placer may replace none.
+func (s *Server) removeIfDamaged(ctx context.Context, key string, hash ident.Hash) error {
+	stored, err := s.Blobs.Get(ctx, key)
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = stored.Close() }()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, stored); err != nil || ident.Hash(digest.Sum(nil)) == hash {
+		return err
+	}
+	return s.Blobs.Delete(ctx, key)
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,7 +43,7 @@ func (c *caller) statusAfter(ctx context.Context, id ident.Job, steps []byte) (a
 	return c.statusOf(ctx, id, query{Steps: steps})
 }
 
-// nameLostManifest spares a customer the advice to carry on an upload that placers can take no more of.
+// nameLostManifest adds to the reasons why an upload stands still.
 func (c *caller) nameLostManifest(ctx context.Context, status *api.JobStatus) {
 	if !status.Stalled || status.Rerun != nil || status.Stored == status.Terms.Groups {
 		return
@@ -51,7 +52,7 @@ func (c *caller) nameLostManifest(ctx context.Context, status *api.JobStatus) {
 	defer cancel()
 	if info, err := c.Blobs.Stat(ctx, pack.Manifests.Key(status.ID, status.Manifest)); errors.Is(err, blob.ErrNotFound) || err == nil && info.Size == 0 {
 		status.ManifestLost = true
-		status.Reason = "the blob store has lost the job's manifest, so its upload cannot go on: have the operator put that back from its spare under archives/manifests/, or cancel the job"
+		status.Reason = strings.TrimSuffix("the blob store has lost the job's manifest, which the same submit sends again; "+status.Reason, "; ")
 	}
 }
 

@@ -250,6 +250,8 @@ type Archive struct {
 	Bytes int64     `json:"bytes"`
 	// Results is what the job's large results take beside it.
 	Results int64 `json:"results,omitempty"`
+	// Segments is a digest of the names and sizes of the blobs that they are in, and zero in earlier releases' records.
+	Segments uint64 `json:"segments,omitempty"`
 	// Status is the job's after the first Merges of its own incarnation's MergeLog: see KeptStatusStands.
 	// It is left out if it has lists, which may be long.
 	Status *job.Status `json:"status,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/ident"
@@ -217,11 +218,17 @@ func (m *Mesh) Stream(ctx context.Context, addr, path string, body []byte) (io.R
 	if m.Caller != 0 {
 		NameCaller(request, m.Caller)
 	}
+	follows := ctx.Value(followsKey{}) != nil
+	if follows {
+		request.Header.Set(headwayHeader, "1")
+	}
 	response, err := m.client.Do(request)
 	if err != nil {
 		return nil, errors.Unwrap(err) // without the method and URL, which mean nothing to an operator
 	}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode == http.StatusOK && follows {
+		return headway.Reader(ctx, response.Body), nil
+	} else if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
 	defer func() { _ = response.Body.Close() }()

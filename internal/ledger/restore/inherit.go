@@ -173,7 +173,7 @@ func (h *heir) takeArchive(ctx context.Context, found *directory.Archive) error 
 	var highest ident.Enrollment
 	err := h.Archives.Inspect(ctx, found, func(j *kernel.Job) {
 		archive.Describe(found, new(jobstatus.Of(j)))
-		found.Results = j.StoredBytes()
+		archive.DescribeSegments(found, j)
 		highest, found.Tally = archive.HighestOwner(j), archive.TallyResults(j.Transcript())
 	})
 	if api.CodeOf(err) == api.Damaged {

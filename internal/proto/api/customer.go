@@ -136,7 +136,7 @@ type JobStatus struct {
 	Shard    ident.Shard `json:"shard"`
 	Manifest ident.Hash  `json:"manifest"`
 	Archived bool        `json:"archived,omitempty"`
-	// ManifestLost tells that the upload cannot go on until the blob store has the manifest again.
+	// ManifestLost tells that the upload cannot go on until a repeated submit has sent the manifest again.
 	ManifestLost bool `json:"manifest_lost,omitempty"`
 	// ArchivedMs is when all of an ended job's results could first be read, in Unix milliseconds. Earlier releases' archives lack it.
 	ArchivedMs int64 `json:"archived_ms,omitempty"`
