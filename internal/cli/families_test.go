@@ -92,3 +92,23 @@ func TestAFamilyIsNamedForTheDocumentAtItsTop(t *testing.T) {
 		t.Error(rows)
 	}
 }
+
+func TestANestedFamilyIsNamedForItsTopUnderAFamilyKey(t *testing.T) {
+	input := fileNamed(t, "in.csv", "id,bates,parent_id,text\nC,N3,N2,inner\nB,N2,N1,zip\nA,N1,,mail\n")
+	if code, rows, said := runHere(t, "try", input, "--with", "family", "--family-key", "bates"); code != exitOK || strings.Count(rows, ",N1\n") != 3 {
+		t.Error(rows, said)
+	}
+}
+
+func TestASplitFamilysRowsAreInDoubtUntilFinishRunsItWhole(t *testing.T) {
+	t.Parallel()
+	args := []string{batchOf(t, 0, 100, "BOARD", 70), "--function", familyModule(t), "--result-bytes", "1048576", "--large-families", "split"}
+	if code, rows, said := runHere(t, append([]string{"try"}, args...)...); code != exitIncomplete || strings.Count(rows, "apart:") != 70 {
+		t.Error(code, rows, said)
+	}
+	firm := newIdleCustomer(t)
+	id := firm.submit(append(args, "--cap", "40%")...).ID.String()
+	if rows := firm.run(exitOK, "finish", id, args[0]); strings.Count(rows, "of-70") != 70 {
+		t.Error(rows)
+	}
+}

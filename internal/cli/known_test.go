@@ -2,29 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"capline/client"
 	"capline/internal/lab/knownbugs"
 )
-
-func TestKnownANestedFamilyIsNamedForAnAttachmentUnderAFamilyKey(t *testing.T) {
-	input := fileNamed(t, "in.csv", "id,bates,parent_id,text\nC,N3,N2,inner\nB,N2,N1,zip\nA,N1,,mail\n")
-	code, rows, said := runHere(t, "try", input, "--with", "family", "--family-key", "bates")
-	if code != exitOK {
-		t.Fatal(said)
-	}
-	knownbugs.Expect(t, "keyed-family-is-named-for-an-attachment", strings.Contains(rows, ",N2\n"), rows)
-}
-
-func TestKnownASplitFamilysRowsCountAsSound(t *testing.T) {
-	code, rows, said := runHere(t, "try", batchOf(t, 0, 100, "BOARD", 70), "--function", familyModule(t), "--result-bytes", "1048576", "--large-families", "split")
-	if !strings.Contains(rows, "D0,") {
-		t.Fatal(said)
-	}
-	knownbugs.Expect(t, "split-familys-rows-look-sound", code == exitOK && !strings.Contains(rows, "of-70"), "no member of a family of 70 saw all of it, and the exit code is 0")
-}
 
 func TestKnownASubmitThatTheClusterRefusesHasReleasedAnUnreadJob(t *testing.T) {
 	t.Parallel()

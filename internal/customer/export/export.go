@@ -30,7 +30,7 @@ func problemOf(label results.Label) string {
 	case results.Unmatched:
 		return "unmatched: the function printed a line too few or too many, so this may be another document's label"
 	case results.Apart:
-		return "apart: labelled without the rest of its family, which the function could not take whole"
+		return "apart: labelled without the rest of its family, which was split or which the function could not take whole"
 	case results.Unchecked:
 		return "unchecked: a merge showed its producer and checker to be one owner"
 	}

@@ -18,14 +18,8 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 			continue
 		}
 		record, err := in.recordOf(reader, rows[i])
-		for steps := 0; err == nil && steps < len(rows); steps++ { // An attachment's attachment names no more than its own parent.
-			named := DigestOfID(record.family)
-			parent := slices.IndexFunc(rows, func(row uint32) bool { return in.Digest(row).ID == named })
-			if parent < 0 || parent == i || !*in.namesFamily.at(rows[parent]) {
-				break
-			}
-			i = parent
-			record, err = in.recordOf(reader, rows[i])
+		if err == nil {
+			record, err = in.topmost(reader, rows, i, record)
 		}
 		if err != nil {
 			return err
@@ -35,6 +29,33 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 		}
 	}
 	return nil
+}
+
+// topmost goes from the record of rows[i] up to the last one that names another, since an attachment's attachment names no more than its own parent.
+func (in *Input) topmost(reader *reader, rows []uint32, i int, r record) (_ record, err error) {
+	named := DigestOfID(r.family)
+	find := func() int { return slices.IndexFunc(rows, func(row uint32) bool { return in.Digest(row).ID == named }) }
+	if in.NamesByKey() { // Only the IDs' digests are kept.
+		keys := make([]uint64, len(rows))
+		for n, row := range rows {
+			if r, err = in.recordOf(reader, row); err != nil {
+				return r, err
+			}
+			keys[n] = DigestOfID(r.name())
+		}
+		find = func() int { return slices.Index(keys, named) }
+		r, err = in.recordOf(reader, rows[i])
+	}
+	for steps := 0; err == nil && steps < len(rows); steps++ {
+		parent := find()
+		if parent < 0 || parent == i || !*in.namesFamily.at(rows[parent]) {
+			break
+		}
+		i = parent
+		r, err = in.recordOf(reader, rows[i])
+		named = DigestOfID(r.family)
+	}
+	return r, err
 }
 
 // kindOfMember matches the cells that say what a document is in its family, and not which family that is.

@@ -35,7 +35,7 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 	if in.Fingerprint != j.record.Fingerprint {
 		return ErrInputChanged
 	}
-	kept, piecesOf := KeptIDs{Beside: map[int][]int{}, Pieces: map[int][]int{}}, PiecesOf(in.Scanned.Kept)
+	kept := KeptIDs{Beside: map[int][]int{}}
 	for docs, err := range in.Scanned.Kept.All(ctx) {
 		if err != nil {
 			return err
@@ -45,9 +45,6 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 			if ids[i] = docs[i].ID; in.Scanned.Fates[stamp.Row] == sent.Leave {
 				kept.Beside[group] = append(kept.Beside[group], i)
 			}
-		}
-		if pieces := piecesOf(group); pieces != nil {
-			kept.Pieces[group] = pieces
 		}
 		kept.Groups = append(kept.Groups, ids)
 	}

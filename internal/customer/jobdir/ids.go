@@ -19,8 +19,6 @@ type Group struct {
 	Kept     bool
 	// Beside has the places in a kept group of documents that have no row, and are only read with their family.
 	Beside []int
-	// Pieces has the places in a kept group of documents whose family no group can hold.
-	Pieces []int
 }
 
 func AppendIDs(dst []byte, docs []intake.Document) []byte {

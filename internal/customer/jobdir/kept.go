@@ -11,7 +11,6 @@ import (
 	"capline/internal/base/codec"
 	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
-	"capline/internal/proto/spec"
 )
 
 // Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
@@ -45,8 +44,6 @@ type KeptIDs struct {
 	Groups [][]string `json:"groups"`
 	// Beside is as in a Group, by a group's place among these.
 	Beside map[int][]int `json:"beside,omitempty"`
-	// Pieces is likewise.
-	Pieces map[int][]int `json:"pieces,omitempty"`
 	// Texts is for a job with no roll.
 	Texts KeptTexts `json:"texts,omitempty"`
 }
@@ -100,30 +97,9 @@ func (j *Job) KeptGroups(local LocalResults) (groups []Group, _ error) {
 		return nil, j.errLacksKept()
 	}
 	for i, ids := range kept.Groups {
-		groups = append(groups, Group{Place: j.record.Terms.Groups + uint32(i), IDs: ids, Kept: true, Beside: kept.Beside[i], Pieces: kept.Pieces[i]})
+		groups = append(groups, Group{Place: j.record.Terms.Groups + uint32(i), IDs: ids, Kept: true, Beside: kept.Beside[i]})
 	}
 	return groups, nil
-}
-
-// PiecesOf returns a function that gives the Pieces of each of an input's groups.
-func PiecesOf(in *intake.Input) func(group int) []int {
-	isPiece := map[uint32]bool{}
-	for _, family := range in.LargeFamilies(spec.MaxGroupDocs, nil) {
-		for _, row := range family.Rows {
-			isPiece[row] = true
-		}
-	}
-	return func(group int) (pieces []int) {
-		if len(isPiece) == 0 {
-			return nil
-		}
-		for i, stamp := range in.AppendStamps(nil, group) {
-			if isPiece[stamp.Row] {
-				pieces = append(pieces, i)
-			}
-		}
-		return pieces
-	}
 }
 
 // KeptTexts has the digest of the texts of each group that a program keeps, by the digest of its IDs.

@@ -26,6 +26,13 @@ type Origin struct {
 	// Joined exports may each have a family of one name. uses counts those by the name's digest, and namesakes has that
 	// count for the documents of all but the first.
 	uses, namesakes map[uint64]uint32
+	sizes           map[Family]uint32
+}
+
+// A Family tells one of an input's from the others. It is zero for a document that is in none.
+type Family struct {
+	name uint64
+	use  uint32
 }
 
 // originFile, in an upload's folder, holds the ID column's name, a run of familyBatches, and a checksum.
@@ -47,7 +54,7 @@ func IDColumnOf(in *intake.Input) string {
 }
 
 func newOrigin() Origin {
-	return Origin{Families: map[uint64]string{}, uses: map[uint64]uint32{}, namesakes: map[uint64]uint32{}}
+	return Origin{Families: map[uint64]string{}, uses: map[uint64]uint32{}, namesakes: map[uint64]uint32{}, sizes: map[Family]uint32{}}
 }
 
 // OriginOf is for an input that has no job.
@@ -85,6 +92,9 @@ func (o Origin) add(b familyBatch) {
 	for i, name := range b.Names {
 		digest := xxh3.HashString(name)
 		o.uses[digest]++
+		if b.Sizes[i] > 1 {
+			o.sizes[Family{digest, o.uses[digest]}] = uint32(b.Sizes[i])
+		}
 		for _, id := range ids[:b.Sizes[i]] {
 			if o.Families[id] = name; o.uses[digest] > 1 {
 				o.namesakes[id] = o.uses[digest]
@@ -104,6 +114,16 @@ func (o Origin) DistinctFamilyOf(id string) string {
 		return fmt.Sprintf("%s (%d)", o.Families[key], number)
 	}
 	return o.Families[key]
+}
+
+// KinOf returns a document's family, and how many documents of the input are in it. Both are zero for one that stands alone.
+func (o Origin) KinOf(id string) (_ Family, size int) {
+	key := o.keyOf(id)
+	name, isNamed := o.Families[key]
+	if family := (Family{xxh3.HashString(name), max(1, o.namesakes[key])}); isNamed && o.sizes[family] > 0 {
+		return family, int(o.sizes[family])
+	}
+	return Family{}, 0
 }
 
 func (o Origin) keyOf(id string) uint64 {
@@ -155,7 +175,7 @@ func (j *Job) LoadOrigin(withFamilies bool) (o Origin, err error) {
 func (j *Job) CheckedOrigin(withFamilies bool) (Origin, error) {
 	o, err := j.LoadOrigin(withFamilies)
 	if err == nil && j.HasRoll() && o.Families == nil {
-		err = fmt.Errorf("the folder %s lacks the names of its families", j.Dir())
+		err = j.ErrLacks("the names of its families")
 	}
 	return o, err
 }

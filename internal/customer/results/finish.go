@@ -134,6 +134,7 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
 		f.check = rd.withTrial(ctx, j.Input(), f.program, f.check)
 	}
+	f.split = sync.OnceValues(f.findSplit)
 	err = rows.eachLacking(ctx, f.run)
 	return f.ran, errors.Join(err, f.save(ctx))
 }
@@ -184,6 +185,7 @@ type finisher struct {
 	check    jobdir.Check
 	rows     standing
 	kin      kin
+	split    func() (map[jobdir.Family]*splitFamily, error)
 	// earlierSaves is the count at the start.
 	earlierSaves int
 
@@ -206,7 +208,10 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result, err := f.compute(ctx, before.Group, docs)
+	result, err := f.compute(ctx, docs)
+	if err == nil {
+		err = f.reunite(ctx, before, result.Records)
+	}
 	if err != nil {
 		return err
 	}
@@ -244,8 +249,8 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	return f.save(ctx)
 }
 
-func (f *finisher) compute(ctx context.Context, g jobdir.Group, docs []intake.Document) (result jobdir.LocalResult, err error) {
-	result.Records, err = runHere(ctx, f.program, f.kin, docs, g.Pieces)
+func (f *finisher) compute(ctx context.Context, docs []intake.Document) (result jobdir.LocalResult, err error) {
+	result.Records, err = runHere(ctx, f.program, f.kin, docs)
 	if err != nil && function.FailureOf(err) != exchange.Disowned && !errors.Is(err, function.ErrNoRoom) {
 		return jobdir.LocalResult{Records: slices.Repeat([]function.Record{{Failure: function.FailureOf(err)}}, len(docs))}, nil
 	}

@@ -1,14 +1,13 @@
 package results
 
 import (
-	"slices"
 	"sync"
 
 	"capline/internal/customer/jobdir"
 	"capline/internal/worker/function"
 )
 
-// kin tells an input's families. It is asked only about a group whose documents were run apart, which few are.
+// kin tells an input's families. It is asked only for a function that sees a group whole.
 // Where it knows none, as of a program's groups, each group may be one.
 type kin func() (jobdir.Origin, error)
 
@@ -17,26 +16,47 @@ func kinOf(j *jobdir.Job) kin {
 		if j.HasNoFamilies() {
 			return jobdir.Origin{Families: map[uint64]string{}}, nil
 		}
-		return j.LoadOrigin(true)
+		return j.CheckedOrigin(true)
 	})
 }
 
-// clearLoose takes the mark Apart from the records of documents that only share their group.
-func (k kin) clearLoose(ids []string, records []function.Record) error {
-	if !slices.ContainsFunc(records, func(r function.Record) bool { return r.Apart }) {
-		return nil
-	}
+// A share is how much of a document's family is in its group.
+type share struct {
+	family     jobdir.Family
+	here, size int
+}
+
+func (s share) isSplit() bool { return s.here < s.size }
+
+// shares returns one for each of a group's documents, or nil if no families are known.
+func (k kin) shares(ids []string) ([]share, error) {
 	origin, err := k()
 	if err != nil || origin.Families == nil {
+		return nil, err
+	}
+	shares, here := make([]share, len(ids)), map[jobdir.Family]int{}
+	for i, id := range ids {
+		shares[i].family, shares[i].size = origin.KinOf(id)
+		here[shares[i].family]++
+	}
+	for i := range shares {
+		shares[i].here = here[shares[i].family]
+	}
+	return shares, nil
+}
+
+// mark leaves Apart just those of a group's records that a function made without all of their documents' families.
+// Documents that only share their group lose the mark, and those whose family is also in other groups get it.
+func (k kin) mark(program function.Program, ids []string, records []function.Record) error {
+	if !function.SeesGroups(program) {
+		return nil
+	}
+	shares, err := k.shares(ids)
+	if shares == nil {
 		return err
 	}
-	families, members := make([]string, len(records)), map[string]int{}
-	for i, id := range ids {
-		families[i] = origin.DistinctFamilyOf(id)
-		members[families[i]]++
-	}
-	for i, family := range families {
-		records[i].Apart = records[i].Apart && family != "" && members[family] > 1
+	for i, r := range records { // A job that kept no IDs has no shares.
+		records[i].Apart = i < len(shares) && shares[i].size > 0 && r.Label != "" && (r.Apart || shares[i].isSplit())
 	}
 	return nil
 }

@@ -6,10 +6,10 @@ import (
 	"iter"
 
 	"capline/internal/customer/jobdir"
+	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -142,10 +142,11 @@ func TallyKept(j *jobdir.Job) (t Tally, err error) {
 }
 
 // HasOtherRows reports whether a job's status may not tell how its rows stand: some come from this machine or an earlier run,
-// or a family may have been run apart, which only the sealed results tell.
+// or a family may have been split or run apart, which only the folder and the sealed results tell.
 func HasOtherRows(j *jobdir.Job) (bool, error) {
 	others, err := hasRowsFromElsewhere(j)
-	return others || j.Terms().Function.Format == spec.Matched && !j.HasNoFamilies(), err
+	own := j.Terms().Function
+	return others || !own.IsBuiltIn() && !own.Format.IsOneByOne() && !j.HasNoFamilies(), err
 }
 
 func hasRowsFromElsewhere(j *jobdir.Job) (bool, error) {
@@ -185,19 +186,36 @@ func (rd *Reader) Mended(ctx context.Context, j *jobdir.Job) (bool, error) {
 // ErrNothingFailed answers a rerun of what failed in a job whose documents all have sound labels.
 var ErrNothingFailed = errors.New("every document that was sent has a sound label")
 
-// SoundGroups returns, by the cluster's numbers, the groups in which every document has a sound label.
-func (rd *Reader) SoundGroups(ctx context.Context, j *jobdir.Job) (pack.GroupSet, error) {
-	numbers, sound, lacking := j.ClusterGroups(), pack.NewGroupSet(j.Record().Terms.Groups), false
-	err := rd.eachOutcome(ctx, j, j.BareOrNamedGroups(), func(o outcome) error {
-		if isSent := int(o.Place) < len(numbers); isSent && o.unlabelled() == 0 {
+var errOnlySplit = api.Errorf(api.Refused, "the only sent documents that lack a sound label are in families that were split, which no volunteer can see whole: "+
+	"`capline finish` runs them on this machine, or rerun with a function that declares \"each\"")
+
+// SoundGroups returns, by the cluster's numbers, the groups in which volunteers could give no further document a sound label with the next function.
+func (rd *Reader) SoundGroups(ctx context.Context, j *jobdir.Job, next function.Program) (pack.GroupSet, error) {
+	numbers, sound, families, nothing := j.ClusterGroups(), pack.NewGroupSet(j.Record().Terms.Groups), kinOf(j), ErrNothingFailed
+	lacking := false
+	err := rd.eachOutcome(ctx, j, j.BareOrNamedGroups(), func(o outcome) (err error) {
+		if isSent := int(o.Place) < len(numbers); !isSent {
+			return nil
+		}
+		var shares []share
+		mendable := o.unlabelled()
+		if mendable > 0 && function.SeesGroups(next) {
+			shares, err = families.shares(o.IDs)
+		}
+		for i, s := range shares {
+			if s.isSplit() && !o.rows[i].isSound() {
+				mendable, nothing = mendable-1, errOnlySplit
+			}
+		}
+		if mendable == 0 {
 			sound.Add(numbers[o.Place])
-		} else if isSent {
+		} else {
 			lacking = true
 		}
-		return nil
+		return err
 	})
 	if err == nil && !lacking {
-		err = ErrNothingFailed
+		err = nothing
 	}
 	return sound, err
 }

@@ -82,7 +82,7 @@ func (r *run) judge(ctx context.Context, g jobdir.Group, result *Result) (outcom
 	} else if unmatched {
 		state = Unmatched
 	}
-	o, err := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain, records: records}, r.kin.clearLoose(g.IDs, records)
+	o, err := outcome{Group: g, rows: make([]row, len(records)), combined: result.Plain, records: records}, r.kin.mark(r.program, g.IDs, records)
 	for i, record := range records {
 		o.rows[i] = rowOf(record, state, r.own)
 	}
@@ -118,5 +118,5 @@ func (r *run) markEarlier(ctx context.Context, ids []string, result jobdir.Local
 		return err
 	}
 	function.MarkIfApart(program, result.Records)
-	return r.kin.clearLoose(ids, result.Records)
+	return r.kin.mark(program, ids, result.Records)
 }

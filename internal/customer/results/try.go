@@ -21,23 +21,17 @@ type localRun struct {
 	done    chan struct{}
 	records []function.Record
 	err     error
-	// pieces is as in a [jobdir.Group].
-	pieces []int
 	// onlyIfKept counts the records of a group whose result would have no room for them.
 	onlyIfKept int
 }
 
 // runHere runs a group as this machine does, with no bound on its result.
-func runHere(ctx context.Context, program function.Program, families kin, docs []intake.Document, pieces []int) ([]function.Record, error) {
+func runHere(ctx context.Context, program function.Program, families kin, docs []intake.Document) ([]function.Record, error) {
 	records, err := function.RunHere(ctx, program, jobdir.ContentsOf(docs))
 	if err != nil {
 		return nil, err
 	}
-	err = families.clearLoose(idsOf(docs), records)
-	for _, i := range pieces {
-		records[i].Apart = function.SeesGroups(program) && records[i].Failure == exchange.NoFailure
-	}
-	return records, err
+	return records, families.mark(program, idsOf(docs), records)
 }
 
 func idsOf(docs []intake.Document) []string {
@@ -50,7 +44,7 @@ func idsOf(docs []intake.Document) []string {
 
 func (r *localRun) run(ctx context.Context, program function.Program, families kin, asKept bool) {
 	if asKept {
-		if r.records, r.err = runHere(ctx, program, families, r.docs, r.pieces); r.err == nil && !function.HaveRoom(program, r.records) {
+		if r.records, r.err = runHere(ctx, program, families, r.docs); r.err == nil && !function.HaveRoom(program, r.records) {
 			r.onlyIfKept = len(r.records)
 		}
 		return
@@ -60,7 +54,7 @@ func (r *localRun) run(ctx context.Context, program function.Program, families k
 		r.records, r.err = program.Records(result)
 	}
 	if r.err == nil {
-		r.err = families.clearLoose(idsOf(r.docs), r.records)
+		r.err = families.mark(program, idsOf(r.docs), r.records)
 	}
 }
 
@@ -80,18 +74,16 @@ var localRuns = min(runtime.GOMAXPROCS(0), 16)
 func RunLocally(ctx context.Context, program function.Program, in *intake.Input, asKept bool, write func(Label) error) (function.Summary, int, error) {
 	onlyIfKept := 0
 	var records []function.Record
-	families, piecesOf := kin(sync.OnceValues(func() (jobdir.Origin, error) { return jobdir.OriginOf(in) })), jobdir.PiecesOf(in)
+	families := kin(sync.OnceValues(func() (jobdir.Origin, error) { return jobdir.OriginOf(in) }))
 	queue := make(chan *localRun, localRuns-1)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(queue)
-		number := 0
 		for docs, err := range in.All(groupCtx) {
 			if err != nil {
 				return err
 			}
-			r := &localRun{docs: docs, done: make(chan struct{}), pieces: piecesOf(number)}
-			number++
+			r := &localRun{docs: docs, done: make(chan struct{})}
 			select {
 			case queue <- r:
 				group.Go(func() error { defer close(r.done); r.run(groupCtx, program, families, asKept); return nil })

@@ -198,10 +198,11 @@ func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record *jobdi
 	} else if !status.State.Ended() {
 		return nil, api.Errorf(api.Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
 	}
-	if _, err := j.FittingProgram(ctx, options.functionOf(*record)); err != nil {
+	next, err := j.FittingProgram(ctx, options.functionOf(*record))
+	if err != nil {
 		return nil, err
 	}
-	m.Skipped, err = results.NewReader(e.caller, e.tried).SoundGroups(ctx, j)
+	m.Skipped, err = results.NewReader(e.caller, e.tried).SoundGroups(ctx, j, next)
 	return m, err
 }
 
