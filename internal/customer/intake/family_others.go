@@ -52,12 +52,16 @@ type relative struct {
 // readOthers notes what a row says in those columns.
 func (h *header) readOthers(r *record, cellOf func(column int) []byte) {
 	for _, i := range h.others.families {
-		if cell := cellOf(i); !isPlaceholder(cell) && !slices.Contains(nones, string(cell)) {
-			r.otherFamilies = append(r.otherFamilies, h.names[i])
-		}
+		r.addOtherFamily(h.names[i], cellOf(i))
 	}
 	for n, i := range h.others.relatives {
 		r.addRelatives(h.names[i], cellOf(i), h.others.measures[n])
+	}
+}
+
+func (r *record) addOtherFamily(column string, cell []byte) {
+	if !isPlaceholder(cell) && !slices.Contains(nones, string(cell)) {
+		r.otherFamilies = append(r.otherFamilies, column)
 	}
 }
 

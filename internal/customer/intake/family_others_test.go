@@ -3,9 +3,8 @@ package intake
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
-
-	"capline/internal/lab/knownbugs"
 )
 
 func TestAFamilyColumnMustAgreeWithListsOfAttachments(t *testing.T) {
@@ -61,8 +60,18 @@ func TestALooseDocumentJoinsNoFamilyThatOnlyHasItsNumber(t *testing.T) {
 	})
 }
 
-func TestKnownAParentWithinAnObjectIsIgnored(t *testing.T) {
-	path := loadFile(t, rowsOf(`{"id":"A%d","text":"a","meta":{"family":"F"}}`, 0, 2)+`{"id":"B","text":"b","meta":{"parent_id":"A0"}}`)
-	in, err := Scan(t.Context(), path, Options{FamilyColumn: "meta.family", DocsPerGroup: 1})
-	knownbugs.Expect(t, "parent-id-in-a-struct-is-ignored", err == nil && in.Close() == nil && in.Groups > 1, "B is parted from its parent")
+func TestAMemberOfAnObjectIsCheckedAgainstTheFamilyColumn(t *testing.T) {
+	for members, refusal := range map[string]string{
+		`"parent_id":"A0"`: "meta.parent_id", `"mail":{"BegAttach":"A0"}`: "meta.mail.BegAttach", `"family_id":"F"`: "meta.family_id",
+		`"family":"F","parent_id":"A0"`: "", `"parent_id":"elsewhere"`: "", `"parent_id":null,"family_id":null`: "", `"thread":{"parent_id":"A0"}`: "",
+	} {
+		path := loadFile(t, rowsOf(`{"id":"A%d","text":"a","meta":{"family":"F"}}`, 0, 2)+`{"id":"B","text":"b","meta":{`+members+`}}`)
+		in, err := Scan(t.Context(), path, Options{FamilyColumn: "meta.family", DocsPerGroup: 1})
+		if err == nil {
+			err = in.Close()
+		}
+		if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Errorf("%s: %v", members, err)
+		}
+	}
 }

@@ -27,11 +27,17 @@ func (p *jsonParser) readRelativesWithin(r *record, name string, value jsontext.
 	if value.Kind() != '{' || strings.Count(name, ".") >= deepestKey || !mayNameRelatives(value) || json.Unmarshal(value, &members, lenient) != nil {
 		return
 	}
+	named := p.options.namedColumns()
 	for _, key := range slices.Sorted(maps.Keys(members)) {
-		if plain := plainName(key); isForRelatives(plain) {
-			r.addRelatives(name+"."+key, listOf(members[key]), measuresRelatives.MatchString(plain))
-		} else if !namesOtherTies.MatchString(plain) {
-			p.readRelativesWithin(r, name+"."+key, members[key])
+		plain, path := plainName(key), name+"."+key
+		switch isForFamilies := familyNames.has(plain); {
+		case slices.Contains(named[:], path): // It has a role.
+		case isForRelatives(plain), isForFamilies && namesRelatives.MatchString(plain):
+			r.addRelatives(path, listOf(members[key]), measuresRelatives.MatchString(plain))
+		case isForFamilies && p.options.FamilyColumn != "" && members[key].Kind() != '{':
+			r.addOtherFamily(path, listOf(members[key]))
+		case !namesOtherTies.MatchString(plain):
+			p.readRelativesWithin(r, path, members[key])
 		}
 	}
 }
