@@ -64,12 +64,16 @@ const (
 )
 
 const (
-	numberPattern = `[-+]?(([0-9]+\.?[0-9]*|\.[0-9]+)(e[-+]?[0-9]+)?%?|inf|infinity|nan|null)`
+	numberPattern   = `[-+]?` + unsignedPattern
+	unsignedPattern = `(([0-9]+\.?[0-9]*|\.[0-9]+)(e[-+]?[0-9]+)?%?|inf|infinity|nan|null)`
 	// No operator is among these marks, so numbers that they join can call nothing.
 	listMarks = `[\s,;|\[\](){}]`
 )
 
 var onlyNumbers = regexp.MustCompile(`(?i)^ *` + numberPattern + `(` + listMarks + `+` + numberPattern + `)*` + listMarks + `*$`)
+
+// sum matches the lists that a spreadsheet would work out, since it takes each later number's sign for an operator.
+var sum = regexp.MustCompile(`(?i)^ *` + numberPattern + `(\s+[-+]` + unsignedPattern + `)+\s*$`)
 
 // startsFormula skips apostrophes, so that adding one never makes two different cells equal.
 func startsFormula(text string) bool {
@@ -77,12 +81,12 @@ func startsFormula(text string) bool {
 	return strings.ContainsRune("-=+@＝＋－＠", first)
 }
 
-// spreadsheetText puts an apostrophe before each part of a cell that a spreadsheet could run as a formula, unless it is only numbers.
+// spreadsheetText puts an apostrophe before each part of a cell that a spreadsheet could run as a formula, unless it is only numbers and the cell is no sum.
 func spreadsheetText(cell string) string {
 	var safe strings.Builder
 	copied := 0
 	for start, length := 0, 0; length >= 0; start += length + 1 {
-		if startsFormula(cell[start:]) && !onlyNumbers.MatchString(partAt(cell, start)) {
+		if startsFormula(cell[start:]) && (!onlyNumbers.MatchString(partAt(cell, start)) || start == 0 && sum.MatchString(cell)) {
 			safe.WriteString(cell[copied:start] + "'")
 			copied = start
 		}

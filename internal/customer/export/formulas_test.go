@@ -11,6 +11,7 @@ func TestOnlyFormulasAreChangedForSpreadsheets(t *testing.T) {
 	for cell, want := range map[string]string{
 		"=1+1": "'=1+1", "+x": "'+x", "-1+cmd": "'-1+cmd", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "\t'=1", "＝1": "'＝1", "-2+3": "'-2+3",
 		"'=1+1": "''=1+1", "'-1": "''-1", "ABC-001": "ABC-001", "'quoted'": "'quoted'", "": "", "-1e": "'-1e", "[1,-2,=A1]": "[1,-2,'=A1]",
+		"-1 -2": "'-1 -2", "+1 +.5e3 -2% ": "'+1 +.5e3 -2% ", "-1\t-2": "'-1\t-2", "1 -2": "1 -2",
 		"x;=2+2;": "x;'=2+2;", "x\t=3": "x\t'=3", "a,\"=1": "a,'\"=1", "a\n @b|+c": "a\n' @b|'+c", "-1,2+x": "'-1,2+x", "a;-1,2+x": "a;'-1,2+x",
 	} {
 		if got := spreadsheetText(cell); got != want {
@@ -21,7 +22,7 @@ func TestOnlyFormulasAreChangedForSpreadsheets(t *testing.T) {
 
 func TestNumbersAndListsOfThemAreNeverChanged(t *testing.T) {
 	for _, number := range []string{"-1", "+1", "-0.5", "-.5", "-5.", "-1e-05", "-1.2E+30", "-12%", "-1,5", "-Inf", "-Infinity"} {
-		for _, form := range []string{"N", "N,N", "N; N", "N|N", "N\tN", "N N", "[N,N,N]", "[N, null, N]", "[[N,N],[N,N]]", "[N N\n N N]", "(N, N)", "[\n  N,\n  N\n]", `{"v":[N,N],"by":"a-b"}`, "a; b-c, N"} {
+		for _, form := range []string{"N", "N,N", "N; N", "N|N", "N\t1\tN", "N 1 N", "[N,N,N]", "[N, null, N]", "[[N,N],[N,N]]", "[N N\n N N]", "(N, N)", "[\n  N,\n  N\n]", `{"v":[N,N],"by":"a-b"}`, "a; b-c, N"} {
 			if cell := strings.ReplaceAll(form, "N", number); spreadsheetText(cell) != cell {
 				t.Errorf("%q became %q", cell, spreadsheetText(cell))
 			}
