@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -36,19 +37,37 @@ func usersFiles() profileFiles {
 
 func profileName() string { return cmp.Or(os.Getenv("AWS_PROFILE"), "default") }
 
-// A profile has settings as they are written. A nested one is named like s3.endpoint_url.
+// A profile has settings as they are written, less their comments. A nested one is named like s3.endpoint_url.
 type profile map[string]string
 
-func (p profile) get(name string) string {
-	return strings.Trim(comment.ReplaceAllString(p[name], ""), `"'`)
+func (p profile) get(name string) string { return strings.Trim(p[name], `"'`) }
+
+func (p profile) set(name, written string) {
+	p[name] = strings.TrimSpace(comment.ReplaceAllString(written, ""))
 }
 
-var comment = regexp.MustCompile(`\s+[#;].*`)
+var (
+	comment      = regexp.MustCompile(`\s+[#;].*`)
+	whollyQuoted = regexp.MustCompile(`^("[^"]*"|'[^']*')$`)
+)
+
+// command is the credential_process, for a shell. Quotes around all of it hold a path for Amazon's command, and a whole line for its SDK.
+func (p profile) command() string {
+	line := p["credential_process"]
+	if !whollyQuoted.MatchString(line) {
+		return line
+	}
+	within := line[1 : len(line)-1]
+	if _, err := exec.LookPath(within); err == nil {
+		return line
+	}
+	return within
+}
 
 var errNoProfile = errors.New("there is no such profile")
 
 func (f profileFiles) load() (profile, error) {
-	options := ini.LoadOptions{InsensitiveKeys: true, IgnoreContinuation: true, SpaceBeforeInlineComment: true, PreserveSurroundedQuote: true, AllowNestedValues: true}
+	options := ini.LoadOptions{InsensitiveKeys: true, IgnoreContinuation: true, IgnoreInlineComment: true, PreserveSurroundedQuote: true, AllowNestedValues: true}
 	var files []*ini.File
 	for _, path := range []string{f.config, f.credentials} {
 		content, err := os.ReadFile(path)
@@ -94,10 +113,10 @@ func (p profile) add(file *ini.File, name string) (found bool) {
 		return false
 	}
 	for _, key := range section.Keys() {
-		p[key.Name()] = key.Value()
+		p.set(key.Name(), key.Value())
 		for _, nested := range key.NestedValues() {
 			name, value, _ := strings.Cut(nested, "=")
-			p[key.Name()+"."+strings.TrimSpace(name)] = strings.TrimSpace(value)
+			p.set(key.Name()+"."+strings.TrimSpace(name), strings.TrimSpace(value))
 		}
 	}
 	return true
@@ -121,7 +140,7 @@ func (k *profileKeys) RetrieveWithCredContext(cc *credentials.CredContext) (valu
 	case p["sso_session"]+p["sso_start_url"]+p["sso_role_name"] != "":
 		value, err = new(credentials.FileAWSCredentials).RetrieveWithCredContext(cc)
 	case p["credential_process"] != "":
-		keys, err = processcreds.NewProvider(p["credential_process"]).Retrieve(context.Background())
+		keys, err = processcreds.NewProvider(p.command()).Retrieve(context.Background())
 	}
 	if keys.HasKeys() {
 		value = credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken, Expiration: keys.Expires, SignerType: credentials.SignatureV4}

@@ -117,8 +117,11 @@ func TestProfilesAreReadAsAmazonsToolsReadThem(t *testing.T) {
 	}
 	helper := write(t, "Signing Tools/keys", files{"Signing Tools/keys": "#!/bin/sh\necho '" + `{"Version":1,"AccessKeyId":"helped","SecretAccessKey":"s"}'`})
 	must.Get(0, os.Chmod(helper, 0o700))
-	useAWSFiles(t, files{"config": fmt.Sprintf("[default]\ncredential_process = %q --now\n", helper)})
-	if scan(t, location, Options{}); !strings.Contains(signature, "=helped/") {
-		t.Errorf("the profile's command gave the signature %q", signature)
+	for _, line := range []string{`"%s" --now`, `"%s"`, `"'%s' --now"`, `'"%s" --now' # daily`, "'%s'\t; daily"} {
+		useAWSFiles(t, files{"config": "[default]\ncredential_process = " + fmt.Sprintf(line, helper) + "\n"})
+		signature = ""
+		if scan(t, location, Options{}); !strings.Contains(signature, "=helped/") {
+			t.Errorf("the command %s gave the signature %q", line, signature)
+		}
 	}
 }
