@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/spec"
+	"capline/internal/worker/sandbox"
 )
 
 // Nothing in a module's output shows where its lines end and its summary begins. So one line too few or too many would give
@@ -114,6 +115,34 @@ func (p moduleProgram) checkByCombine(ctx context.Context, result moduleResult) 
 		}
 	}
 	return failure
+}
+
+var errSkipped = fmt.Errorf("%w: it prints nothing for one of the documents; print a line for each", ErrBadOutput)
+
+// checkNoneSkipped is for output whose last label could as well begin its summary, since combine gives that line back.
+// The output then shows nothing, so the module is asked about each document alone.
+func (p moduleProgram) checkNoneSkipped(ctx context.Context, docs [][]byte, result moduleResult) error {
+	if len(docs) == 1 || !p.HasOwnCombine() || p.SumsUpRecords() {
+		return nil
+	}
+	last, err := p.lines().read(result.entries[len(docs)-1].line)
+	if err != nil {
+		return err
+	}
+	if combined, err := p.merge(ctx, [][]byte{append(last.line(), '\n')}); err != nil && !isOwnFault(err) {
+		return err
+	} else if err != nil || !isSameText(combined, last.line()) {
+		return nil
+	}
+	ctx = sandbox.WithBudget(ctx, timeFor(p.spec, docs))
+	for alone := range slices.Chunk(docs, 1) {
+		if output, err := p.call(ctx, p.job, timeFor(p.spec, alone), p.runFor(alone), alone); err != nil && !isOwnFault(err) {
+			return err
+		} else if err == nil && len(output) == 0 {
+			return errSkipped
+		}
+	}
+	return nil
 }
 
 func isSameText(a, b []byte) bool { return bytes.Equal(bytes.TrimSpace(a), bytes.TrimSpace(b)) }

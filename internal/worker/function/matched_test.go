@@ -42,6 +42,12 @@ func TestASummaryNeedNotBeAsCombinePrintsIt(t *testing.T) {
 }
 
 func TestASummaryThatLooksLikeLabelsHidesNoMissingLine(t *testing.T) {
-	got := brief(sentRecords(t, lister(), group("", "a", "b")))
-	knownbugs.Expect(t, "summary-like-labels-hides-a-missing-line", !strings.HasPrefix(got, "!"), "the labels are "+got)
+	if got := brief(sentRecords(t, lister(), group("", "a", "b"))); !strings.HasPrefix(got, "!") {
+		t.Error("the labels are", got)
+	}
+}
+
+func TestKnownASummaryThatLooksLikeLabelsHidesALineTooMany(t *testing.T) {
+	got := brief(sentRecords(t, lister(), group("a x", "b", "c")))
+	knownbugs.Expect(t, "summary-like-labels-hides-a-missing-line", got == "a x b", "the labels are "+got)
 }

@@ -152,7 +152,10 @@ func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs []
 	if p.spec.Format < spec.Matched {
 		return result, nil
 	}
-	return result, p.checkMatched(ctx, result)
+	if err := p.checkMatched(ctx, result); err != nil {
+		return result, err
+	}
+	return result, p.checkNoneSkipped(ctx, docs, result)
 }
 
 func (p moduleProgram) failed(reason error) entry {
