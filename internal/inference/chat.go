@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-
-	"capline/internal/inference/tokenizer"
 )
 
 // A chat is the model's template for a conversation, as the texts around the messages and what it does to each.
@@ -65,19 +63,6 @@ func (m message) check(key, text string) error {
 	for _, word := range m.Switches {
 		if strings.Contains(strings.ToLower(text), strings.ToLower(word)) {
 			return fmt.Errorf("this model's chat template acts on %q in a way that Capline lacks: take it out of %q", word, key)
-		}
-	}
-	return nil
-}
-
-// checkMarks refuses a file in which a document could become one of the template's marks.
-func (c *chat) checkMarks(t *tokenizer.Tokenizer) error {
-	for _, text := range []string{c.BeforeUser, c.BeforeSystem, c.AfterSystem, c.BeforeAnswer, c.AfterAnswer} {
-		tokens, _ := t.Encode(text, tokenizer.Span{}, MostBytes)
-		for _, token := range tokens {
-			if mark := t.OrdinaryAdded(token); strings.Trim(mark, spaces+"\u2581") != "" { // A normalizer may write a space so.
-				return fmt.Errorf("a document could forge this model's mark %q: convert it again with this release's converter", mark)
-			}
 		}
 	}
 	return nil

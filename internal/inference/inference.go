@@ -50,6 +50,8 @@ type answer struct {
 	reason    string
 	tokens    []uint32
 	truncated bool
+	// err is why the document has no answer.
+	err error
 }
 
 // contents is the part of a model's header that the module reads.
@@ -154,7 +156,9 @@ func (m *Model) Run(w io.Writer, document []byte) error {
 	}
 	a := m.task.run(unsafe.String(unsafe.SliceData(text), len(text))) // Nothing keeps it past this call.
 	a.truncated = a.truncated || len(document) > MostBytes
-	if !allFinite(a.scores) || !allFinite(a.embedding) {
+	if a.err != nil {
+		return a.err
+	} else if !allFinite(a.scores) || !allFinite(a.embedding) {
 		return errOverflow
 	}
 	row := []any{m.task.labels()[a.label]}

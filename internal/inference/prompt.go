@@ -28,6 +28,9 @@ type prompter struct {
 	room int
 	// why asks for a reason.
 	why []uint32
+	// marks are those that a document could forge, and unforged is the conversation about one that does not.
+	marks    []string
+	unforged string
 }
 
 // leastDocument is the fewest tokens that a prompt must leave for a document.
@@ -36,9 +39,6 @@ const leastDocument = 16
 func newPrompter(model *contents, given params) (*prompter, error) {
 	p := &prompter{contents: model, params: given}
 	p.Tokenizer.ReserveSpecial()
-	if err := p.Chat.checkMarks(&p.Tokenizer); err != nil {
-		return nil, err
-	}
 	if err := p.layOut(); err != nil {
 		return nil, err
 	}
@@ -55,6 +55,8 @@ func newPrompter(model *contents, given params) (*prompter, error) {
 	if len(opening)+leastDocument+len(p.closing) > p.room {
 		return nil, fmt.Errorf("the prompt leaves no room for a document in this model's %d tokens: shorten it, or convert the model with more --max-tokens", p.Decoder.Tokens)
 	}
+	harmless, _ := p.tokenize("0")
+	p.marks, p.unforged = p.openMarks(), p.spell(harmless)
 	if len(opening) > 0 {
 		p.Decoder.predict(opening) // Every document then finds these in the caches.
 	}
@@ -109,6 +111,9 @@ func (p *prompter) columns() []column {
 
 func (p *prompter) run(text string) (a answer) {
 	a.tokens, a.truncated = p.tokenize(text)
+	if a.err = p.checkForgery(a.tokens); a.err != nil {
+		return a
+	}
 	a.scores = make([]float32, len(p.answers))
 	all := make([]int, len(p.answers))
 	for i := range all {

@@ -8,6 +8,7 @@ import jinja2
 from . import Refusal
 from .messages import WORD, Message, probe
 from .modelfile import Json
+from .sought import sought
 
 # This serves a model that has no template of its own.
 PLAIN_TEMPLATE = (
@@ -52,7 +53,10 @@ class Chat:
         return more if more.isspace() else ""
 
     def message(self, place: int, *roles: str) -> Message | None:
-        return probe(lambda text: self.render(*((role, text if i == place else "Another") for i, role in enumerate(roles))), self.literals)
+        def render(text: str) -> str:
+            return self.render(*((role, text if i == place else "Another") for i, role in enumerate(roles)))
+
+        return probe(render, self.literals, sought(self.tokenizer, roles))
 
     def marks(self) -> set[int]:
         """Returns the tokens with which the template sets messages and their parts off, whether or not they are flagged as special."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import product
 
 from .modelfile import Json
 from .samples import SAMPLES
@@ -9,6 +10,8 @@ from .samples import SAMPLES
 # What Python's strip takes, and so Jinja's trim. The last is U+3000.
 SPACES = "".join(c for c in map(chr, range(0x3001)) if c.isspace())
 WORD = "CaplineMessage"
+# The module reads no more of a document.
+LONGEST = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -24,8 +27,8 @@ class Message:
         return {"TrimsLeft": self.left, "TrimsRight": self.right, "Switches": self.switches, "NeedsText": self.needs_text}
 
 
-def probe(render: Callable[[str], str], literals: Iterable[str]) -> Message | None:
-    """Takes the conversation for any text of one message, and the texts that the template could look for. Returns None if it edits ordinary text."""
+def probe(render: Callable[[str], str], literals: Iterable[str], sought: set[str | int]) -> Message | None:
+    """Takes the conversation for any text of one message, the template's texts, and what it was seen to look for. Returns None if it edits ordinary text."""
     before, _, after = render(WORD).partition(WORD)
     left = "".join(c for c in SPACES if render(c + WORD) == before + WORD + after)
     right = "".join(c for c in SPACES if render(WORD + c) == before + WORD + after)
@@ -33,7 +36,18 @@ def probe(render: Callable[[str], str], literals: Iterable[str]) -> Message | No
     def kept(*texts: str) -> bool:
         return all(render(text) == before + text.lstrip(left).rstrip(right) + after for text in texts)
 
-    if not kept(*SAMPLES, WORD.join([SPACES * 2] * 3)):
+    lengths = [abs(number) + 1 for number in sought if isinstance(number, int) and abs(number) < LONGEST]
+    if not kept(*SAMPLES, WORD.join([SPACES * 2] * 3), *(WORD.ljust(length, "x") for length in lengths)):
         return None
-    switches = [text for text in literals if not kept(text + WORD, WORD + text, WORD + text + WORD, text if text.strip() else WORD)]
+    texts = {text for text in sought if isinstance(text, str)}
+    switches = [text for text in sorted({*literals, *texts}) if not kept(text + WORD, WORD + text, WORD + text + WORD, text if text.strip() else WORD)]
+    # Where it takes several texts together, to bar one is enough. The longest is the least likely in a message.
+    others = sorted(texts.difference(switches), key=lambda text: (len(text), text))
+    switches += sorted({max(pair, key=len) for pair in product(others, repeat=2) if not kept(WORD.join(pair))})
+    together = WORD
+    for text in others:
+        if text not in switches and kept(together + text + WORD):
+            together += text + WORD
+        elif text not in switches:
+            switches.append(text)
     return Message(left, right, switches, needs_text=not kept("", *SPACES))

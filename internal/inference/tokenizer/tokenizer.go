@@ -68,6 +68,16 @@ func (t *Tokenizer) OrdinaryAdded(id uint32) string {
 	return ""
 }
 
+// WithoutSpecial puts a space in the place of each special token.
+func (t *Tokenizer) WithoutSpecial(text string) string {
+	for _, token := range t.Added.Tokens {
+		if token.Special {
+			text = strings.ReplaceAll(text, token.Text, " ")
+		}
+	}
+	return text
+}
+
 // Spell returns the bytes of a token, which may be part of a character.
 func (t *Tokenizer) Spell(token uint32) string { return t.Spellings.at(t.data, token) }
 

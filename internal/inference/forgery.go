@@ -1,0 +1,60 @@
+package inference
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A special token is spelled out in a document. The template's other marks have no second spelling, so a document that
+// holds one cannot be shown to the model as a single message.
+
+// plainCue ends the question in the converter's template for a model that knows no turns. Ordinary texts have it.
+const plainCue = "\nAnswer:"
+
+// openMarks returns the marks that a document could hold.
+func (p *prompter) openMarks() (marks []string) {
+	c := p.Chat
+	for _, text := range []string{c.BeforeUser, c.BeforeSystem, c.AfterSystem, c.BeforeAnswer, c.AfterAnswer} {
+		for _, token := range p.encode(text) {
+			// The converter of c84e5ac0 left these unflagged. A normalizer may write a space as U+2581.
+			if mark := strings.Trim(p.Tokenizer.OrdinaryAdded(token), spaces+"\u2581"); mark != "" {
+				marks = append(marks, mark)
+			}
+		}
+	}
+	for _, between := range []string{c.BeforeAnswer, c.AfterAnswer} { // The other texts may have prose.
+		for word := range strings.FieldsSeq(p.Tokenizer.WithoutSpecial(between)) {
+			if ends := word[:1] + word[len(word)-1:]; len(word) > 2 && (ends == "[]" || ends == "<>") {
+				marks = append(marks, word)
+			}
+		}
+	}
+	// With no brackets, as in " ASSISTANT:", only the whole of it ends the user's turn.
+	if cue := strings.TrimRight(c.BeforeAnswer, spaces); len(strings.Trim(cue, spaces)) > len("A:") && cue != plainCue && p.Tokenizer.WithoutSpecial(cue) == cue {
+		marks = append(marks, cue)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(marks)))
+}
+
+func (p *prompter) spell(tokens []uint32) string {
+	var text strings.Builder
+	for _, token := range tokens {
+		text.WriteString(p.Tokenizer.Spell(token))
+	}
+	return text.String()
+}
+
+// checkForgery goes by the tokens, so it sees what normalizing made of the document, and only the part that is read.
+func (p *prompter) checkForgery(tokens []uint32) error {
+	if len(p.marks) == 0 {
+		return nil
+	}
+	read := p.spell(tokens)
+	for _, mark := range p.marks {
+		if strings.Count(read, mark) > strings.Count(p.unforged, mark) {
+			return fmt.Errorf("the document has %q, which this model would take for a mark of its chat's turns", mark)
+		}
+	}
+	return nil
+}
