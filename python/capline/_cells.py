@@ -5,9 +5,11 @@ from __future__ import annotations
 import datetime
 import numbers
 import uuid
-from collections.abc import Iterator
+from collections import Counter, deque
+from collections.abc import Iterator, Mapping, Set, ValuesView
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, chain
+from types import NoneType
 from typing import Any
 
 import numpy as np
@@ -15,12 +17,16 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from ._frames import class_of
+
 # str() gives all of such a value. Of others it may give an excerpt, or an address.
 SPELT = (str, bytes, numbers.Number, datetime.date, datetime.time, uuid.UUID)
-LISTS = (list, tuple, set, np.ndarray)
-NESTED = (dict, *LISTS)
-# A value may hold itself.
+LISTS = (list, tuple, Set, deque, ValuesView, np.ndarray, pd.api.extensions.ExtensionArray, pd.Series, pd.Index, pa.Array, pa.ChunkedArray)
+# Values may hold each other, so they are unfolded only so deep, and each in only so many lists.
 DEEPEST = 8
+MOST_COPIES = 4
+# Dicts with more keys than this among them, such as counts of words, are no table.
+MOST_MEMBERS = 256
 CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
 
@@ -30,7 +36,7 @@ def as_array(column: Any) -> Any:
         with suppress(*CONVERSION_ERRORS):
             return writable(column)
     with suppress(*CONVERSION_ERRORS):
-        return from_cells(column.to_pylist() if isinstance(column, pa.Array | pa.ChunkedArray) else list(column))
+        return from_cells(items_of(column))
     return unspelt([True] * len(column))
 
 
@@ -44,31 +50,80 @@ def writable(column: Any, kind: Any = None) -> Any:
     array = column.to_arrow() if hasattr(column, "to_arrow") else column
     if not isinstance(array, pa.Array | pa.ChunkedArray):
         array = pa.array(array, kind, from_pandas=True)
-    if array.type not in [pa.string(), pa.large_string()]:  # In other types, any one value may be out of Parquet's range.
+    if not is_always_written(array.type):
         pq.write_table(pa.table({"trial": array}), pa.MockOutputStream(), compression="none", use_dictionary=False)
     return array
 
 
-def from_cells(given: list[Any], depth: int = 0) -> Any:
-    cells = [None if is_missing(cell) else cell for cell in given]
-    kinds = {type(cell) for cell in cells if cell is not None}
-    if depth == DEEPEST:
+def is_always_written(kind: Any) -> bool:
+    """In other types, any one value may be out of Parquet's range."""
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
+        return is_always_written(kind.value_type)
+    if pa.types.is_struct(kind):
+        return len(kind) > 0 and all(is_always_written(member.type) for member in kind)
+    return pa.types.is_integer(kind) or kind in [pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), pa.bool_(), pa.float32(), pa.float64()]
+
+
+def is_list(kind: type) -> bool:
+    return issubclass(kind, (*LISTS, class_of("polars", "Series")))
+
+
+def is_nested(kind: type) -> bool:
+    return issubclass(kind, Mapping) or is_list(kind)
+
+
+def kinds_of(cells: Any) -> set[type]:
+    return set(map(type, cells)) - {NoneType}
+
+
+def from_cells(cells: list[Any], depth: int = 0, above: frozenset[int] = frozenset()) -> Any:
+    """above has the identities of the values within which these cells lie."""
+    kinds = kinds_of(cells)
+    if kinds not in ({str}, {int}, {float}):  # Arrow knows what is missing among those.
+        cells = [None if is_missing(cell) else cell for cell in cells]
+    if any(map(is_nested, kinds)):  # fillna("") leaves empty strings among lists, which may name attachments.
+        return from_nested([None if isinstance(cell, str) and not cell else cell for cell in cells], depth, above)
+    return from_scalars(cells)
+
+
+def from_nested(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
+    kinds, filled = kinds_of(cells), [cell for cell in cells if cell is not None]
+    if depth == DEEPEST or (kinds == {np.ndarray} and all(cell.ndim != 1 for cell in filled)):
         return unspelt([cell is not None for cell in cells])
-    if any(issubclass(kind, NESTED) for kind in kinds):  # fillna("") leaves empty strings among lists, which may name attachments.
-        cells = [None if isinstance(cell, str) and not cell else cell for cell in cells]
-        kinds = {type(cell) for cell in cells if cell is not None}
-    if any(issubclass(kind, LISTS) for kind in kinds) and kinds != {np.ndarray}:
-        return from_lists(cells, depth)
-    if kinds and all(issubclass(kind, dict) for kind in kinds) and (keys := {key: None for cell in cells for key in cell or ()}):
-        members = [from_cells([cell.get(key) if cell else None for cell in cells], depth + 1) for key in keys]
-        return pa.StructArray.from_arrays(members, [heading(key) for key in keys], mask=pa.array([cell is None for cell in cells]))
+    if kinds == {np.ndarray} and len({cell.dtype for cell in filled}) == 1 and has_one_type(filled[0]):
+        with suppress(*CONVERSION_ERRORS):
+            return writable(cells)
+    nested = set(filter(is_nested, kinds))
+    if all(issubclass(kind, tuple) for kind in nested) and are_keys([cell for cell in filled if isinstance(cell, tuple)]):
+        return from_scalars([spelt_key(cell) if isinstance(cell, tuple) else cell for cell in cells])
+    here = {id(cell) for cell in filled if type(cell) in nested and not isinstance(cell, tuple)}  # Python shares equal tuples.
+    depth = depth + 1 if above.isdisjoint(here) else DEEPEST
+    if all(issubclass(kind, Mapping) for kind in kinds):
+        return from_dicts(cells, depth, above | here)
+    return from_lists(cells, depth, above | here)
+
+
+def are_keys(tuples: list[tuple[Any, ...]]) -> bool:
+    """A tuple of unlike values, such as a mailbox and a number, is one key. Others are lists."""
+    kinds = kinds_of(item for item in chain.from_iterable(tuples) if not is_missing(item))
+    return all(issubclass(kind, SPELT) for kind in kinds) and not any(all(issubclass(kind, like) for kind in kinds) for like in SPELT)
+
+
+def spelt_key(key: tuple[Any, ...]) -> str | None:
+    """Equal keys get one text, though their numbers differ in type."""
+    items = [None if is_missing(item) else item.item() if isinstance(item, np.generic) else item for item in key]
+    return repr(tuple(int(item) if isinstance(item, float) and item.is_integer() else item for item in items)) if items else None
+
+
+def from_scalars(cells: list[Any]) -> Any:
+    kinds = kinds_of(cells)
     if kinds and bool not in kinds and all(issubclass(kind, numbers.Integral) for kind in kinds):
         for kind in [pa.int64(), pa.uint64()]:
             with suppress(*CONVERSION_ERRORS):
-                return writable([cell if cell is None else int(cell) for cell in cells], kind)
+                return writable(cells if kinds == {int} else [cell if cell is None else int(cell) for cell in cells], kind)
     elif all(issubclass(kind, str) for kind in kinds):
         with suppress(UnicodeError):
-            return writable([cell if cell is None else str.__str__(cell) for cell in cells], pa.large_string())
+            return writable(cells if kinds == {str} else [cell if cell is None else str.__str__(cell) for cell in cells], pa.large_string())
     elif len(kinds) == 1 or kinds == {int, float}:
         with suppress(*CONVERSION_ERRORS):
             return writable(cells)
@@ -77,12 +132,43 @@ def from_cells(given: list[Any], depth: int = 0) -> Any:
     return unspelt([not (cell is None or isinstance(cell, SPELT)) for cell in cells])
 
 
-def from_lists(cells: list[Any], depth: int) -> Any:
+def from_dicts(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
+    keys = {key: None for cell in cells for key in cell or ()}
+    if not keys:
+        return pa.nulls(len(cells))
+    if len(keys) > MOST_MEMBERS and len(kinds_of(values := [value for cell in cells if cell for value in cell.values()])) == 1:
+        ends = pa.array(list(accumulate((len(cell or ()) for cell in cells), initial=0)), pa.int32())
+        return pa.MapArray.from_arrays(ends, pa.array([heading(key) for cell in cells for key in cell or ()]), from_cells(values, depth, above))
+    members = [from_cells([cell.get(key) if cell else None for cell in cells], depth, above) for key in keys]
+    return pa.StructArray.from_arrays(members, [heading(key) for key in keys], mask=pa.array([cell is None for cell in cells]))
+
+
+def from_lists(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
     """A lone value among lists is a list of one."""
-    lists = [[] if cell is None else list(cell) if isinstance(cell, LISTS) else [cell] for cell in cells]
-    items = from_cells([item for some in lists for item in some], depth + 1)
+    listed = set(filter(is_list, kinds_of(cells)))
+    lists = [[] if cell is None else items_of(cell) if type(cell) in listed else [cell] for cell in cells]
+    if nested := set(filter(is_nested, kinds_of(chain.from_iterable(lists)))):
+        copies: Counter[int] = Counter()
+
+        def is_wanted(item: object) -> bool:
+            """No flag can name what is in a list, which is only searched for documents' IDs."""
+            copies[id(item)] += 1
+            return copies[id(item)] <= MOST_COPIES
+
+        lists = [[item for item in some if type(item) not in nested or is_wanted(item)] for some in lists]
+        if str in kinds_of(chain.from_iterable(lists)):  # No type holds both strings and structs, and the program looks only at a struct's strings.
+            lists = [[text for item in some for text in (strings_of(item) if isinstance(item, Mapping) else [item])] for some in lists]
+    items = from_cells(list(chain.from_iterable(lists)), depth, above)
     ends = pa.array(list(accumulate(map(len, lists), initial=0)), pa.int64())
     return pa.LargeListArray.from_arrays(ends, items, mask=pa.array([cell is None for cell in cells]))
+
+
+def strings_of(struct: Mapping[Any, Any]) -> list[str]:
+    return [value for value in struct.values() if isinstance(value, str)]
+
+
+def items_of(some: Any) -> Any:
+    return some if isinstance(some, list) else some.to_pylist() if isinstance(some, pa.Array | pa.ChunkedArray) else list(some)
 
 
 def unspelt(is_filled: list[bool]) -> Any:

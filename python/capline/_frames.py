@@ -31,8 +31,13 @@ def read_table(file: IO[bytes]) -> pa.Table:
     return pq.ParquetFile(file).read()
 
 
+def class_of(module: str, name: str) -> Any:
+    """Nothing is of a class whose library has not been imported."""
+    return getattr(sys.modules.get(module), name, ())
+
+
 def is_a(frame: object, module: str, name: str) -> bool:
-    return isinstance(frame, getattr(sys.modules.get(module), name, ()))
+    return isinstance(frame, class_of(module, name))
 
 
 def columns_of(frame: Any) -> list[tuple[object, Any]]:

@@ -1,5 +1,6 @@
 """Each value of a frame arrives as it is, or is refused."""
 
+import collections
 import datetime
 import decimal
 import random
@@ -14,6 +15,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from capline._cells import as_array
 from capline._frames import write_frame
 from cluster import EMBEDDER, documents
 
@@ -117,3 +119,31 @@ def test_lists_among_strings_stay_lists(tmp_path):
     with open(tmp_path / "frame", "wb") as file:
         write_frame({"attachments": [["b", "c"], "", "d"]}, file)
     assert pq.read_table(tmp_path / "frame")["attachments"].to_pylist() == [["b", "c"], None, ["d"]]
+
+
+@pytest.mark.parametrize("kind", [pd.array, frozenset, np.array, pd.Series, pd.Index, pa.array, pl.Series, collections.deque])
+def test_any_collection_of_attachments_stays_a_list(kind):
+    assert as_array([kind(["b"]), None, kind([]), kind(["cd"])]).to_pylist() == [["b"], None, [], ["cd"]]
+
+
+def test_structs_among_strings_keep_their_ids():
+    assert as_array([{"id": "b", "size": 7}, "c", None, [{"id": "d"}, "e"]]).to_pylist() == [["b"], ["c"], None, ["d", "e"]]
+
+
+def test_values_that_refer_to_each_other_are_not_multiplied():
+    thread = [{"family": f"F{i // 2}", "body": "x" * 100} for i in range(300)]
+    for i, mail in enumerate(thread):
+        mail |= {"thread": thread} | {f"link{n}": thread[i - n] for n in range(6)}
+    assert as_array(thread).nbytes < 300 * 2000
+    rows = quiet.run_locally(documents("linked", 300) | {"meta": thread}, family_column="meta.family", with_="family")
+    assert rows["family"].to_pylist() == [mail["family"] for mail in thread]
+
+
+def test_counts_of_words_do_not_become_a_column_each():
+    assert as_array([{f"word{i}": 1} for i in range(2000)]).nbytes < 2000 * 50
+
+
+def test_a_tuple_of_unlike_values_names_a_family():
+    keys = [("ann", 71), ("ann", np.int64(71)), ("ann", 71.0), ("ann", 72), None]
+    rows = quiet.run_locally(documents("keyed", 5) | {"family": keys}, with_="family")
+    assert rows["family"].to_pylist()[:4] == ["('ann', 71)"] * 3 + ["('ann', 72)"]
