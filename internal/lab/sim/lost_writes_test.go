@@ -318,10 +318,14 @@ func TestAnUploadWhoseManifestTheStoreLosesNamesTheStore(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		w.volunteer(2)
+		var manifest string
 		w.bucket.approached = func(_ *host, a access) {
-			if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
-				w.changeStore(func(blobs map[string][]byte) { delete(blobs, "jobs/"+strings.Replace(name, "/", "/manifests/", 1)) })
-			}
+			w.changeStore(func(blobs map[string][]byte) {
+				if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
+					manifest = "jobs/" + strings.Replace(name, "/", "/manifests/", 1)
+				}
+				delete(blobs, manifest) // also when the submit sends it again
+			})
 		}
 		j, err := w.submit(w.ctx, w.customer)
 		time.Sleep(time.Minute)
