@@ -43,11 +43,11 @@ type profile map[string]string
 func (p profile) get(name string) string { return strings.Trim(p[name], `"'`) }
 
 func (p profile) set(name, written string) {
-	p[name] = strings.TrimSpace(comment.ReplaceAllString(written, ""))
+	p[name] = strings.TrimSpace(comment.ReplaceAllString(written, "$1"))
 }
 
 var (
-	comment      = regexp.MustCompile(`\s+[#;].*`)
+	comment      = regexp.MustCompile(`^((?:"[^"]*"|'[^']*'|[^"'])*?)\s+[#;].*`)
 	whollyQuoted = regexp.MustCompile(`^("[^"]*"|'[^']*')$`)
 )
 
@@ -140,11 +140,20 @@ func (k *profileKeys) RetrieveWithCredContext(cc *credentials.CredContext) (valu
 	case p["sso_session"]+p["sso_start_url"]+p["sso_role_name"] != "":
 		value, err = new(credentials.FileAWSCredentials).RetrieveWithCredContext(cc)
 	case p["credential_process"] != "":
-		keys, err = processcreds.NewProvider(p.command()).Retrieve(context.Background())
+		keys, err = runProcess(p.command())
 	}
 	if keys.HasKeys() {
 		value = credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken, Expiration: keys.Expires, SignerType: credentials.SignatureV4}
 	}
 	k.SetExpiration(value.Expiration, credentials.DefaultExpiryWindow) // With none they have expired, and the files are read again.
 	return value, err
+}
+
+// runProcess gives only the cause of the SDK's error, whose own text repeats the output, with its secrets.
+func runProcess(command string) (aws.Credentials, error) {
+	keys, err := processcreds.NewProvider(command).Retrieve(context.Background())
+	if cause := errors.Unwrap(errors.Unwrap(err)); cause != nil {
+		err = fmt.Errorf("its credential_process gave no keys in Amazon's form: %w", cause)
+	}
+	return keys, err
 }
