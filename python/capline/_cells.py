@@ -8,7 +8,9 @@ import uuid
 from collections import Counter, deque
 from collections.abc import Iterator, Mapping, Set, ValuesView
 from contextlib import suppress
+from enum import Enum
 from itertools import accumulate, chain
+from pathlib import PurePath
 from types import NoneType
 from typing import Any
 
@@ -20,13 +22,14 @@ import pyarrow.parquet as pq
 from ._frames import class_of
 
 # str() gives all of such a value. Of others it may give an excerpt, or an address.
-SPELT = (str, bytes, numbers.Number, datetime.date, datetime.time, uuid.UUID)
+SPELT = (str, bytes, numbers.Number, datetime.date, datetime.time, uuid.UUID, PurePath, Enum)
 LISTS = (list, tuple, Set, deque, ValuesView, np.ndarray, pd.api.extensions.ExtensionArray, pd.Series, pd.Index, pa.Array, pa.ChunkedArray)
 # Values may hold each other, so they are unfolded only so deep, and each in only so many lists.
 DEEPEST = 8
 MOST_COPIES = 4
-# Dicts with more keys than this among them, such as counts of words, are no table.
+# Dicts with more keys than this among them, such as counts of words, have a column only for a key that one row in so many has.
 MOST_MEMBERS = 256
+RAREST_MEMBER = 20
 CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
 
@@ -81,9 +84,10 @@ def from_cells(cells: list[Any], depth: int = 0, above: frozenset[int] = frozens
     kinds = kinds_of(cells)
     if kinds not in ({str}, {int}, {float}):  # Arrow knows what is missing among those.
         cells = [None if is_missing(cell) else cell for cell in cells]
-    if any(map(is_nested, kinds)):  # fillna("") leaves empty strings among lists, which may name attachments.
-        return from_nested([None if isinstance(cell, str) and not cell else cell for cell in cells], depth, above)
-    return from_scalars(cells)
+    has_nested = any(map(is_nested, kinds))
+    if str in kinds and (has_nested or float in kinds):  # fillna("") leaves empty strings in the gaps.
+        cells = [None if isinstance(cell, str) and not cell else cell for cell in cells]
+    return from_nested(cells, depth, above) if has_nested else from_scalars(cells)
 
 
 def from_nested(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
@@ -112,7 +116,7 @@ def are_keys(tuples: list[tuple[Any, ...]]) -> bool:
 def spelt_key(key: tuple[Any, ...]) -> str | None:
     """Equal keys get one text, though their numbers differ in type."""
     items = [None if is_missing(item) else item.item() if isinstance(item, np.generic) else item for item in key]
-    return repr(tuple(int(item) if isinstance(item, float) and item.is_integer() else item for item in items)) if items else None
+    return repr(tuple(map(whole, items))) if items else None
 
 
 def from_scalars(cells: list[Any]) -> Any:
@@ -127,20 +131,40 @@ def from_scalars(cells: list[Any]) -> Any:
     elif len(kinds) == 1 or kinds == {int, float}:
         with suppress(*CONVERSION_ERRORS):
             return writable(cells)
-    if all(issubclass(kind, SPELT) for kind in kinds):  # The program reads bytes as text if they are UTF-8, which half a surrogate pair is not.
-        return pa.array([cell if cell is None or isinstance(cell, bytes) else str(cell).encode(errors="surrogatepass") for cell in cells], pa.large_binary())
-    return unspelt([not (cell is None or isinstance(cell, SPELT)) for cell in cells])
+    lacks_text = [cell is not None and not has_text(cell) for cell in cells]
+    return unspelt(lacks_text) if any(lacks_text) else pa.array([cell if cell is None else bytes_of(cell) for cell in cells], pa.large_binary())
+
+
+def has_text(cell: object) -> bool:
+    """A large float may have lost digits."""
+    if isinstance(cell, float | np.floating):
+        return bool(np.isinf(cell) or abs(np.spacing(cell)) <= 1)
+    return isinstance(cell, SPELT)
+
+
+def whole(cell: Any) -> Any:
+    return int(cell) if isinstance(cell, float | np.floating) and cell.is_integer() else cell
+
+
+def bytes_of(cell: object) -> bytes:
+    """The program reads bytes as text if they are UTF-8, which half a surrogate pair is not."""
+    return cell if isinstance(cell, bytes) else str(whole(cell)).encode(errors="surrogatepass")
 
 
 def from_dicts(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
-    keys = {key: None for cell in cells for key in cell or ()}
-    if not keys:
-        return pa.nulls(len(cells))
-    if len(keys) > MOST_MEMBERS and len(kinds_of(values := [value for cell in cells if cell for value in cell.values()])) == 1:
-        ends = pa.array(list(accumulate((len(cell or ()) for cell in cells), initial=0)), pa.int32())
-        return pa.MapArray.from_arrays(ends, pa.array([heading(key) for cell in cells for key in cell or ()]), from_cells(values, depth, above))
+    uses = Counter(key for cell in cells for key in cell or ())
+    keys = [key for key in uses if len(uses) <= MOST_MEMBERS or uses[key] * RAREST_MEMBER >= len(cells)]
+    names = [heading(key) for key in keys]
     members = [from_cells([cell.get(key) if cell else None for cell in cells], depth, above) for key in keys]
-    return pa.StructArray.from_arrays(members, [heading(key) for key in keys], mask=pa.array([cell is None for cell in cells]))
+    if rare := uses.keys() - keys:
+        entries = [[(key, value) for key, value in (cell or {}).items() if key in rare] for cell in cells]
+        ends = pa.array(list(accumulate(map(len, entries), initial=0)), pa.int32())
+        values = from_cells([value for some in entries for _, value in some], depth, above)
+        names.append("rare keys")
+        members.append(pa.MapArray.from_arrays(ends, pa.array([heading(key) for some in entries for key, _ in some]), values))
+    if not members:
+        return pa.nulls(len(cells))
+    return pa.StructArray.from_arrays(members, names, mask=pa.array([cell is None for cell in cells]))
 
 
 def from_lists(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
@@ -181,6 +205,8 @@ def heading(name: object) -> str:
 
 
 def is_missing(cell: object) -> bool:
+    if cell is None:
+        return True
     if isinstance(cell, float):  # An embedding has many.
         return cell != cell
     with suppress(ArithmeticError):  # A signalling NaN does not even compare.

@@ -3,6 +3,7 @@
 import collections
 import datetime
 import decimal
+import enum
 import random
 import signal
 import uuid
@@ -140,7 +141,23 @@ def test_values_that_refer_to_each_other_are_not_multiplied():
 
 
 def test_counts_of_words_do_not_become_a_column_each():
-    assert as_array([{f"word{i}": 1} for i in range(2000)]).nbytes < 2000 * 50
+    counts = [{"family": f"F{i // 2}", i: 1, f"word{i}": 0.5} for i in range(2000)]
+    assert as_array(counts).nbytes < 2000 * 100
+    assert quiet.run_locally(documents("counted", 2000) | {"meta": counts}, family_column="meta.family", with_="family")["family"][3].as_py() == "F1"
+
+
+def test_a_float_among_strings_is_read_as_one_among_floats():
+    for gap in ["", "N/A"]:
+        with pytest.raises(capline.BadInput, match="family"):
+            quiet.run_locally(documents("rounded", 2) | {"family": [gap, 2.0**53]})
+    assert as_array(["N/A", 7.0, 2.0**53 - 1]).to_pylist() == [b"N/A", b"7", b"9007199254740991"]
+
+
+def test_paths_and_enums_are_read_as_their_texts(tmp_path):
+    (tmp_path / "a.txt").write_text("a letter")
+    box = enum.Enum("Box", "inbox")
+    rows = quiet.run_locally({"id": [1], "path": [tmp_path / "a.txt"], "family": [box.inbox]}, root=tmp_path, with_="family")
+    assert rows["family"].to_pylist() == ["Box.inbox"]
 
 
 def test_a_tuple_of_unlike_values_names_a_family():
