@@ -112,3 +112,17 @@ func TestASplitFamilysRowsAreInDoubtUntilFinishRunsItWhole(t *testing.T) {
 		t.Error(rows)
 	}
 }
+
+func TestNewMembersOfAKeptFamilyAreInDoubtWithoutTheRestOfIt(t *testing.T) {
+	t.Parallel()
+	firm, module := newIdleCustomer(t), familyModule(t)
+	for batch, c := range []struct{ old, added, code int }{{50, 0, exitOK}, {50, 3, exitOK}, {0, 3, exitIncomplete}, {0, 1, exitIncomplete}, {49, 2, exitIncomplete}} {
+		input := exportOf(t, 110, func(row int) (string, string) {
+			note := map[bool]int{true: row, false: 1000*batch + row}[row < c.old]
+			return map[bool]string{true: "BOARD"}[row < c.old+c.added], fmt.Sprint("note ", note)
+		})
+		content := strings.ReplaceAll(string(must.Get(os.ReadFile(input))), `"id":"D`, fmt.Sprintf(`"id":"B%d-`, batch))
+		id := firm.submit(append(keepingLarge, fileNamed(t, "in.jsonl", content), "--function", module)...).ID.String()
+		firm.run(c.code, "results", id, "--partial")
+	}
+}

@@ -118,12 +118,16 @@ func (o Origin) DistinctFamilyOf(id string) string {
 
 // KinOf returns a document's family, and how many documents of the input are in it. Both are zero for one that stands alone.
 func (o Origin) KinOf(id string) (_ Family, size int) {
-	key := o.keyOf(id)
-	name, isNamed := o.Families[key]
-	if family := (Family{xxh3.HashString(name), max(1, o.namesakes[key])}); isNamed && o.sizes[family] > 0 {
+	if family, isNamed := o.familyOf(id); isNamed && o.sizes[family] > 0 {
 		return family, int(o.sizes[family])
 	}
 	return Family{}, 0
+}
+
+func (o Origin) familyOf(id string) (_ Family, isNamed bool) {
+	key := o.keyOf(id)
+	name, isNamed := o.Families[key]
+	return Family{xxh3.HashString(name), max(1, o.namesakes[key])}, isNamed
 }
 
 func (o Origin) keyOf(id string) uint64 {
@@ -176,6 +180,21 @@ func (j *Job) CheckedOrigin(withFamilies bool) (Origin, error) {
 	o, err := j.LoadOrigin(withFamilies)
 	if err == nil && j.HasRoll() && o.Families == nil {
 		err = j.ErrLacks("the names of its families")
+	}
+	return o, err
+}
+
+// Kinship is CheckedOrigin, in which a family that is known to have members outside the input counts one more.
+func (j *Job) Kinship() (Origin, error) {
+	o, err := j.CheckedOrigin(true)
+	var kept KeptIDs
+	if err == nil && o.Families != nil {
+		err = j.Input().LoadValue(&kept, KeptFile)
+	}
+	for _, id := range kept.Partial {
+		if family, isNamed := o.familyOf(id); isNamed {
+			o.sizes[family] = max(1, o.sizes[family]) + 1
+		}
 	}
 	return o, err
 }

@@ -22,6 +22,8 @@ type Request struct {
 	Root string
 	// OnlyNew leaves out the documents that were sent before.
 	OnlyNew bool
+	// FormerModules has the modules that this very request stood for in earlier releases.
+	FormerModules []string
 	// SendKept chooses, among all jobs that have lists, those whose kept documents may be sent.
 	SendKept func(jobs []ident.Job) ([]ident.Job, error)
 	// OtherMatters likewise chooses those whose IDs and names of families mean other documents, and SameMatters those whose IDs mean these.
@@ -102,7 +104,10 @@ func (s *submission) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := Decided{Decide(w, h), h}
+	d, err := s.underFormerModule(ctx, Decided{Decide(w, h), h})
+	if err != nil {
+		return err
+	}
 	switch d.Verdict {
 	case Send, SendNew:
 		s.emit(d)
@@ -180,6 +185,9 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 		return s.completeUnlisted(ctx, j, d.History)
 	}
 	if err := s.adopt(ctx); err != nil {
+		return err
+	}
+	if err := s.notePartial(d.withheld); err != nil {
 		return err
 	}
 	secret = append(secret, s.arranged.secret...)

@@ -27,6 +27,11 @@ func Module() []byte {
 	return must.Get(io.ReadAll(reader))
 }
 
+// Former has the SHA-256 of each earlier release's module. Add a release's when the module next changes.
+var Former = []string{
+	"304320031fd38ea129f80f3fee67628e7d00a90155f8c8f3c5c255ee5774fe5f", // c84e5ac0
+}
+
 // Limits are those under which a model can read its longest document.
 type Limits struct{ MemoryMiB, Seconds uint32 }
 

@@ -1,0 +1,71 @@
+package submit
+
+import (
+	"slices"
+
+	"capline/internal/customer/intake"
+	"capline/internal/proto/ident"
+)
+
+// notePartial tells the new job's folder of the families that an earlier job kept, and of which this input has only a part.
+func (s *submission) notePartial(withheld map[ident.Job]keeping) error {
+	var partial []string
+	var copies []uint32
+	for _, k := range withheld { // A batch lists only the members that it added.
+		copies = append(copies, k.copies...)
+	}
+	isCopy := setOfRows(copies)
+	for job, k := range withheld {
+		if len(k.members) == 0 || k.isOfKnown {
+			continue
+		}
+		sizes, wasKept := s.keptFamiliesOf(job)
+		isMember := setOfRows(k.members)
+		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
+			if !slices.ContainsFunc(rows, func(row uint32) bool { return isMember[row] }) {
+				return nil
+			}
+			// With no folder, it is known only that the family had some member.
+			lacking := max(1, sizes[intake.KinName(string(name))])
+			for _, row := range rows {
+				if isCopy[row] || wasKept[s.scanned.Digest(row).ID] {
+					lacking--
+				}
+			}
+			id, _, err := s.scanned.Names(rows[0])
+			if lacking > 0 {
+				partial = append(partial, id)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.outcome.Job.NotePartial(slices.Compact(slices.Sorted(slices.Values(partial))))
+}
+
+// keptFamiliesOf counts a job's kept documents by their families' names, and has the digests of their IDs. Both are empty without its folder.
+func (s *submission) keptFamiliesOf(job ident.Job) (sizes map[uint64]int, wasKept map[uint64]bool) {
+	local, _ := s.folderOf(job)
+	if local == nil {
+		return nil, nil
+	}
+	groups, _ := local.KeptIDs() // A damaged folder tells as little as none.
+	names, _ := local.LoadOrigin(true)
+	sizes, wasKept = map[uint64]int{}, map[uint64]bool{}
+	for _, id := range slices.Concat(groups...) {
+		sizes[intake.KinName(names.FamilyOf(id))]++
+		wasKept[intake.DigestOfID([]byte(id))] = true
+	}
+	delete(sizes, intake.KinName(""))
+	return sizes, wasKept
+}
+
+func setOfRows(rows []uint32) map[uint32]bool {
+	set := make(map[uint32]bool, len(rows))
+	for _, row := range rows {
+		set[row] = true
+	}
+	return set
+}
