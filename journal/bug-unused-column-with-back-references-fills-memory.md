@@ -4,7 +4,7 @@
 
 **Cause.** Only the depth was bounded.
 
-**Fix.** A member whose values were met further up is unfolded only to its scalars, and one nested value goes into at most four lists of a level. Dicts with over 256 keys among them and one type of value go as a map. Types that Parquet always holds get no trial write.
+**Fix.** A member whose values were met further up is unfolded only to its scalars, and one nested value goes into at most four lists of a level. Types that Parquet always holds get no trial write.
 
 **Test.** `test_values_that_refer_to_each_other_are_not_multiplied`, `test_counts_of_words_do_not_become_a_column_each`.
 
