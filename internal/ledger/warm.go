@@ -20,12 +20,17 @@ const (
 	catchUpEvery                = 20 * time.Millisecond
 )
 
+// inDoubt is no shard's key in an answer. It tells that the muster may have ended with too few owners heard.
+const inDoubt = layout.Directory
+
 // serveWarm tells how far each of this node's warm replicas has applied its log. One that has just resumed from a snapshot only seems warm.
 func (n *node) serveWarm(ctx context.Context, _ []byte) ([]byte, error) {
 	applied, unbroken := map[ident.Shard]uint64{}, n.gate.AwaitContinuity(ctx)
 	for _, h := range n.replicas() {
 		if h.shard != nil && h.shard.Muster().Call() == 0 && unbroken {
-			applied[h.id] = h.Status().AppliedIndex
+			if applied[h.id] = h.Status().AppliedIndex; h.shard.Muster().Roll.MayBeOpen() {
+				applied[inDoubt] = 1
+			}
 		}
 	}
 	return json.Marshal(applied)
@@ -52,6 +57,9 @@ func (n *node) seekWarmth(ctx context.Context) {
 			}
 			for h, call := range cold {
 				if index, isWarm := warm[h.id]; isWarm {
+					if warm[inDoubt] != 0 {
+						h.shard.Muster().Roll.Suspect()
+					}
 					excusing.Go(func() { h.excuseAt(ctx, index, call) })
 				}
 			}

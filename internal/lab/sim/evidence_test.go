@@ -9,6 +9,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/ledger/muster"
+	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
 )
 
@@ -180,6 +181,20 @@ func TestVersionsAndNumbersThatAreCountedAgainAfterARollbackPassForNoLostOnes(t 
 		time.Sleep(20 * time.Second)
 		if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
 			w.failf("a rerun gives %v", err)
+		}
+	})
+}
+
+func TestAnElectionDuringTheMusterLeavesANewUploadNew(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.addKeepers("owner", 5).kill()
+		killAll(w.servers())()
+		w.addKeepers("newcomer", 6)
+		j := must.Get(w.submit(w.ctx, w.customer))
+		kill(w.ledgers[w.health().Leader(layout.Directory)-1])()
+		if time.Sleep(3 * muster.Patience); must.Get(w.customer.Status(w.ctx, j.ID())).State != client.Finished {
+			w.failf("the job waits for the fleet that has gone")
 		}
 	})
 }

@@ -97,10 +97,19 @@ func (w *world) changeLayout(change func(layout.Layout) (layout.Layout, error)) 
 	return next, ledgers.WriteLayout(w.ctx, next)
 }
 
+// insistOnLayout tries again if another change comes between, as the commands do.
+func (w *world) insistOnLayout(change func(layout.Layout) (layout.Layout, error)) (layout.Layout, error) {
+	for {
+		if next, err := w.changeLayout(change); !errors.Is(err, mesh.ErrConflict) {
+			return next, err
+		}
+	}
+}
+
 // join makes a change that brings in a ledger, which it returns, not started.
 func (w *world) join(change func(l layout.Layout, addr string) (layout.Layout, error)) *program {
 	p := &program{world: w, host: w.network.addHost(setup.LedgerName(layout.NodeID(len(w.ledgers)+1)), w.plan.serverDelay)}
-	next, err := w.changeLayout(func(l layout.Layout) (layout.Layout, error) { return change(l, p.addr.String()) })
+	next, err := w.insistOnLayout(func(l layout.Layout) (layout.Layout, error) { return change(l, p.addr.String()) })
 	w.demand(err, "changing the layout")
 	node, _ := next.NodeAt(p.addr.String())
 	folder := w.newFolder()

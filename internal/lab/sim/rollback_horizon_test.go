@@ -79,7 +79,9 @@ func TestARerunOnAnIdleShardWaitsForTheShardThatLostTheRunBeforeIt(t *testing.T)
 		w.awaitEnd(lost)
 		shard, keys := must.Get(w.customer.Status(w.ctx, lost.ID())).Shard, fleet.keys()
 
+		back := fleet.dropWatermarks() // which would prove the loss to the directory at once
 		slowUntil := w.putBackWithSlowShard(before, shard)
+		back()
 		briefly, cancel := context.WithTimeout(w.ctx, 3*time.Second)
 		defer cancel()
 		_, _ = w.submit(briefly, w.customer) // It is bound to the slow shard, which cannot answer, so the rerun goes elsewhere.
@@ -196,7 +198,9 @@ func TestAJobThatOpensAgainElsewhereWaitsForTheShardThatLostIt(t *testing.T) {
 		w.awaitEnd(lost)
 		shard, keys := must.Get(w.customer.Status(w.ctx, lost.ID())).Shard, fleet.keys()
 
+		back := fleet.dropWatermarks() // which would prove the loss to the directory at once
 		slowUntil := w.putBackWithSlowShard(before, shard)
+		back()
 		briefly, cancel := context.WithTimeout(w.ctx, 3*time.Second)
 		defer cancel()
 		_, _ = w.submit(briefly, w.customer) // It is bound to the slow shard, so the repeat goes elsewhere.

@@ -46,10 +46,13 @@ type sequence struct {
 	fleet      keepers
 	// archived has the jobs whose archives the store has never lost.
 	archived []*client.Job
+	// spared is set in an episode whose rollback has left some ledger's disk alone.
+	spared bool
 }
 
 // episode runs a job after a backup and an image, and then has a disaster.
 func (s *sequence) episode() {
+	s.spared = false
 	s.changeLedgers()
 	s.fleet.order((*agent.Agent).Pause)
 	upload, err := s.submit(s.ctx, s.customer)
@@ -98,7 +101,7 @@ func (s *sequence) changeLedgers() {
 				kill(added)
 			}
 			time.Sleep(5 * time.Second)
-			must.Get(s.changeLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(added.config.Node) }))
+			must.Get(s.insistOnLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(added.config.Node) }))
 			s.ledgers = s.ledgers[:len(s.ledgers)-1]
 		}
 		s.waitOrNot()
@@ -120,8 +123,12 @@ func (s *sequence) awaitWhole() {
 		key, _, _ := strings.Cut(rest, " ")
 		return advised && s.storeNow()[key] == nil && !slices.ContainsFunc(s.archived, func(j *client.Job) bool { return strings.Contains(key, j.ID().String()) })
 	}
-	for len(slices.DeleteFunc(s.health().Problems(), isTrulyLost)) > 0 {
-		time.Sleep(time.Second)
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		if problems := slices.DeleteFunc(s.health().Problems(), isTrulyLost); len(problems) == 0 {
+			return
+		} else if time.Since(began) > 10*time.Minute {
+			s.failf("the cluster does not become whole: %q", problems)
+		}
 	}
 }
 
@@ -145,10 +152,10 @@ func (w *world) salvage(ledgers []*program) (dir string, whole bool) {
 }
 
 // reinstall restores onto the first three hosts, which are down.
-func (w *world) reinstall(from string) backup.Restored {
+func (w *world) reinstall(from string, options backup.Options) backup.Restored {
 	w.ledgers = w.ledgers[:3]
 	config, dir := w.ledgers[0].config, filepath.Join(w.newFolder(), "restored")
-	options := backup.Options{Store: setup.GuardStore(w.storeOf(w.visitor("restorer")), config.Blobs, config.Vault().Root())}
+	options.Store = setup.GuardStore(w.storeOf(w.visitor("restorer")), config.Blobs, config.Vault().Root())
 	for _, p := range w.ledgers {
 		options.Addrs = append(options.Addrs, p.addr.String())
 	}
@@ -168,7 +175,7 @@ func (s *sequence) stopLedgers() (restart func()) {
 func (s *sequence) moveHouse() {
 	restart := s.stopLedgers()
 	from, _ := s.salvage(s.ledgers)
-	if restored := s.reinstall(from); !restored.Resumed || len(restored.Ended)+len(restored.Lost) > 0 {
+	if restored := s.reinstall(from, backup.Options{}); !restored.Resumed || len(restored.Ended)+len(restored.Lost) > 0 {
 		s.failf("a salvage of every disk ends jobs: %s", restored.NotResumed)
 	}
 	restart()
@@ -183,12 +190,25 @@ func (s *sequence) restoreAny() {
 			from = salvaged
 		}
 	}
-	resumed := s.reinstall(from).Resumed
+	resumed := s.reinstall(from, backup.Options{}).Resumed
 	if restart(); s.whim.IntN(4) == 0 {
 		time.Sleep(between(s.whim, 0, 15*time.Second))
 		s.restoreAny()
 	} else if !resumed { // That one is not whole before its fleet is back.
+		if s.spared && !slices.Contains(s.backups, from) {
+			s.giveUpRegisterIfTold(from)
+		}
 		s.waitOrNot()
+	}
+}
+
+// giveUpRegisterIfTold follows a salvage of a disk that is later than the store, and so misses pieces of the register.
+func (s *sequence) giveUpRegisterIfTold(from string) {
+	time.Sleep(30 * time.Second)
+	if slices.ContainsFunc(s.health().Problems(), func(p string) bool { return strings.Contains(p, "restore again with --register-lost") }) {
+		restart := s.stopLedgers()
+		s.reinstall(from, backup.Options{RegisterLost: true})
+		restart()
 	}
 }
 
@@ -213,7 +233,7 @@ func (s *sequence) loseARun(upload *client.Job, before image, forgetful *agent.I
 	s.fleet[0].identity.Store(forgetful)
 	for i, disk := range s.takeImage().disks {
 		if s.dice.IntN(4) == 0 {
-			before.disks[i] = disk
+			before.disks[i], s.spared = disk, true
 		}
 	}
 	inTurn(killAll(s.placers), s.putBack(before), cheat)()

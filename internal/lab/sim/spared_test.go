@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/ledger/backup"
 )
 
 // No machine is left to prove it.
@@ -24,7 +25,7 @@ func TestALedgerThatARollbackSparedProvesItWhenItReturns(t *testing.T) {
 		w.expectStopped(nil, 0)
 		w.expectProblem("Keep this ledger's disk")
 		restart := killAll(w.ledgers)
-		if salvaged, _ := w.salvage(w.ledgers); w.reinstall(salvaged).Resumed {
+		if salvaged, _ := w.salvage(w.ledgers); w.reinstall(salvaged, backup.Options{}).Resumed {
 			w.failf("a salvage lets one of the histories go on")
 		}
 		restart()

@@ -104,6 +104,12 @@ func (s *State) Newcomers(since uint64) (newcomers feed.Enrollments) {
 	return newcomers
 }
 
+// IsNewcomer reports whether an enrollment is one of the Newcomers.
+func (s *State) IsNewcomer(e ident.Enrollment, since uint64) bool {
+	a := s.account(Owner, uint32(e))
+	return a == nil || a.Joined > s.knownBy(since)
+}
+
 // DoubtedJobs returns the live jobs that wait for more owners to be heard, after a restore or a cold start.
 // After the latter none waits for more than it takes to finish it.
 func (s *State) DoubtedJobs() (jobs []*Job) {

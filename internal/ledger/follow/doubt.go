@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/muster"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
@@ -16,22 +17,49 @@ type mustering struct {
 	// Call is zero while the shard is warm. Overdue tells that too few owners have answered it in their time.
 	Call    uint64 `json:",omitempty"`
 	Overdue bool   `json:",omitempty"`
+	// Since is what a leader of the directory has told this ledger of the same start, or zero.
+	Since uint64 `json:",omitempty"`
 	// Heard counts those who have answered since a doubt was raised.
 	Heard directory.Heard `json:",omitzero"`
 }
 
-// musters is what the directory's leader remembers of shards' polls. A new leader has none of it, and takes every upload so far for an earlier one.
+// musters is what the directory's leader remembers of shards' polls. A new leader has none of it, and takes every upload
+// so far for an earlier one, unless a ledger tells it what the last leader said.
 type musters struct {
 	warmAt sync.Map // ident.Shard → the directory's version when the shard last polled while it was warm
 	cold   sync.Map // ident.Shard → whether it held a muster at its last poll
 	heard  sync.Map // ident.Shard → directory.Heard
+	told   sync.Map // ident.Shard → the Since of its last poll
+}
+
+// starts is what a ledger remembers of the directory's answers. Each holds only while its call lasts, which no rollback lets it.
+// The log's own record would not do, since a rollback to within the muster keeps that.
+type starts struct {
+	told sync.Map // *muster.Muster → start
+}
+
+type start struct{ call, since uint64 }
+
+func (s *starts) since() (least uint64) {
+	for m, told := range s.told.Range {
+		if told := told.(start); m.(*muster.Muster).Call() != told.call {
+			s.told.CompareAndDelete(m, told)
+		} else if least == 0 || told.since < least {
+			least = told.since
+		}
+	}
+	return least
 }
 
 // coldSince returns the last version that may have come before a shard's cold start.
 func (m *musters) coldSince(d *dirlog.Log, state *directory.State, shard ident.Shard) uint64 {
 	last, _ := m.warmAt.Load(shard)
 	warmAt, _ := last.(uint64)
-	return max(warmAt, state.Before(d.Epoch()), state.LastInheriting())
+	before := state.Before(d.Epoch())
+	for _, told := range m.told.Range {
+		before = min(before, told.(uint64))
+	}
+	return max(warmAt, before, state.LastInheriting())
 }
 
 // allCold reports whether no shard is known to have ended its muster, and the last version before they began.
@@ -84,6 +112,11 @@ func (m *musters) heardByAll(state *directory.State) directory.Heard {
 func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err error) {
 	f.musters.cold.Store(poll.Shard, poll.Muster.Call != 0)
 	f.musters.heard.Store(poll.Shard, poll.Muster.Heard)
+	if poll.Muster.Since == 0 {
+		f.musters.told.Delete(poll.Shard)
+	} else {
+		f.musters.told.Store(poll.Shard, poll.Muster.Since)
+	}
 	if poll.Muster.Call != 0 {
 		if err := f.LogColdStart(ctx, d); err != nil {
 			return err
@@ -117,7 +150,7 @@ func (m *musters) answer(d *dirlog.Log, state *directory.State, poll poll, updat
 	if poll.Muster.Call == 0 {
 		m.warmAt.Store(poll.Shard, state.Version())
 	} else {
-		update.Muster.Newcomers = state.Newcomers(since)
+		update.Muster.Since, update.Muster.Newcomers = since, state.Newcomers(since)
 		update.Muster.Excused = state.LastVouching() > since || poll.Muster.Overdue && doubt.Raised > since
 	}
 	if doubt.Open() {

@@ -8,6 +8,7 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/kernel"
 	"capline/internal/ledger/capacity"
+	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
@@ -41,6 +42,8 @@ type poll struct {
 	// RolledBack is the kernel's verdict.
 	RolledBack bool      `json:",omitempty"`
 	Muster     mustering `json:",omitzero"`
+	// Watermarks cover the machines that Muster counts.
+	Watermarks custody.Shown `json:",omitempty"`
 	Backlog    feed.Backlog
 	Overgrown  map[ident.Job]capacity.Overgrowth `json:",omitempty"`
 }
@@ -65,6 +68,9 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			sleep.For(ctx, pollWait)
 		}
 		return feed.Update{From: poll.Version, To: poll.Version, RolledBack: true}, nil
+	}
+	if err := f.judgePolled(ctx, d, poll.Watermarks); err != nil {
+		return update, err
 	}
 	if err := f.noteMuster(ctx, d, poll); err != nil {
 		return update, err
@@ -97,6 +103,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			update.Confirmed = poll.Version + 1
 		}
 		f.musters.answer(d, state, poll, &update)
+		f.noteFooting(d, state)
 		update.Unfounded, update.Watermark = state.Unfounded(poll.Shard), state.Watermark()
 		update.WatermarkEpoch = state.EpochOf(update.Watermark)
 		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch) // for heartbeats
@@ -163,13 +170,20 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 	polling, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	progress.Muster.Call, progress.Muster.Overdue = sh.Muster().Overdue()
+	progress.Muster.Since, progress.Watermarks = f.starts.since(), f.Vault.Unjudged()
 	answer, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
 	if err != nil {
 		return err
 	}
 	update, err := answer.update()
+	if err == nil && !update.RolledBack {
+		f.Vault.NoteJudged(progress.Watermarks)
+	}
 	if err == nil {
 		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch)
+		if update.Muster.Since != 0 {
+			f.starts.told.Store(sh.Muster(), start{progress.Muster.Call, update.Muster.Since})
+		}
 		sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
 		sh.Muster().Roll.Follow(update.Muster.Doubt, update.Muster.Witnesses)
 		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/archive"
@@ -39,6 +40,8 @@ type Feed struct {
 	Config
 	backlogs backlogs
 	musters  musters
+	starts   starts
+	footing  atomic.Int32
 	followed sync.Map // ident.Shard → followed, for those that this node leads
 }
 
@@ -49,6 +52,7 @@ func New(config Config) *Feed { return &Feed{Config: config} }
 func (f *Feed) Mount(mux *http.ServeMux) {
 	pollRPC.Mount(mux, f.servePoll)
 	secondHistoryRPC.Mount(mux, f.serveSecondHistory)
+	watermarksRPC.Mount(mux, f.serveWatermarks)
 	musteredRPC.Mount(mux, f.serveMustered)
 }
 

@@ -131,6 +131,8 @@ func (f *Feed) serveMustered(ctx context.Context, query musterQuery) (doubt uint
 	rolledBack, err := sh.AwaitMuster(ctx)
 	if err == nil && rolledBack {
 		err = dirlog.ErrRolledBack()
+	} else if err == nil {
+		err = f.submitWatermarks(ctx)
 	}
 	return sh.Muster().Roll.Doubt(), err
 }

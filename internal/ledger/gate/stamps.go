@@ -51,7 +51,10 @@ func (s *Shard) judgeStamps(f *flight) (sound bool) {
 		if s.confront(a.Machine, a.Enrollment, a.Stamp) {
 			return false
 		}
-		s.muster.Hear(a.Call, a.Enrollment)
+		s.gate.config.Vault.ShowWatermark(a.Watermark)
+		if s.muster.Roll.NoteJudged(a.Call, a.Machine, a.Enrollment); !a.Unsure {
+			s.muster.Hear(a.Call, a.Enrollment)
+		}
 	}
 	return true
 }

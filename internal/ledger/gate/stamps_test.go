@@ -9,16 +9,21 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
 
+func (r *rig) present(machine ident.Machine, answer exchange.Present) {
+	hello := wire.Hello{Machine: machine, Enrollment: ident.Enrollment(machine)}
+	sealed := r.gate.config.Vault.Channel(hello.Machine, hello.Enrollment).SealRequest(nil, wire.MusterShard, answer.Append(nil))
+	r.out.Send((&wire.Present{Shard: 1, Hello: hello, Sealed: sealed}).Append(nil))
+}
+
 // answerCall has the machines of some owners, from the first on, answer a call. It returns once the shard has counted them.
 func (r *rig) answerCall(call uint64, owners ident.Machine) {
 	for machine := ident.Machine(1); machine <= owners; machine++ {
-		hello := wire.Hello{Machine: machine, Enrollment: ident.Enrollment(machine)}
-		sealed := r.gate.config.Vault.Channel(hello.Machine, hello.Enrollment).SealRequest(nil, wire.MusterShard, exchange.Present{Call: call}.Append(nil))
-		r.out.Send((&wire.Present{Shard: 1, Hello: hello, Sealed: sealed}).Append(nil))
+		r.present(machine, exchange.Present{Call: call})
 	}
 	r.send(&wire.Forward{Shard: 2})
 	r.reads()
@@ -44,6 +49,35 @@ func TestAColdShardHearsNoRequestUntilHalfOfTheOwnersHaveAnsweredItsCall(t *test
 	r.shard.muster.End(call)
 	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Answered {
 		t.Errorf("with 25, the verdict is %+v", verdict)
+	}
+}
+
+// The stamp is from a history that the shard has lost. A placer shows the machine's later request first, and an old answer.
+func TestAPlacerCannotVoidTheStampOfAWitnessWhoIsStillCalled(t *testing.T) {
+	lost, r := newRig(t), newRig(t)
+	_, reply := lost.send(lost.forward(1, firstAsk))
+	var witnesses feed.Enrollments
+	witnesses.Add(1)
+	witnesses.Add(2)
+	roll, later := &r.shard.muster.Roll, firstAsk
+	later.Seq = reply.Seq + 1
+	isAnswered := func(machine ident.Machine) bool {
+		verdict, _ := r.send(r.forward(machine, later))
+		return verdict.Status == wire.Answered
+	}
+	if roll.Suspect(); isAnswered(1) {
+		t.Fatal("a new leader does not wait to hear whom it must call")
+	}
+	roll.Follow(7, witnesses)
+	r.present(2, exchange.Present{Call: roll.Call(), Unsure: true})
+	if r.answerCall(roll.Call()+2, 1); isAnswered(1) || !isAnswered(2) || !isAnswered(3) {
+		t.Fatal("only a witness that has not answered should wait")
+	}
+	stamp := exchange.Stamp{Proof: reply.Proof}
+	check(t, lost.shard.Do(t.Context(), nil, func(k *kernel.Kernel, _ *policy.Policy) { stamp.Seq, _ = k.Seq(1) }))
+	r.present(1, exchange.Present{Call: roll.Call(), Stamp: stamp})
+	if r.answerCall(0, 0); !r.shard.rolledBack.Load() {
+		t.Error("the stamp proves nothing")
 	}
 }
 

@@ -12,23 +12,62 @@ import (
 // It is safe for concurrent use.
 type Roll struct {
 	call atomic.Uint64
+	// suspected is set from another replica's word that there may be a doubt, until the directory's own.
+	suspected atomic.Bool
 
 	mu        sync.Mutex
 	doubt     uint64
 	witnesses feed.Enrollments
 	present   map[ident.Enrollment]bool
+	// judged has the witnesses' machines that have shown their stamps under this call.
+	judged map[machine]bool
+}
+
+// A machine is not known by its number alone, which a lost history may have given to another.
+type machine struct {
+	id         ident.Machine
+	enrollment ident.Enrollment
 }
 
 // Follow starts anew for each doubt that the directory raises, and ends the calls if that is zero.
 func (r *Roll) Follow(doubt uint64, witnesses feed.Enrollments) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	defer r.suspected.Store(false)
 	if doubt == r.doubt {
 		return
 	}
-	r.doubt, r.witnesses, r.present = doubt, witnesses, map[ident.Enrollment]bool{}
-	if r.call.Store(0); doubt != 0 {
+	r.doubt, r.witnesses, r.present, r.judged = doubt, witnesses, map[ident.Enrollment]bool{}, map[machine]bool{}
+	if doubt == 0 {
+		r.call.Store(0)
+	} else {
 		r.call.Store(newCall())
+	}
+}
+
+// Suspect has every machine wait for the next Follow. It is for a replica that takes over without a muster of its own.
+func (r *Roll) Suspect() { r.suspected.Store(true) }
+
+// MayBeOpen reports whether there is a doubt, for all that this replica knows.
+func (r *Roll) MayBeOpen() bool { return r.suspected.Load() || r.Call() != 0 }
+
+// Awaits reports whether a machine must answer the call before it spends a number. A placer could otherwise show the shard
+// its bid or an old letter first, which would raise its number past the stamp that proves a loss.
+func (r *Roll) Awaits(id ident.Machine, enrollment ident.Enrollment) bool {
+	if !r.MayBeOpen() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.suspected.Load() || r.witnesses.Has(enrollment) && !r.judged[machine{id, enrollment}]
+}
+
+// NoteJudged tells that a machine has answered a call with a stamp that proves no loss.
+func (r *Roll) NoteJudged(call uint64, id ident.Machine, enrollment ident.Enrollment) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if call == r.Call() && r.witnesses.Has(enrollment) {
+		r.judged[machine{id, enrollment}] = true
 	}
 }
 

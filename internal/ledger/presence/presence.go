@@ -117,7 +117,7 @@ func (t *Tracker) Heartbeat(machine ident.Machine, enrollment ident.Enrollment, 
 		}
 		reply := p.beat(machine, enrollment, beat, from, time.Now())
 		if t.Witness != nil {
-			reply.Watermark = t.Witness(enrollment, beat.Watermark)
+			reply.Watermark, reply.Settled = t.Witness(enrollment, beat)
 		}
 		return reply, nil
 	}

@@ -18,8 +18,8 @@ import (
 type Tracker struct {
 	Directory *dirlog.Host
 	Clock     *clock.Clock
-	// Witness, if set, takes the watermark that a heartbeat shows, and returns the one for its reply.
-	Witness func(ident.Enrollment, exchange.Watermark) exchange.Watermark
+	// Witness, if set, takes the watermarks that a heartbeat shows, and returns those fields of its reply.
+	Witness func(ident.Enrollment, exchange.Beat) (watermark exchange.Watermark, settled bool)
 	heard   atomic.Pointer[presence]
 	census  atomic.Pointer[Census]
 	tagged  atomic.Pointer[map[job.Tags]Census]

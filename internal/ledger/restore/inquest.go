@@ -28,20 +28,19 @@ type hearing struct {
 	old       bool
 }
 
-// Witness takes the watermark of an authenticated heartbeat, and returns the present one.
+// Witness takes the watermark of an authenticated heartbeat.
 // The machine's key is this incarnation's, so the heartbeat is no replay from before the restore.
-func (k *Keeper) Witness(from ident.Enrollment, shown exchange.Watermark) exchange.Watermark {
-	if h := k.hearing.Load(); h != nil && shown.Version != 0 && directory.LifeOf(shown.Version) != h.life && k.Vault.IsWatermark(shown) {
-		h.hear(from, shown)
+func (k *Keeper) Witness(from ident.Enrollment, beat exchange.Beat) {
+	if h, shown := k.hearing.Load(), beat.Watermark; h != nil && shown.Version != 0 && directory.LifeOf(shown.Version) != h.life && k.Vault.IsWatermark(shown) {
+		h.hear(from, shown, beat.Unsure)
 	}
-	return k.Vault.Watermark()
 }
 
-func (h *hearing) hear(from ident.Enrollment, shown exchange.Watermark) {
+func (h *hearing) hear(from ident.Enrollment, shown exchange.Watermark, unsure bool) {
 	had, lacked := h.Weigh(shown.Version, shown.Epoch)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.old = h.old || lacked; had {
+	if h.old = h.old || lacked; had && !unsure {
 		h.witnesses = append(h.witnesses, from)
 	}
 	select {

@@ -37,6 +37,8 @@ type Enrolled struct {
 	Secret Secret `json:"secret,omitzero"`
 	// Ends has, for each incarnation that a restore has ended, the proof of an exchange.EndStamp.
 	Ends map[ident.Hash]exchange.Proof `json:"ends,omitempty"`
+	// Awaited tells that the cluster waits for this owner to show what its machines remember.
+	Awaited bool `json:"awaited,omitempty"`
 }
 
 // A SealedEnrollment keeps the secret for the holder of the machine's private key, and not just of the invitation.

@@ -19,8 +19,11 @@ type Beat struct {
 	// Placers is the digest of those that the machine has.
 	Placers uint32
 	// Version is the worker's, in its own words.
-	Version   string
-	Watermark Watermark
+	Version string
+	// Watermark is the highest that the machine had when it came to this incarnation, and Latest that of now.
+	Watermark, Latest Watermark
+	// Unsure is as in a Present.
+	Unsure bool
 }
 
 // maxVersion bounds a Beat's Version, which is cut short to fit.
@@ -29,14 +32,20 @@ const maxVersion = 64
 // Append appends the beat's encoding to dst.
 func (b Beat) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, b.Token), b.Instance), b.Placers)
-	return b.Watermark.append(codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)])))
+	dst = b.Watermark.append(codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)])))
+	return b.Latest.appendAs(appendFlag(dst, unsureField, b.Unsure), latestField)
 }
 
 // Decode reads what Append wrote.
 func (b *Beat) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	*b = Beat{Token: codec.Uint[uint64](&r), Instance: codec.Uint[uint64](&r), Placers: codec.Uint[uint32](&r), Version: string(r.Bytes(maxVersion))}
-	return readFields(&r, b.Watermark.readField)
+	return readFields(&r, func(tag uint64, field []byte) {
+		if b.Watermark.readField(tag, field); tag == latestField {
+			b.Latest.read(field)
+		}
+		b.Unsure = b.Unsure || tag == unsureField
+	})
 }
 
 // A Bar is what keeps a machine from getting keys.
@@ -64,6 +73,8 @@ type BeatReply struct {
 	Watermark Watermark
 	// Abandoned shards were given up while they were being made, and will never answer a letter.
 	Abandoned Shards
+	// Settled tells that the cluster waits for no witness, so nothing that the machine has forgotten is still asked for.
+	Settled bool
 }
 
 // Shards is a set of them, with a bit for each.
@@ -103,7 +114,7 @@ func (p BeatReply) Append(dst []byte) []byte {
 	if dst = p.Watermark.append(codec.AppendBytes(dst, []byte(p.Mirrors))); p.Abandoned != "" {
 		dst = appendField(dst, abandonedField, []byte(p.Abandoned))
 	}
-	return dst
+	return appendFlag(dst, settledField, p.Settled)
 }
 
 // Decode reads what Append wrote.
@@ -119,5 +130,6 @@ func (p *BeatReply) Decode(data []byte) error {
 		if p.Watermark.readField(tag, field); tag == abandonedField {
 			p.Abandoned = Shards(field)
 		}
+		p.Settled = p.Settled || tag == settledField
 	})
 }

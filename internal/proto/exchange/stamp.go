@@ -52,14 +52,23 @@ type Present struct {
 	// Call is the muster's.
 	Call  uint64
 	Stamp Stamp
+	// Watermark is the machine's highest.
+	Watermark Watermark
+	// Unsure tells that the machine may have had later ones than it shows. They can still prove a loss, but not that there was none.
+	Unsure bool
 }
 
 // Append appends the answer's encoding to dst.
-func (p Present) Append(dst []byte) []byte { return p.Stamp.append(codec.AppendUint(dst, p.Call)) }
+func (p Present) Append(dst []byte) []byte {
+	return appendFlag(p.Watermark.append(p.Stamp.append(codec.AppendUint(dst, p.Call))), unsureField, p.Unsure)
+}
 
 // Decode reads what Append wrote.
 func (p *Present) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	*p = Present{codec.Uint[uint64](&r), readStamp(&r)}
-	return Finish(&r)
+	*p = Present{Call: codec.Uint[uint64](&r), Stamp: readStamp(&r)}
+	return readFields(&r, func(tag uint64, field []byte) {
+		p.Watermark.readField(tag, field)
+		p.Unsure = p.Unsure || tag == unsureField
+	})
 }

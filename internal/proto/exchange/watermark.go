@@ -4,6 +4,7 @@ import "capline/internal/base/codec"
 
 // A Watermark is the ledgers' word that their register had come as far as a version. A machine keeps the highest that it has had,
 // and shows it in its heartbeats to the next incarnation. So that learns if its blob store is an old copy.
+// The same incarnation learns from it that its directory was rolled back.
 type Watermark struct {
 	Version uint64 `json:"version"`
 	// Epoch made that version. A cluster that was rolled back makes it again, under another.
@@ -12,19 +13,25 @@ type Watermark struct {
 }
 
 // append adds it as a field, unless it is zero.
-func (w Watermark) append(dst []byte) []byte {
+func (w Watermark) append(dst []byte) []byte { return w.appendAs(dst, watermarkField) }
+
+func (w Watermark) appendAs(dst []byte, tag uint64) []byte {
 	if w.Version == 0 {
 		return dst
 	}
 	var field [40]byte
-	return appendField(dst, watermarkField, codec.AppendUint((&Stamp{w.Version, w.Proof}).append(field[:0]), w.Epoch))
+	return appendField(dst, tag, codec.AppendUint((&Stamp{w.Version, w.Proof}).append(field[:0]), w.Epoch))
 }
 
 func (w *Watermark) readField(tag uint64, field []byte) {
 	if tag == watermarkField {
-		r := codec.NewReader(field)
-		if stamp, epoch := readStamp(&r), codec.Uint[uint64](&r); r.Err() == nil {
-			*w = Watermark{stamp.Seq, epoch, stamp.Proof}
-		}
+		w.read(field)
+	}
+}
+
+func (w *Watermark) read(field []byte) {
+	r := codec.NewReader(field)
+	if stamp, epoch := readStamp(&r), codec.Uint[uint64](&r); r.Err() == nil {
+		*w = Watermark{stamp.Seq, epoch, stamp.Proof}
 	}
 }

@@ -23,6 +23,8 @@ func (set *Enrollments) Add(e ident.Enrollment) {
 type Muster struct {
 	// Newcomers were not known before the cold start, and so have nothing to show.
 	Newcomers Enrollments `json:"newcomers,omitempty"`
+	// Since is the last version that may have come before the cold start.
+	Since uint64 `json:"since,omitempty"`
 	// Excused lets the shard deal though it has heard too few: the operator has vouched, or the earlier uploads are held.
 	Excused bool `json:"excused,omitempty"`
 	// Doubt, unless it is zero, names the start for which they are. The shard goes on calling for the stamps of

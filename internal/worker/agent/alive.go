@@ -170,6 +170,7 @@ func (a *Agent) owedSince() moment {
 func (a *Agent) sealBeat(now moment) wire.Letter {
 	l := a.link
 	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version(), Watermark: a.identity.EarlierWatermark}
+	beat.Latest, beat.Unsure = a.identity.Watermark, a.identity.Unsure
 	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, beat.Append(nil)), now
 	return wire.Letter{Sealed: l.beat}
 }
@@ -198,6 +199,7 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	a.date, l.dated, l.datedAt = reply.Date, true, now
 	a.learnPlacers(&reply, now)
 	a.keepWatermark(reply.Watermark)
+	a.noteSettled(reply.Settled)
 	a.lanes = slices.DeleteFunc(a.lanes, func(l *lane) bool { return reply.Abandoned.Has(l.shard) && len(l.tasks) == 0 })
 	a.fetcher.SetMirrors(reply.Mirrors)
 	if reply.Bar == exchange.Revoked {

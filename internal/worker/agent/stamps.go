@@ -78,6 +78,13 @@ func (a *Agent) keepWatermark(w exchange.Watermark) {
 	}
 }
 
+func (a *Agent) noteSettled(settled bool) {
+	if settled && a.identity.Unsure {
+		a.identity.Unsure = false
+		a.saveSoon()
+	}
+}
+
 func (a *Agent) saveSoon() {
 	book := &a.stamps
 	if book.unsaved = true; a.config.Save != nil && !book.saving {
@@ -119,7 +126,7 @@ func (a *Agent) handleMuster(body []byte) error {
 	if err := muster.Decode(body); err != nil {
 		return err
 	}
-	answer := exchange.Present{Call: muster.Call, Stamp: a.stampFor(muster.Shard)}
+	answer := exchange.Present{Call: muster.Call, Stamp: a.stampFor(muster.Shard), Watermark: a.identity.Watermark, Unsure: a.identity.Unsure}
 	frame := wire.Present{Shard: muster.Shard, Hello: *a.hello(), Sealed: a.channel.SealRequest(nil, wire.MusterShard, answer.Append(nil))}
 	a.link.out = frame.Append(a.link.out)
 	return nil

@@ -115,6 +115,7 @@ func (f *folder) read() error {
 	if f.record, err = parseRecord(data); err != nil {
 		return fmt.Errorf("cannot use %s: %w", path, err)
 	}
+	f.Identity.Unsure = f.Identity.Unsure || f.isOutdated()
 	return nil
 }
 
@@ -124,7 +125,10 @@ func (f *folder) write(r record) error {
 	if err != nil {
 		return err
 	}
-	return safefile.Write(filepath.Join(f.dir, recordFile), append(data, '\n'))
+	if err = safefile.Write(filepath.Join(f.dir, recordFile), append(data, '\n')); err != nil {
+		f.markOutdated()
+	}
+	return err
 }
 
 func (f *folder) dataCache() *datacache.Cache {

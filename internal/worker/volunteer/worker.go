@@ -106,6 +106,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	if err := f.join(ctx, options.Invitation); err != nil {
 		return err
 	}
+	f.Identity.Unsure = f.Identity.Unsure || !fresh && f.write(f.record) != nil // as its last run's may have
 	data, loader := f.dataCache(), &function.Loader{Memory: w.giving.Memory}
 	data.Forget = loader.Forget
 	if err := data.Trim(); err != nil {
