@@ -30,6 +30,8 @@ func (n *node) handicap() replica.Handicap {
 		return replica.Unreached
 	case n.line.ails.Load(), n.depot.DiskFailure() != nil:
 		return replica.Ailing
+	case n.line.rests.Load():
+		return replica.Strained
 	}
 	return replica.Well
 }

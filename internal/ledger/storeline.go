@@ -27,6 +27,9 @@ const (
 	clearlyQuicker, looksToAil, ailsFor = 3, 4, 10 * time.Second
 	// If the peers are slow too, the store may be such a one, and it takes longToAil looks.
 	longToAil = 8
+	// A thin line does well while it is idle, and ails again under a leader's load, and each change of leader starts large results anew.
+	// So a ledger that ails again within relapseWithin of its chance to lead then rests, for a time that grows between these.
+	relapseWithin, shortestRest, longestRest = 10 * time.Minute, 5 * time.Minute, 4 * time.Hour
 	// A store that is bad for all is spared further trials for a while.
 	lookEvery, lookAgainAfter = time.Second, 5 * time.Second
 
@@ -44,7 +47,9 @@ type storeLine struct {
 	// try and tryPeers time a request about a folder, here and at the quickest peer.
 	try, tryPeers func(ctx context.Context, folder string) time.Duration
 	ails          atomic.Bool
-	trying        singleflight.Group
+	// rests is set while the ledger should be handed no lead that another can keep.
+	rests  atomic.Bool
+	trying singleflight.Group
 }
 
 func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
@@ -53,6 +58,7 @@ func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
 func (l *storeLine) run(ctx context.Context) {
 	lately := make([]look, longToAil)
 	var outdoneAt time.Time
+	var rest time.Duration
 	for pause := lookEvery; sleep.For(ctx, pause); {
 		latest := l.look(ctx)
 		if pause = lookEvery; latest.own > 0 && !latest.outdone() {
@@ -61,8 +67,14 @@ func (l *storeLine) run(ctx context.Context) {
 		lately = append(lately[1:], latest)
 		few := kindest(lately[longToAil-looksToAil:])
 		if few.outdone() && (few.peers < slowRequest || few.own == never) || kindest(lately).outdone() {
+			if time.Since(outdoneAt) >= rest+relapseWithin {
+				rest = 0
+			} else if !l.ails.Load() && !l.rests.Load() {
+				rest = min(max(4*rest, shortestRest), longestRest)
+			}
 			outdoneAt = time.Now()
 		}
+		l.rests.Store(time.Since(outdoneAt) < rest)
 		l.ails.Store(time.Since(outdoneAt) < ailsFor)
 	}
 }

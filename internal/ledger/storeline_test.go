@@ -72,3 +72,25 @@ func TestTheSlowestOfSlowLinesAils(t *testing.T) {
 		}
 	})
 }
+
+func TestALineThatIsSlowOnlyUnderALeadersLoadIsGivenItEverMoreRarely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var own atomic.Int64
+		l := &storeLine{
+			try:      func(context.Context, string) time.Duration { return time.Duration(own.Load()) },
+			tryPeers: func(context.Context, string) time.Duration { return time.Millisecond },
+		}
+		go l.run(t.Context())
+		leads := 0
+		for range 3600 {
+			if time.Sleep(time.Second); l.ails.Load() || l.rests.Load() {
+				own.Store(0)
+			} else if l.suspect("marks"); own.Swap(int64(time.Second)) == 0 {
+				leads++
+			}
+		}
+		if time.Sleep(longestRest); leads < 2 || leads > 4 || l.rests.Load() {
+			t.Errorf("it led %d times in an hour, and rests for good: %v", leads, l.rests.Load())
+		}
+	})
+}

@@ -68,6 +68,7 @@ const (
 // The handicaps that a host may be told of.
 const (
 	Well      = wire.Well
+	Strained  = wire.Strained
 	Ailing    = wire.Ailing
 	Unreached = wire.Unreached
 	Unfit     = wire.Unfit
