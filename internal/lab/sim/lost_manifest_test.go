@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ func (w *world) harmManifests(keepName bool) {
 			w.changeStore(func(blobs map[string][]byte) {
 				key := "jobs/" + strings.Replace(name, "/", "/manifests/", 1)
 				if delete(blobs, key); keepName {
-					blobs[key] = []byte{}
+					blobs[key], blobs["jobs/"+path.Dir(name)+"/slots/manifests-0"] = []byte{}, []byte{}
 				}
 			})
 		}

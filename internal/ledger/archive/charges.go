@@ -12,6 +12,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/rpc"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
@@ -44,6 +45,9 @@ func (s *Store) KeepCharges(ctx context.Context, d *dirlog.Log, input, id ident.
 		err = s.askToSave(ctx, d, id, saveChargesRPC)
 	}
 	if err == nil {
+		under, err = s.ReadCharges(ctx, stored, nil)
+	}
+	if api.CodeOf(err) == api.Damaged && s.askToSave(ctx, d, id, saveChargesRPC) == nil {
 		under, err = s.ReadCharges(ctx, stored, nil)
 	}
 	if err != nil || under == id {

@@ -14,6 +14,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/rpc"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -85,10 +86,12 @@ func (h *Handout) CatchUp(readers job.Readers, merges []roster.Merge, tags job.M
 	h.Merges = owners.Merges()
 }
 
+const handoutSuffix = "-handout"
+
 // HandoutOf names the blob of a rerun's Handout.
 func HandoutOf(run *job.Order) *directory.Archive {
 	stored := ChargesOf(run.Input(), run.ID)
-	stored.Key += "-handout"
+	stored.Key += handoutSuffix
 	return stored
 }
 
@@ -115,19 +118,24 @@ func (s *Store) ReadHandout(ctx context.Context, run *job.Order) (*Handout, erro
 }
 
 // SecureHandout comes before an ended rerun is deleted. One that an earlier release archived, or a restore ended, has none yet.
-func (s *Store) SecureHandout(ctx context.Context, d *dirlog.Log, run *job.Order) error {
+// It returns the handout's size, which is zero for a run that needs none.
+func (s *Store) SecureHandout(ctx context.Context, d *dirlog.Log, run *job.Order) (int64, error) {
 	if run.Terms.Readers.IsZero() {
-		return nil
+		return 0, nil
 	}
 	key := HandoutOf(run).Key
-	_, err := s.Blobs.Stat(ctx, key)
-	if errors.Is(err, blob.ErrNotFound) {
+	_, err := s.ReadHandout(ctx, run)
+	if errors.Is(err, ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {
 		err = s.askToSave(ctx, d, run.ID, saveHandoutRPC)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.Escrow.Adopt(ctx, key)
 	}
-	return s.Escrow.Adopt(ctx, key)
+	if err != nil {
+		return 0, err
+	}
+	info, err := s.Blobs.Stat(ctx, key)
+	return info.Size, err
 }
 
 var saveHandoutRPC = rpc.Path[directory.Archive, bool]("/v1/control/save-handout")

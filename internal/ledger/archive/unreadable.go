@@ -91,7 +91,11 @@ func (s *Store) Unreadable() (sentences []string) {
 		}
 	}
 	for _, value := range s.unreadable.faulty.Range {
-		say(value.(faultyArchive).Job, value.(faultyArchive).fault)
+		if f := value.(faultyArchive); strings.HasSuffix(f.Key, handoutSuffix) {
+			sentences = append(sentences, fmt.Sprintf("the record of what the deleted rerun %s gave to whom cannot be read, so a forbidden reader could go unseen: put %s back in the blob store from a copy", f.Job, f.Key))
+		} else {
+			say(f.Job, f.fault)
+		}
 	}
 	if slices.Sort(sentences); len(sentences) > mostNamed+1 {
 		return append(sentences[:mostNamed], fmt.Sprintf("the results of %d more jobs cannot be read", len(sentences)-mostNamed))
@@ -185,7 +189,13 @@ func (s *Store) seekLost(ctx context.Context, d *dirlog.Log) error {
 	var large []*directory.Archive
 	d.Inspect(func(state *directory.State) {
 		for j := range state.AllJobs() {
-			if j.Place == directory.Archived && j.Archive != nil && !state.Closed() && (s.unreadable.unsought.Load() || !state.IsReal(j)) {
+			switch {
+			case state.Closed() || !s.unreadable.unsought.Load() && state.IsReal(j):
+			case j.Handout > 0:
+				if handout := HandoutOf(&j.Order); !isUnwanted(state, handout.Key) {
+					handout.Bytes, unseen[handout.Key] = j.Handout, handout
+				}
+			case j.Place == directory.Archived && j.Archive != nil:
 				if unseen[j.Archive.Key] = j.Archive; j.Archive.Results > 0 {
 					large = append(large, j.Archive)
 				}

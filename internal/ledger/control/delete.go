@@ -58,13 +58,14 @@ func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) 
 
 func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges bool) error {
 	bound, _, err := c.find(id)
+	var handout int64
 	if err == nil && keepCharges {
-		err = c.outliveDeletion(ctx, &bound)
+		handout, err = c.outliveDeletion(ctx, &bound)
 	}
 	if err != nil {
 		return err
 	}
-	command := directory.Delete{Job: id, Registered: true, Uploading: c.mayBeUploading(ctx, &bound)}
+	command := directory.Delete{Job: id, Registered: true, Uploading: c.mayBeUploading(ctx, &bound), Handout: handout}
 	c.releaseBeforeDeletion(ctx, &bound)
 	if _, err = c.directory.Commit(ctx, directory.Command{Delete: &command}, nil); err == nil {
 		c.sweeper.NoteDeletion()
@@ -74,28 +75,28 @@ func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges b
 
 // outliveDeletion ends an input's latest rerun, and saves its charges, so that deleting it gives no owner a new budget.
 // Any rerun leaves its handout, so that deleting it changes no finding.
-func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (err error) {
+func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (handoutBytes int64, err error) {
 	var runs []directory.Job
 	c.directory.Inspect(func(state *directory.State) { runs, err = state.Runs(j.Order.Input()), state.CheckUnneeded(j) })
 	if err != nil || j.Order.Rerun == nil || j.Place.Gone() {
-		return err
+		return 0, err
 	}
 	isLatest := runs[len(runs)-1].Order.ID == j.Order.ID
 	if isLatest {
 		_, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID})
 	}
 	if err == nil {
-		err = c.Archives.SecureHandout(ctx, c.directory, &j.Order)
+		handoutBytes, err = c.Archives.SecureHandout(ctx, c.directory, &j.Order)
 	}
 	if isLatest && (err == nil || errors.Is(err, archive.ErrUnknownCharges)) {
 		_, err = c.Archives.SecureCharges(ctx, c.directory, j.Order.Input(), j.Order.ID)
 	}
 	if errors.Is(err, archive.ErrUnknownCharges) || api.CodeOf(err) == api.Damaged {
-		return nil // Nothing can follow the run, whether it is deleted or not.
+		return handoutBytes, nil // Nothing can follow the run, whether it is deleted or not.
 	} else if code := api.CodeOf(err); err != nil && (code == "" || code == api.Unavailable) {
-		return fmt.Errorf("the rerun is not deleted until the blob store has its record of who read what, or job %s is deleted --with-reruns: %w", j.Order.Input(), err)
+		return 0, fmt.Errorf("the rerun is not deleted until the blob store has its record of who read what, or job %s is deleted --with-reruns: %w", j.Order.Input(), err)
 	}
-	return err
+	return handoutBytes, err
 }
 
 // mayBeUploading reports whether a placer may have a pack of a job to store. It asks the store, which knows after a restore too.

@@ -18,7 +18,7 @@ func (c *caller) listKey(ctx context.Context) (key ident.Hash, stored bool, _ er
 	var restored bool
 	c.directory.Inspect(func(state *directory.State) { chosen, restored = state.ListKey(c.id), state.LastInheriting() > 0 })
 	// After a restore, the store may rightly have the key that another branch chose.
-	differs := chosen != (ident.Hash{}) && key != chosen && !restored
+	differs := chosen != (ident.Hash{}) && key != chosen && (!restored || resembles(key, chosen))
 	switch {
 	case errors.Is(err, blob.ErrNotFound):
 		return chosen, false, nil
@@ -27,6 +27,17 @@ func (c *caller) listKey(ctx context.Context) (key ident.Hash, stored bool, _ er
 		return chosen, err == nil, err
 	}
 	return key, err == nil, err
+}
+
+// resembles reports whether two keys agree in more bytes than any two that were chosen apart.
+func resembles(a, b ident.Hash) bool {
+	same := 0
+	for i := range a {
+		if a[i] == b[i] {
+			same++
+		}
+	}
+	return same >= len(a)/4
 }
 
 func (c *caller) mendListKey(ctx context.Context, chosen ident.Hash) error {

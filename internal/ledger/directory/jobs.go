@@ -54,6 +54,8 @@ type Job struct {
 	EndInDoubt bool `json:"end_in_doubt,omitempty"`
 	// Uploading is set if the job was deleted while packs of it may have been on their way to the blob store.
 	Uploading bool `json:"uploading,omitempty"`
+	// Handout is the size of the one that a deleted rerun is known to have left.
+	Handout int64 `json:"handout,omitempty"`
 	// Repeated is the Bind's.
 	Repeated bool `json:"repeated,omitempty"`
 	Provenance
@@ -295,8 +297,9 @@ func (s *State) archive(c *Archive) Outcome {
 type Delete struct {
 	Job    ident.Job `json:"job"`
 	Purged bool      `json:"purged,omitempty"`
-	// Uploading becomes the job's.
-	Uploading bool `json:"uploading,omitempty"`
+	// Uploading and Handout become the job's.
+	Uploading bool  `json:"uploading,omitempty"`
+	Handout   int64 `json:"handout,omitempty"`
 	// Registered has the register keep the deletion. Earlier releases' commands lack it.
 	Registered bool `json:"registered,omitempty"`
 }
@@ -310,7 +313,7 @@ func (s *State) delete(c *Delete) Outcome {
 		if err := s.CheckUnneeded(j); err != nil {
 			return Outcome{Err: err}
 		}
-		j.Uploading = c.Uploading
+		j.Uploading, j.Handout = c.Uploading, c.Handout
 		s.move(j, Deleting, nil)
 		if c.Registered {
 			s.note(j, s.nextVersion())

@@ -17,6 +17,9 @@ var errNoSlot = errors.New("the job has uploaded as many different modules, mani
 
 // takeSlot writes a blob's hash in the first of its job's slots that no other blob has, through any placer.
 func (u *uploads) takeSlot(ctx context.Context, t target) error {
+	if t.kind == pack.Manifests && t.hash == t.manifest { // The job is open under it, and its slot may be damaged too.
+		return nil
+	}
 	for slot := range slotsFor[t.kind] {
 		key := t.kind.SlotKey(t.job, slot)
 		err := u.store.Create(ctx, key, t.hash[:])
