@@ -9,3 +9,6 @@
 **First try.** Keeping 8 MiB of such a field made `append` copy the text again, and gave 444 MiB. It is now 375.
 
 **Test.** `TestMemoryFollowsNeitherFamiliesNamesNorUnusedCells`.
+
+**Still open,** since a busy machine once took 443 MiB. Seven later runs took 405 or 406. The peak comes while the record of sent documents is made, whose buffers for one text lie beside the next row.
+A new visitor for each huge row made that 725 to 758 MiB, since the list's visitors are all kept to the end. They would have to drop their buffers instead.

@@ -8,3 +8,5 @@
 No one set of rows is right for both, since the cap alone decides which families are kept. A fix needs `try` to take the cap, and all else that `submit` arranges by.
 
 **Test.** `TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem`.
+
+**Not chosen.** Having `submit` keep every family whose declared records might not fit. It would run here, and bar from later batches, many that fit since their lines repeat.
