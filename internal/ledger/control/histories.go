@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"capline/internal/ledger/directory"
-	"capline/internal/ledger/follow"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
@@ -19,10 +18,10 @@ func (s *Server) witness(from ident.Enrollment, beat exchange.Beat) (watermark e
 	s.Restore.Witness(from, beat)
 	s.Vault.ShowWatermark(beat.Latest)
 	footing := s.feed.Footing()
-	if footing != follow.Shaky {
+	if footing.Serving {
 		watermark = s.Vault.Watermark()
 	}
-	return watermark, footing == follow.Settled
+	return watermark, footing.Serving && !footing.Doubt.Awaits(from) && (!footing.Inquest || beat.Watermark.Version == 0)
 }
 
 // isAwaited reports whether an enrollment's answer would count in a wait that is under way.

@@ -45,10 +45,30 @@ type Doubt struct {
 	Witnesses feed.Enrollments `json:"witnesses,omitempty"`
 	Heard     int              `json:"heard"`
 	Needed    int              `json:"needed"`
+	// Former are the doubts of earlier starts that were still open, oldest first, and are never changed in place.
+	// Each holds only the uploads from before it, for its own witnesses: those who came later cannot speak for it.
+	Former []Doubt `json:"former,omitempty"`
 }
 
+// mostFormer bounds them. Beyond it the oldest two become one, which only the operator can end.
+const mostFormer = 8
+
+// All returns the former ones, and then this.
+func (d Doubt) All() []Doubt {
+	former := d.Former
+	d.Former = nil
+	return append(slices.Clone(former), d)
+}
+
+func (d Doubt) isAnswered() bool { return d.Heard >= d.Needed }
+
 // Open reports whether earlier uploads may have to wait.
-func (d Doubt) Open() bool { return d.Heard < d.Needed }
+func (d Doubt) Open() bool { return !d.isAnswered() || slices.ContainsFunc(d.Former, Doubt.Open) }
+
+// Awaits reports whether an enrollment's word is still wanted.
+func (d Doubt) Awaits(e ident.Enrollment) bool {
+	return !d.isAnswered() && d.Witnesses.Has(e) || slices.ContainsFunc(d.Former, func(former Doubt) bool { return former.Awaits(e) })
+}
 
 // Doubt returns the last that was raised.
 func (s *State) Doubt() Doubt { return s.Doubting }
@@ -63,18 +83,21 @@ func (s *State) raiseDoubt(c *RaiseDoubt) Outcome {
 		return Outcome{}
 	}
 	next, owners := Doubt{Raised: s.nextPressingVersion(), Since: c.Since}, map[ident.Enrollment]bool{}
-	again := s.Doubting.Open() // Those who came after the first start cannot speak for it at a second.
-	if again {
-		next.Witnesses = slices.Clone(s.Doubting.Witnesses)
-	}
+	next.Former = slices.DeleteFunc(s.Doubting.All(), Doubt.isAnswered)
 	for i := range s.accounts[Owner] {
 		a, e := &s.accounts[Owner][i], ident.Enrollment(i+1)
-		if next.Witnesses.Has(e) || !again && a.Presence != roster.Absent && !a.Standing.final() && a.Joined <= s.knownBy(c.Since) {
+		if a.Presence != roster.Absent && !a.Standing.final() && a.Joined <= s.knownBy(c.Since) {
 			next.Witnesses.Add(e)
 			owners[s.owners.Owner(e)] = true
 		}
 	}
 	next.Needed = muster.Enough(len(owners))
+	// One with the same witnesses asks nothing that this does not, of fewer uploads.
+	next.Former = slices.DeleteFunc(next.Former, func(d Doubt) bool { return slices.Equal(d.Witnesses, next.Witnesses) && len(s.resending(d.Since)) == 0 })
+	if len(next.Former) > mostFormer {
+		next.Former = next.Former[1:]
+		next.Former[0].Witnesses, next.Former[0].Heard = nil, 0
+	}
 	s.Doubting = next
 	return Outcome{}
 }
@@ -82,15 +105,34 @@ func (s *State) raiseDoubt(c *RaiseDoubt) Outcome {
 // Heard tells how many owners every shard has heard since a doubt was raised.
 type Heard struct {
 	Raised uint64 `json:"raised"`
-	Owners int    `json:"owners"`
+	// Owners has a count for each of the doubt's All.
+	Owners []int `json:"of_each"`
 }
 
 func (s *State) heard(c *Heard) Outcome {
-	if c.Raised == s.Doubting.Raised && c.Owners > s.Doubting.Heard {
-		s.Doubting.Heard = c.Owners
+	if next, isNews := s.Doubting.With(*c); isNews {
+		s.Doubting = next
 		s.nextPressingVersion()
 	}
 	return Outcome{}
+}
+
+// With returns the doubt after some owners have been heard.
+func (d Doubt) With(heard Heard) (next Doubt, isNews bool) {
+	all := d.All()
+	if heard.Raised != d.Raised || len(heard.Owners) != len(all) {
+		return d, false
+	}
+	for i, owners := range heard.Owners {
+		if !all[i].isAnswered() && owners > all[i].Heard {
+			all[i].Heard, isNews = owners, true
+		}
+	}
+	next = all[len(all)-1]
+	if len(all) > 1 {
+		next.Former = all[:len(all)-1]
+	}
+	return next, isNews
 }
 
 // Newcomers lists the enrollments that were not known at a version, and may be now.
@@ -111,26 +153,58 @@ func (s *State) IsNewcomer(e ident.Enrollment, since uint64) bool {
 }
 
 // DoubtedJobs returns the live jobs that wait for more owners to be heard, after a restore or a cold start.
-// After the latter none waits for more than it takes to finish it.
 func (s *State) DoubtedJobs() (jobs []*Job) {
-	d := s.Doubting
-	if !d.Open() && s.Inquiry.Needed == 0 {
+	if !s.Doubting.Open() && s.Inquiry.Needed == 0 {
 		return nil
 	}
-	resending := map[uint32]bool{} // An upload that was released since may have been read in a history that is lost.
-	for i := range s.recent.lists.after(d.Since, len(s.Lists)) {
-		if l := &s.Lists[i]; l.Released && l.Noted > d.Since && s.mayHaveRunBy(l.Job, d.Since) {
-			resending[l.Customer] = true
+	held := map[*Job]bool{}
+	for _, d := range s.Doubting.All() {
+		for _, j := range s.heldBy(d) {
+			held[j] = true
 		}
 	}
 	for j := range s.openJobs() {
-		terms := &j.Order.Terms
-		short := d.Open() && d.Heard < max(2, terms.EnoughOwners(terms.HighestLimit()))
-		if s.AwaitsInquest(j.Order.Input()) && j.Bound > s.Inherited || short && (resending[j.Customer] || s.mayHaveRunBy(j.Order.Input(), d.Since)) {
+		if held[j] || s.AwaitsInquest(j.Order.Input()) && j.Bound > s.Inherited {
 			jobs = append(jobs, j)
 		}
 	}
 	return jobs
+}
+
+// HoldingDoubt returns the oldest for which a job waits, or zero.
+func (s *State) HoldingDoubt() Doubt {
+	for _, d := range s.Doubting.All() {
+		if len(s.heldBy(d)) > 0 {
+			return d
+		}
+	}
+	return Doubt{}
+}
+
+// heldBy has no job wait for more owners than it takes to finish it.
+func (s *State) heldBy(d Doubt) (jobs []*Job) {
+	if d.isAnswered() {
+		return nil
+	}
+	resending := s.resending(d.Since)
+	for j := range s.openJobs() {
+		terms := &j.Order.Terms
+		if d.Heard < max(2, terms.EnoughOwners(terms.HighestLimit())) && (resending[j.Customer] || s.mayHaveRunBy(j.Order.Input(), d.Since)) {
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs
+}
+
+// resending has the customers who have released, since a version, an upload that a lost history may have read.
+func (s *State) resending(since uint64) map[uint32]bool {
+	customers := map[uint32]bool{}
+	for i := range s.recent.lists.after(since, len(s.Lists)) {
+		if l := &s.Lists[i]; l.Released && l.Noted > since && s.mayHaveRunBy(l.Job, since) {
+			customers[l.Customer] = true
+		}
+	}
+	return customers
 }
 
 // mayHaveRunBy reports whether a history that parted from this one at a version can have had an upload.

@@ -111,14 +111,17 @@ func (s *State) inherit(c *Inherit) Outcome {
 	if c.Last {
 		s.Lists = slices.DeleteFunc(slices.Clone(s.Lists), func(l List) bool { return slices.Contains(c.Unlisted, l.Job) })
 		s.indexLists()
-		if c.History.RolledBack > 0 { // The backup may be from before the verdict. A later life's tags were given after it.
-			s.dropTagsOfLives(LifeOf(c.History.RolledBack))
+		s.WrittenOff.add(c.History.WrittenOff)
+		s.WrittenOff.addVerdict(c.History.RolledBack)
+		if s.WrittenOff.Tags > 0 { // The backup may have tags that were not there to take then. A later life's were given after it.
+			s.dropTagsOfLives(s.WrittenOff.Tags - 1)
 		}
 		if s.Begun {
 			s.reconcile(c.Reach != nil)
 		}
 		if c.Untag {
 			s.dropTags()
+			s.WrittenOff.add(WrittenOff{Tags: s.Life})
 		}
 		if s.Waived {
 			s.LastWaived = s.Latest

@@ -21,11 +21,36 @@ type Inquest struct {
 	Needed int `json:"needed,omitempty"`
 	// Lacking is the version at which a watermark showed that the store was old, if one has.
 	Lacking uint64 `json:"lacking,omitempty"`
+	// From is the first life whose losses are not written off.
+	From uint32 `json:"from,omitempty"`
+}
+
+// WrittenOff is what earlier losses have cost already, so that no later restore undoes that or pays it again.
+// Each number is that of the first life to which it does not apply.
+type WrittenOff struct {
+	// Tags that were set before it are void.
+	Tags uint32 `json:"tags,omitempty"`
+	// Runs from before it count as forgotten, so a watermark of that time has nothing left to prove.
+	Runs uint32 `json:"runs,omitempty"`
+}
+
+func (w *WrittenOff) add(other WrittenOff) {
+	w.Tags, w.Runs = max(w.Tags, other.Tags), max(w.Runs, other.Runs)
+}
+
+// addVerdict takes the version of a rollback's, or zero.
+func (w *WrittenOff) addVerdict(version uint64) {
+	if next := LifeOf(version) + 1; version > 0 {
+		w.add(WrittenOff{next, next})
+	}
 }
 
 // Weigh reports whether the store had come as far as a watermark of an earlier life, or surely had not.
 // It knows neither of a life whose pieces were given up at an earlier restore.
 func (q Inquest) Weigh(watermark, epoch uint64) (had, lacked bool) {
+	if LifeOf(watermark) < q.From {
+		return true, false
+	}
 	lacked = true
 	for _, reached := range q.Reach {
 		if LifeOf(reached) == LifeOf(watermark) {
@@ -56,11 +81,13 @@ type History struct {
 	Epochs    map[uint64]uint64 `json:"epochs,omitempty"`
 	ListsLost uint64            `json:"lists_lost,omitempty"`
 	// RolledBack is the version of the last verdict of a rollback.
-	RolledBack uint64 `json:"rolled_back,omitempty"`
+	RolledBack uint64     `json:"rolled_back,omitempty"`
+	WrittenOff WrittenOff `json:"written_off,omitzero"`
 }
 
 // Add takes in another piece's.
 func (h *History) Add(other History) {
+	h.WrittenOff.add(other.WrittenOff)
 	h.RolledBack = max(h.RolledBack, other.RolledBack)
 	if h.ListsLost = max(h.ListsLost, other.ListsLost); h.Epochs == nil {
 		h.Epochs = map[uint64]uint64{}
@@ -72,7 +99,7 @@ func (h *History) Add(other History) {
 
 // HistoryFact goes with the Facts after a version. Release c84e5ac0 takes it for one about placers that changes nothing.
 func (s *State) HistoryFact(since uint64) Fact {
-	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack), RolledBack: s.RolledBack}
+	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack), RolledBack: s.RolledBack, WrittenOff: s.WrittenOff}
 	for i, last := len(s.Epochs)-1, s.Latest; i >= 0 && last > since; i-- {
 		if e := s.Epochs[i]; e.After < last {
 			h.Epochs[e.ID], last = max(h.Epochs[e.ID], last), e.After
@@ -90,7 +117,7 @@ func (s *State) Inquest() Inquest { return s.Inquiry }
 func (s *State) openInquest(reach []uint64, history History) {
 	s.noteListsLost(history.ListsLost)
 	_, seen, _ := s.Census()
-	s.Inquiry = Inquest{Reach: reach, Epochs: history.Epochs, Needed: max(1, muster.Enough(seen))}
+	s.Inquiry = Inquest{Reach: reach, Epochs: history.Epochs, Needed: max(1, muster.Enough(seen)), From: s.WrittenOff.Runs}
 }
 
 // Finding is what machines' watermarks have shown of the store that the cluster was restored on.
@@ -115,6 +142,7 @@ func (s *State) find(c *Finding) Outcome {
 	}
 	s.voidOutrunReleases()
 	s.dropTags()
+	s.WrittenOff.add(WrittenOff{s.Life, s.Life})
 	s.noteListsLost(s.Inquiry.Lacking)
 	return Outcome{}
 }
@@ -146,12 +174,12 @@ func (s *State) Unfounded(shard ident.Shard) (jobs []ident.Job) {
 }
 
 // Watermark returns how far machines may be told that the register has come, or zero.
-// Each keeps only the highest, so they are told nothing while their own are needed, or the register lacks what those showed.
-func (s *State) Watermark() uint64 {
-	if !s.HasSavedLife() || s.Closed() || s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking {
-		return 0
+// It is an interim one while their own are needed, or the register lacks what those showed.
+func (s *State) Watermark() (version uint64, interim bool) {
+	if !s.HasSavedLife() || s.Closed() {
+		return 0, false
 	}
-	return min(s.LastFact(), s.Registered)
+	return min(s.LastFact(), s.Registered), s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking
 }
 
 func (s *State) noteListsLost(version uint64) {

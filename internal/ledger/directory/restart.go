@@ -22,6 +22,7 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []id
 	s.noteBrought()
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.noteListsLost(s.RolledBack)
+	s.WrittenOff.addVerdict(s.RolledBack)
 	if s.IsRolledBack() {
 		s.dropTags()
 	}

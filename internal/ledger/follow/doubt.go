@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"capline/internal/ledger/directory"
@@ -96,14 +97,16 @@ func (f *Feed) LogColdStart(ctx context.Context, d *dirlog.Log) (err error) {
 
 // heardByAll is the least that any shard has heard, since each can prove only its own loss.
 func (m *musters) heardByAll(state *directory.State) directory.Heard {
-	least := directory.Heard{Raised: state.Doubt().Raised, Owners: math.MaxInt}
+	least := directory.Heard{Raised: state.Doubt().Raised, Owners: slices.Repeat([]int{math.MaxInt}, len(state.Doubt().All()))}
 	for _, shard := range state.Layout().ReadyShards() {
 		last, _ := m.heard.Load(shard)
 		heard, _ := last.(directory.Heard)
-		if heard.Raised != least.Raised {
-			heard.Owners = 0
+		if heard.Raised != least.Raised || len(heard.Owners) != len(least.Owners) {
+			return directory.Heard{}
 		}
-		least.Owners = min(least.Owners, heard.Owners)
+		for i, owners := range heard.Owners {
+			least.Owners[i] = min(least.Owners[i], owners)
+		}
 	}
 	return least
 }
@@ -129,10 +132,11 @@ func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err er
 			c.Start = new(directory.Start)
 		} else if poll.Muster.Overdue && max(doubt.Raised, state.LastVouching()) <= since {
 			c.Doubt = &directory.RaiseDoubt{Since: since}
-		} else if !doubt.Open() {
-			return
-		} else if heard := f.musters.heardByAll(state); heard.Owners > doubt.Heard {
-			c.Heard = &heard
+		} else if doubt.Open() {
+			heard := f.musters.heardByAll(state)
+			if _, isNews := doubt.With(heard); isNews {
+				c.Heard = &heard
+			}
 		}
 	})
 	if c.Doubt != nil {
@@ -155,7 +159,9 @@ func (m *musters) answer(d *dirlog.Log, state *directory.State, poll poll, updat
 	}
 	if doubt.Open() {
 		if update.Muster.Doubt = doubt.Raised; poll.Muster.Heard.Raised != doubt.Raised {
-			update.Muster.Witnesses = doubt.Witnesses
+			for _, each := range doubt.All() {
+				update.Muster.Witnesses = append(update.Muster.Witnesses, each.Witnesses)
+			}
 		}
 	}
 	for _, j := range state.DoubtedJobs() {

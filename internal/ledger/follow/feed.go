@@ -104,9 +104,10 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 		}
 		f.musters.answer(d, state, poll, &update)
 		f.noteFooting(d, state)
-		update.Unfounded, update.Watermark = state.Unfounded(poll.Shard), state.Watermark()
+		update.Unfounded = state.Unfounded(poll.Shard)
+		update.Watermark, update.WatermarkInterim = state.Watermark()
 		update.WatermarkEpoch = state.EpochOf(update.Watermark)
-		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch) // for heartbeats
+		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch, update.WatermarkInterim) // for heartbeats
 		update.Ending, update.RolledBack = state.LastEnding(), state.IsRolledBack()
 	}
 	if d.View().Followers.Has(poll.Shard, poll.Version) {
@@ -180,12 +181,12 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 		f.Vault.NoteJudged(progress.Watermarks)
 	}
 	if err == nil {
-		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch)
+		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch, update.WatermarkInterim)
 		if update.Muster.Since != 0 {
 			f.starts.told.Store(sh.Muster(), start{progress.Muster.Call, update.Muster.Since})
 		}
 		sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
-		sh.Muster().Roll.Follow(update.Muster.Doubt, update.Muster.Witnesses)
+		sh.Muster().Roll.Follow(update.Muster.Doubt, update.Muster.Witnesses...)
 		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
 	}
 	// Each part's news is worked out from the kernel as it then is, and goes into the next entry.

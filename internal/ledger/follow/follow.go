@@ -41,8 +41,8 @@ type Feed struct {
 	backlogs backlogs
 	musters  musters
 	starts   starts
-	footing  atomic.Int32
-	followed sync.Map // ident.Shard → followed, for those that this node leads
+	footing  atomic.Value // Footing
+	followed sync.Map     // ident.Shard → followed, for those that this node leads
 }
 
 // New returns a Feed that no shard follows yet.

@@ -70,26 +70,20 @@ func (f *Feed) judgePolled(ctx context.Context, d *dirlog.Log, polled custody.Sh
 }
 
 // A Footing is how sure the cluster is that it has lost nothing.
-type Footing int32
-
-// The footings.
-const (
-	// Shaky lasts through a muster, and follows a verdict.
-	Shaky Footing = iota
-	// Serving means that new uploads are dealt, while earlier ones wait for witnesses.
-	Serving
-	Settled
-)
+type Footing struct {
+	// Serving is false through a muster, and after a verdict.
+	Serving bool
+	Inquest bool
+	Doubt   directory.Doubt
+}
 
 // Footing is for the directory's leader, and as of the last poll that it answered.
-func (f *Feed) Footing() Footing { return Footing(f.footing.Load()) }
+func (f *Feed) Footing() Footing {
+	footing, _ := f.footing.Load().(Footing)
+	return footing
+}
 
 func (f *Feed) noteFooting(d *dirlog.Log, state *directory.State) {
-	footing := Settled
-	if _, cold := f.musters.allCold(d, state); cold || state.IsRolledBack() || state.Closed() {
-		footing = Shaky
-	} else if state.Doubt().Open() || state.Inquest().Needed > 0 {
-		footing = Serving
-	}
-	f.footing.Store(int32(footing))
+	_, cold := f.musters.allCold(d, state)
+	f.footing.Store(Footing{!cold && !state.IsRolledBack() && !state.Closed(), state.Inquest().Needed > 0, state.Doubt()})
 }

@@ -1,6 +1,7 @@
 package muster
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,9 +16,10 @@ type Roll struct {
 	// suspected is set from another replica's word that there may be a doubt, until the directory's own.
 	suspected atomic.Bool
 
-	mu        sync.Mutex
-	doubt     uint64
-	witnesses feed.Enrollments
+	mu    sync.Mutex
+	doubt uint64
+	// witnesses has those of each start that is in doubt.
+	witnesses []feed.Enrollments
 	present   map[ident.Enrollment]bool
 	// judged has the witnesses' machines that have shown their stamps under this call.
 	judged map[machine]bool
@@ -30,7 +32,7 @@ type machine struct {
 }
 
 // Follow starts anew for each doubt that the directory raises, and ends the calls if that is zero.
-func (r *Roll) Follow(doubt uint64, witnesses feed.Enrollments) {
+func (r *Roll) Follow(doubt uint64, witnesses ...feed.Enrollments) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer r.suspected.Store(false)
@@ -59,14 +61,14 @@ func (r *Roll) Awaits(id ident.Machine, enrollment ident.Enrollment) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.suspected.Load() || r.witnesses.Has(enrollment) && !r.judged[machine{id, enrollment}]
+	return r.suspected.Load() || r.isWitness(enrollment) && !r.judged[machine{id, enrollment}]
 }
 
 // NoteJudged tells that a machine has answered a call with a stamp that proves no loss.
 func (r *Roll) NoteJudged(call uint64, id ident.Machine, enrollment ident.Enrollment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call == r.Call() && r.witnesses.Has(enrollment) {
+	if call == r.Call() && r.isWitness(enrollment) {
 		r.judged[machine{id, enrollment}] = true
 	}
 }
@@ -84,20 +86,30 @@ func (r *Roll) Doubt() uint64 {
 func (r *Roll) hear(call uint64, from ident.Enrollment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call == r.Call() && r.witnesses.Has(from) {
+	if call == r.Call() && r.isWitness(from) {
 		r.present[from] = true
 	}
 }
 
-// Count returns the doubt, and how many owners have answered for it.
-func (r *Roll) Count(ownerOf func(ident.Enrollment) ident.Enrollment) (doubt uint64, heard int) {
+func (r *Roll) isWitness(e ident.Enrollment) bool {
+	return slices.ContainsFunc(r.witnesses, func(set feed.Enrollments) bool { return set.Has(e) })
+}
+
+// Count returns the doubt, and how many owners of each set of its witnesses have answered.
+func (r *Roll) Count(ownerOf func(ident.Enrollment) ident.Enrollment) (doubt uint64, heard []int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	owners := map[ident.Enrollment]bool{}
-	for e := range r.present {
-		if owners[ownerOf(e)] = true; len(owners) == enoughOwners {
-			break
+	for _, set := range r.witnesses {
+		owners := map[ident.Enrollment]bool{}
+		for e := range r.present {
+			if set.Has(e) {
+				owners[ownerOf(e)] = true
+			}
+			if len(owners) == enoughOwners {
+				break
+			}
 		}
+		heard = append(heard, len(owners))
 	}
-	return r.doubt, len(owners)
+	return r.doubt, heard
 }

@@ -31,8 +31,14 @@ type hearing struct {
 // Witness takes the watermark of an authenticated heartbeat.
 // The machine's key is this incarnation's, so the heartbeat is no replay from before the restore.
 func (k *Keeper) Witness(from ident.Enrollment, beat exchange.Beat) {
-	if h, shown := k.hearing.Load(), beat.Watermark; h != nil && shown.Version != 0 && directory.LifeOf(shown.Version) != h.life && k.Vault.IsWatermark(shown) {
-		h.hear(from, shown, beat.Unsure)
+	h := k.hearing.Load()
+	if h == nil {
+		return
+	}
+	for _, shown := range append(beat.Interims[:], beat.Watermark) { // The one that counts comes after any proof.
+		if shown.Version != 0 && directory.LifeOf(shown.Version) != h.life && k.Vault.IsWatermark(shown) {
+			h.hear(from, shown, beat.Unsure || shown.Interim)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"slices"
 	"time"
 
 	"capline/internal/base/codec"
@@ -22,6 +23,8 @@ type Beat struct {
 	Version string
 	// Watermark is the highest that the machine had when it came to this incarnation, and Latest that of now.
 	Watermark, Latest Watermark
+	// Interims are of earlier incarnations.
+	Interims Interims
 	// Unsure is as in a Present.
 	Unsure bool
 }
@@ -33,6 +36,9 @@ const maxVersion = 64
 func (b Beat) Append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, b.Token), b.Instance), b.Placers)
 	dst = b.Watermark.append(codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)])))
+	for _, w := range slices.Backward(b.Interims[:]) {
+		dst = w.appendAs(dst, interimField)
+	}
 	return b.Latest.appendAs(appendFlag(dst, unsureField, b.Unsure), latestField)
 }
 
@@ -43,6 +49,10 @@ func (b *Beat) Decode(data []byte) error {
 	return readFields(&r, func(tag uint64, field []byte) {
 		if b.Watermark.readField(tag, field); tag == latestField {
 			b.Latest.read(field)
+		} else if tag == interimField {
+			var w Watermark
+			w.read(field)
+			b.Interims = b.Interims.With(w)
 		}
 		b.Unsure = b.Unsure || tag == unsureField
 	})

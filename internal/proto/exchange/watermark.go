@@ -10,6 +10,8 @@ type Watermark struct {
 	// Epoch made that version. A cluster that was rolled back makes it again, under another.
 	Epoch uint64 `json:"epoch"`
 	Proof Proof  `json:"proof"`
+	// Interim ones are from a restored cluster that has yet to learn if its own store was old. They can prove a loss, but take the place of no other.
+	Interim bool `json:"interim,omitempty"`
 }
 
 // append adds it as a field, unless it is zero.
@@ -20,7 +22,7 @@ func (w Watermark) appendAs(dst []byte, tag uint64) []byte {
 		return dst
 	}
 	var field [40]byte
-	return appendField(dst, tag, codec.AppendUint((&Stamp{w.Version, w.Proof}).append(field[:0]), w.Epoch))
+	return appendField(dst, tag, codec.AppendBool(codec.AppendUint((&Stamp{w.Version, w.Proof}).append(field[:0]), w.Epoch), w.Interim))
 }
 
 func (w *Watermark) readField(tag uint64, field []byte) {
@@ -31,7 +33,19 @@ func (w *Watermark) readField(tag uint64, field []byte) {
 
 func (w *Watermark) read(field []byte) {
 	r := codec.NewReader(field)
-	if stamp, epoch := readStamp(&r), codec.Uint[uint64](&r); r.Err() == nil {
-		*w = Watermark{stamp.Seq, epoch, stamp.Proof}
+	if stamp, epoch, interim := readStamp(&r), codec.Uint[uint64](&r), r.Bool(); r.Err() == nil {
+		*w = Watermark{stamp.Seq, epoch, stamp.Proof, interim}
 	}
+}
+
+// Interims are a machine's interim watermarks from the last few incarnations, newest first. The rest are zero.
+type Interims [4]Watermark
+
+// With returns them with a newer one, unless that is zero.
+func (set Interims) With(w Watermark) Interims {
+	if w.Version != 0 {
+		copy(set[1:], set[:])
+		set[0] = w
+	}
+	return set
 }

@@ -39,8 +39,9 @@ type Update struct {
 	Doubted   []ident.Job `json:"doubted,omitempty"`
 	Unfounded []ident.Job `json:"unfounded,omitempty"`
 	// Watermark is how far the register has come, or zero.
-	Watermark      uint64 `json:"watermark,omitempty"`
-	WatermarkEpoch uint64 `json:"watermark_epoch,omitempty"`
+	Watermark        uint64 `json:"watermark,omitempty"`
+	WatermarkEpoch   uint64 `json:"watermark_epoch,omitempty"`
+	WatermarkInterim bool   `json:"watermark_interim,omitempty"`
 	// Ending is the last version at which a token may have stopped working.
 	Ending uint64 `json:"ending,omitempty"`
 	// Revoked and Suspended have all of the shard's jobs whose customers are so. They are nil unless they may have changed.

@@ -28,7 +28,7 @@ type Muster struct {
 	// Excused lets the shard deal though it has heard too few: the operator has vouched, or the earlier uploads are held.
 	Excused bool `json:"excused,omitempty"`
 	// Doubt, unless it is zero, names the start for which they are. The shard goes on calling for the stamps of
-	// the Witnesses, which are left out if it has them.
-	Doubt     uint64      `json:"doubt,omitempty"`
-	Witnesses Enrollments `json:"witnesses,omitempty"`
+	// the Witnesses of that start and of earlier ones, which are left out if it has them.
+	Doubt     uint64        `json:"doubt,omitempty"`
+	Witnesses []Enrollments `json:"witnesses,omitempty"`
 }

@@ -170,7 +170,7 @@ func (a *Agent) owedSince() moment {
 func (a *Agent) sealBeat(now moment) wire.Letter {
 	l := a.link
 	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version(), Watermark: a.identity.EarlierWatermark}
-	beat.Latest, beat.Unsure = a.identity.Watermark, a.identity.Unsure
+	beat.Latest, beat.Interims, beat.Unsure = a.identity.latestWatermark(), a.identity.EarlierInterims, a.identity.Unsure
 	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, beat.Append(nil)), now
 	return wire.Letter{Sealed: l.beat}
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -72,11 +73,18 @@ func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
 }
 
 func (a *Agent) keepWatermark(w exchange.Watermark) {
-	if w.Version > a.identity.Watermark.Version {
-		a.identity.Watermark = w
-		a.saveSoon()
+	switch id := &a.identity; {
+	case w.Version <= id.latestWatermark().Version:
+		return
+	case w.Interim:
+		id.Interim = w
+	default:
+		id.Watermark, id.Interim = w, exchange.Watermark{}
 	}
+	a.saveSoon()
 }
+
+func (id Identity) latestWatermark() exchange.Watermark { return cmp.Or(id.Interim, id.Watermark) }
 
 func (a *Agent) noteSettled(settled bool) {
 	if settled && a.identity.Unsure {
@@ -126,7 +134,7 @@ func (a *Agent) handleMuster(body []byte) error {
 	if err := muster.Decode(body); err != nil {
 		return err
 	}
-	answer := exchange.Present{Call: muster.Call, Stamp: a.stampFor(muster.Shard), Watermark: a.identity.Watermark, Unsure: a.identity.Unsure}
+	answer := exchange.Present{Call: muster.Call, Stamp: a.stampFor(muster.Shard), Watermark: a.identity.latestWatermark(), Unsure: a.identity.Unsure}
 	frame := wire.Present{Shard: muster.Shard, Hello: *a.hello(), Sealed: a.channel.SealRequest(nil, wire.MusterShard, answer.Append(nil))}
 	a.link.out = frame.Append(a.link.out)
 	return nil

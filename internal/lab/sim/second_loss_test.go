@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"capline/client"
+	"capline/internal/base/must"
+	"capline/internal/ledger/muster"
+	"capline/internal/worker/agent"
+)
+
+func (w *world) revoke(names ...string) {
+	w.demand(w.operator.SetStanding(w.ctx, client.StandingRequest{Role: client.Owner, Standing: client.Revoked, Names: names}), "revoking")
+}
+
+// finishAfterTheStop is finish, for a customer who may be stopped once.
+func (w *world) finishAfterTheStop() *client.Job {
+	j, err := w.submit(w.ctx, w.customer)
+	if client.CodeOf(err) == client.Refused {
+		j, err = w.submit(w.ctx, w.customer)
+	}
+	w.demand(err, "submitting")
+	w.awaitEnd(j)
+	return j
+}
+
+func TestAnOldStoreIsShownThoughTheLastRestoresInquestWasStillOpen(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 5)
+		w.awaitEnd(w.finish(w.customer))
+		w.backUp()
+		fleet[2:].kill()
+		w.restoreFrom(0)
+		w.revoke("owner2", "owner3", "owner4")
+		upload, before := w.finishAfterTheStop(), w.takeImage()
+		w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
+		back, keys := fleet[:2].kill(), fleet.keys()
+		w.putBack(before)()
+		w.restoreFrom(0)
+		back()
+		time.Sleep(30 * time.Second)
+		_, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{Name: "again"})
+		if time.Sleep(30 * time.Second); client.CodeOf(err) != client.Refused || fleet.keys() > keys {
+			w.failf("a rerun gives %v", err)
+		}
+	})
+}
+
+func TestAMachineThatSleptThroughAKnownLossCondemnsNoLaterRestore(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.backUp()
+		fleet, before := w.addKeepers("owner", 5), w.takeImage()
+		w.awaitEnd(w.finish(w.customer))
+		time.Sleep(2 * time.Minute)
+		wakes, back := fleet[:1].kill(), fleet[1:].kill()
+		w.putBack(before)()
+		w.restoreFrom(0)
+		back()
+		upload := w.finishAfterTheStop()
+		w.restoreFrom(0)
+		wakes()
+		time.Sleep(time.Minute)
+		rerun, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{})
+		w.demand(err, "running a later upload again")
+		w.awaitEnd(rerun.Job)
+	})
+}
+
+func TestAnOldDoubtHoldsOnlyTheUploadsFromBeforeIt(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		gone := w.addKeepers("owner", 3)
+		_, earlier := w.imageBeforeAJob(gone)
+		gone.kill()
+		killAll(w.servers())()
+		time.Sleep(2 * muster.Patience)
+		w.revoke("owner0", "owner1", "owner2")
+		fleet := w.addKeepers("newcomer", 5)
+		_, later := w.imageBeforeAJob(fleet)
+		back := fleet.kill()
+		killAll(w.servers())()
+		time.Sleep(2 * muster.Patience)
+		back()
+		fleet.order((*agent.Agent).Resume)
+		time.Sleep(time.Minute)
+		if must.Get(w.customer.Status(w.ctx, later.ID())).State != client.Finished || must.Get(w.customer.Status(w.ctx, earlier.ID())).Grants > 0 {
+			w.failf("only the earlier job should wait")
+		}
+	})
+}
+
+func TestANewerBackupBringsBackNoVoidTag(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.account(client.Owner, "mallory")
+		w.backUp()
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: []string{"mallory"}, Give: []string{theTag}}))
+		w.backUp()
+		w.restoreWithout("register/")
+		w.awaitWhole()
+		w.restoreFrom(1)
+		if tags := must.Get(w.operator.Accounts(w.ctx, client.Owner))[0].Tags; len(tags) > 0 {
+			w.failf("the owner has the tags %v", tags)
+		}
+	})
+}

@@ -1,0 +1,6 @@
+# A rollback of a quiet time went unseen
+
+- **Found by** a model that tested restores.
+- **Showed:** A rollback lost only a merge and the taking of a tag. The merged owner then read 155 groups under a cap of 100.
+- **Cause and fix:** Those of the first row in [the unseen rollbacks](bug-rollback-that-no-witness-saw.md).
+- **Test:** `TestMachinesThatHadNoReplyProveALostDecision`.
