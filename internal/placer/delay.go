@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/placer/bids"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 // A shard that hears that input waits copies hardly any late attempt. So a ledger is told of the placer's own delay, and of that
@@ -41,6 +42,30 @@ func (b *switchboard) delayFor(l *link) time.Duration {
 		delay = max(delay, (*worst)[l])
 	}
 	return delay
+}
+
+// undelivered is the deals whose first input is not in hand. A store that is suddenly slow shows in them long before any delivery ends.
+type undelivered struct {
+	deals int
+	// since is the sum of the times of their verdicts.
+	since bids.Moment
+	// meanNanos is how long they have waited, as of the last tick.
+	meanNanos atomic.Int64
+}
+
+func (u *undelivered) count(deals int, offer *bids.Offer) {
+	if offer.Made() {
+		u.deals, u.since = u.deals+deals, u.since+bids.Moment(deals)*offer.SettledAt()
+	}
+}
+
+func (u *undelivered) measure(now bids.Moment) {
+	u.meanNanos.Store(int64(bids.Moment(u.deals)*now-u.since) / int64(max(1, u.deals)))
+}
+
+// holdBack returns the pulse that was the last when those deals came, so that a ledger counts their wait as the placer's lag.
+func (u *undelivered) holdBack(pulse uint64) uint64 {
+	return pulse - min(max(pulse, 1)-1, uint64(max(0, u.meanNanos.Load())/int64(wire.PulseEvery)))
 }
 
 // A worstDelay is about the longest of those noted lately.

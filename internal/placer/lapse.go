@@ -1,6 +1,10 @@
 package placer
 
-import "capline/internal/placer/bids"
+import (
+	"time"
+
+	"capline/internal/placer/bids"
+)
 
 const (
 	// A machine that takes work beats every three of the silences that it is asked to keep, so its bid lapses after lapseQuiets.
@@ -17,8 +21,13 @@ func (b *switchboard) lapseBids(now bids.Moment) {
 	}
 	b.sweptAt = now
 	for s := range b.sessions {
-		if now-max(s.heardAt, b.stalledAt) > lapseQuiets*max(s.notice.Quiet, b.notice.Quiet) {
+		if now-max(s.heardAt, b.stalledAt) > lapseAfter(max(s.notice.Quiet, b.notice.Quiet)) {
 			s.bidder.Lapse()
 		}
 	}
+}
+
+// lapseAfter leaves time for a sweep within silenceLimit. A connection can outlast that, if its last request waited to be read.
+func lapseAfter(quiet time.Duration) time.Duration {
+	return min(lapseQuiets*quiet, silenceLimit-quiet/sweepsPerQuiet)
 }

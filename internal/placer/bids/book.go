@@ -394,6 +394,9 @@ func (k *Book) Delivered(o *Offer, now Moment) (took time.Duration) {
 // WaitedHere is the part of a settled offer's time that its shard did not cause: the waits to be read, and for its input.
 func (k *Book) WaitedHere(o *Offer, now Moment) time.Duration { return now - o.settledAt + k.backlog }
 
+// SettledAt is when the offer's verdict came.
+func (o *Offer) SettledAt() Moment { return o.settledAt }
+
 // Release gives back the credit of an offer that was dealt nothing, or whose machine has gone.
 func (k *Book) Release(o *Offer) {
 	if o.Made() {

@@ -66,6 +66,28 @@ func (c *Credit) Decode(body []byte) error {
 	return exchange.Finish(&r)
 }
 
+// An Unwanted asks for no more of a record whose task the machine no longer holds.
+type Unwanted struct {
+	Job   ident.Job
+	Group uint32
+	// Received counts the connection's input so far, as a Credit does. A transfer that began after that is for a later deal, and goes on.
+	Received uint64
+}
+
+// Append implements Message.
+func (u *Unwanted) Append(dst []byte) []byte {
+	dst, start := begin(dst, KindUnwanted)
+	return finish(codec.AppendUint(codec.AppendUint(append(dst, u.Job[:]...), u.Group), u.Received), start)
+}
+
+// Decode reads a frame's body.
+func (u *Unwanted) Decode(body []byte) error {
+	r := codec.NewReader(body)
+	r.Fill(u.Job[:])
+	u.Group, u.Received = codec.Uint[uint32](&r), readAtMost[uint64](&r, 1<<62)
+	return exchange.Finish(&r)
+}
+
 // A Fetch follows a shard's list of what the machine holds, and asks for records among those that its verdict named. They come in Pieces.
 type Fetch struct {
 	Shard   ident.Shard

@@ -192,7 +192,7 @@ func (g *Gone) Decode(body []byte) error {
 
 // A Ping is a placer's KindPing.
 type Ping struct {
-	// Pulse is the Number of the last that the placer has read on this link, or zero.
+	// Pulse is the Number of the last that the placer has read on this link, or zero. It is an earlier one by as long as deals have waited for their input.
 	Pulse uint64
 	// Delay is about the longest that the servers now take over a request, until its input can leave the placer.
 	Delay time.Duration

@@ -44,6 +44,9 @@ const KindSpan = KindUpgrade + 1
 // that or the machine's input waits its turn there. The machine cannot see either, since buffers take all that it writes.
 const KindMoving Kind = 128
 
+// KindUnwanted is one more that a machine sends.
+const KindUnwanted Kind = 129
+
 // MovingEvery is well within the silence after which a machine doubts its placer.
 const MovingEvery = time.Second
 

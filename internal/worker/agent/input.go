@@ -33,10 +33,15 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 		return a.fetcher.TakeModule(&piece)
 	}
 	// A task may have been dropped, given back or deferred while its record was on the way.
+	var t *task
 	if l := a.findLane(piece.Shard); l != nil {
-		if t := l.find(piece.Job, ident.GroupTask(piece.Item)); t != nil && t.stage == awaited {
-			a.takeRecord(t, &piece, now)
-		}
+		t = l.find(piece.Job, ident.GroupTask(piece.Item))
+	}
+	if t != nil && t.stage == awaited {
+		a.takeRecord(t, &piece, now)
+	} else if t == nil && int(piece.Offset)+len(piece.Data) < int(piece.Size) {
+		unwanted := wire.Unwanted{Job: piece.Job, Group: piece.Item, Received: uint64(a.link.credit.received)}
+		a.link.out = unwanted.Append(a.link.out)
 	}
 	return nil
 }
