@@ -8,3 +8,9 @@
 - **Test:** `TestKnownElectionsPutOffTheLossOfAnAttempt`, expected to fail.
 - **Mended in part:** If the directory says that the owner is unreachable, a new leader waits 25 s. `TestElectionsDoNotPutOffTheLossOfAnUnreachableOwnersAttempts` shows it.
 - **Open:** A dead machine whose owner has another online. The directory tells shards nothing of single machines' silence.
+
+## Fixed
+
+A leader leaves in the job's note the clocks of up to 128 attempts that it inherited: silence, time kept and time said to wait. So a job with no election writes nothing more.
+Two other things started afresh too: the 120 idle seconds before a hold, and the wait for dead machines' attempts at tasks that were settled already. A leader still needs 25 s in office to lose an attempt.
+The tests are in `internal/policy/inherited_test.go`.

@@ -14,3 +14,10 @@ So they count just as those who are away do, also toward an outage.
 The roll call does not help: a paused worker does not beat, so a sound one that beats and never bids is cut off from the shard, which is [the outage that must raise no limit](bug-spent-owners-hide-an-outage.md).
 
 **Tests.** `TestOwnersWhoAreReachableAndNeverWorkHoldAJobForAnHourOrUntilItIsResumed`, and `TestKnownAJobIsHeldWhereMostOwnersNeverBid`, expected to fail. The script waits only a minute.
+
+## A second attempt
+
+A placer's word of delay now stands for an hour with no new read, so it cannot keep a job waiting for ever. The test is `TestOnePlacersLastingDelayKeepsNoJobWaitingForEverForOwnersWhoNeverBid`.
+
+The rest cannot be mended under the promises. Owners who never bid give a shard the same inputs as owners who are cut off from it, and the others have no room under the limit.
+So a rule that finished this job would raise the limit in an outage of most of the fleet.

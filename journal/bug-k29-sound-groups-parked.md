@@ -18,3 +18,8 @@ That stays within its three passes. In six modelled jobs each, reads fell by a t
 **Still so.** The kernel allows a task 60 readers, which is too few at nineteen in twenty: all six jobs were held, with 1 to 16 tasks parked. More passes would break the bound on a lot.
 
 **Tests.** `TestAGroupThatOutgrowsMostMachinesGoesToTheOthers`, `TestNoSoundGroupIsParkedWhereTwoThirdsOrFourFifthsOfTheFleetAlwaysFail` and `TestNoSoundGroupIsParkedWhereNineMachinesInTenAlwaysFail`.
+
+## Nineteen in twenty
+
+A lot's list now has first the owners who deliver, and is filled by chance to the length that the bound needs. Six of six such jobs finished, where two had, with half of the reads.
+At 50 in 51, four of six finished, where none had. The test is `TestNoSoundGroupIsParkedWhereNineteenMachinesInTwentyFail`.

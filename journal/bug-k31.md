@@ -9,3 +9,4 @@
 - **Cost:** those jobs wait, and their status says why.
 - **Still open:** the one job that goes on is not bounded, which matters if it is a large part of a ledger. `TestManyRetriesStayWithinAJobsShareOfMemory` shows its growth, and is expected to fail.
   Every reader must be remembered, for the cap. So such a job must be stopped for good or refused at the start, and reserving for 14 further readers would admit under a third of the jobs.
+- **Narrowed:** At 90% of a ledger the last such job waits too. That goes by the jobs' sum. With the worst case of a snapshot added, it would stop jobs for good that nearly always fit.

@@ -17,3 +17,9 @@ Holding groups back to move the places ends in the same state. So only a new kin
 **What it costs.** It cannot stop a job that has enough owners: the missed cards are under one in fifty, and the rest wait for another owner, whose first draw moves the places.
 
 **Test.** `TestAJobSaysWhenDrawsFromALargeDeckMissTheLastCards`.
+
+## Fixed
+
+A new kind of offer, `Searched`, goes on probing where the draw gives up, and ends with a pass over the deck. Old entries mean what they did.
+The forgery was a wrong guess: an earlier audit asks to be upgraded at any `Open` with a higher version. So the kernel records one before just those cards, and all other jobs' transcripts are unchanged.
+The tests are `TestAnOwnerGetsItsLastCardsOfALargeDeckThoughNobodyElseDraws` and `TestCardsThatTookASearchPassOnlyIfTheRecordSaysSo`.

@@ -15,3 +15,9 @@
 - **In CI:** Seeds 1 to 32 have no overload. Seeds 51 and 76 do, and passed 223 and 203 runs, with at most 7 copies of groups where 32 are allowed.
 - **Test:** `TestKnownASuddenOverloadIsTakenForAbandonment`, which is expected to fail.
 - **At `c84e5ac0`:** Seeds 112, 9140, 2030 and 539 each passed 100 runs of 100. The rates above are from before the third way was mended.
+
+## A store that is suddenly slow
+
+A placer now echoes an earlier pulse, by the mean time that its deals have waited for their input. `TestAStoreThatIsSuddenlySlowMakesNoCopies` took 40 reads for 32 without that.
+A machine's word that it has no work is excused for twice the placers' mean lag. No test shows that second change by itself.
+What is left is a store that is slow for a few placers among many, which hardly moves the mean. To go by the worst would let one placer put off every job's end.

@@ -127,3 +127,8 @@ Each placer lets 24 through at once, and one while it is crowded. With the ledge
 A shard's entries were spaced by two rules, for idle and for busy machines, up to 50 ms. One rule replaces them: a 24th of the quickest job's task, up to 200 ms.
 Spacing by the rate of requests was rejected on paper. Four machines with instant tasks wait for each round, so any rule that lengthens it with their rate settles at about 28 ms, where 2 is right.
 A job with no times yet counts as taking as long as it has so far, or every job's first seconds would cost 500 marks a second.
+
+## Slow links between servers
+
+`TestAnyOneSlowLinkBetweenServersCostsOnlyTime` gives one link 200 ms and 1 Mbit/s for ten minutes. All 15 among three ledgers, two placers and the store passed at the first run.
+Each takes about 15 s, so it tries the five of one ledger unless it is given `-every-link`.

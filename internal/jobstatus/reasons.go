@@ -79,7 +79,7 @@ func whyHeld(j *kernel.Job, p *job.Progress) (reason string, ownersMissing int) 
 	}
 	reason = shortage(j, &p.Shortage)
 	if p.Recalled > 0 && !p.Shortage.Hopeless {
-		reason = fmt.Sprintf("%d tasks wait for owners who have read them and are away; without those ", p.Recalled) + reason
+		reason = fmt.Sprintf("%d tasks wait for owners who have read them and are away, or have yet to begin them; without those ", p.Recalled) + reason
 	}
 	return reason + whoCounts(j.Order().Terms.Readers), max(p.Shortage.Missing, p.Shortage.MissingAtThatRate)
 }
@@ -146,7 +146,7 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 	case p.Doubted:
 		return "the servers have had a cold start or a restore, so nothing is dealt until more of the owners from before it have shown that no record was lost. `capline cluster status` says how many. If they are gone, the operator can end the wait with `capline cluster vouch`"
 	case p.NoMemory:
-		return "the job has had more retries than its memory allows for, and the ledgers have none to spare, so it waits for an older job to end"
+		return "the job has had more retries than its memory allows for, and the ledgers have none to spare, so it waits for another job to end, or for the operator to give them more"
 	case p.NoStore:
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
@@ -173,8 +173,6 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the ledger is reading what earlier runs gave to each owner, for which every shard must be serving"
 	case j.Counts().Stored < j.Order().Terms.Groups && p.Awaited <= p.Late:
 		return partlyUploaded(j)
-	case p.Awaited+p.Recalled == 0 && p.Missed:
-		return "the owners who ask for work have read nearly all of the groups that are on offer, and the draw finds them the rest only once another owner has drawn"
 	case p.Awaited+p.Recalled == 0 && p.Busy:
 		return "the owners who may take the job's tasks are busy with other jobs"
 	case p.Late >= p.Awaited && hasOnlyTroubled(j, p):

@@ -18,6 +18,8 @@ const (
 	Won
 	// Again is a task that the owner has paid for already.
 	Again
+	// Searched is Fresh with a draw that never gives up.
+	Searched
 )
 
 // shuffle gives the job an empty deck, and no tickets.

@@ -7,15 +7,21 @@ import (
 
 // draw deals a fresh card to an enrollment, uniformly among those that its owner may take.
 // Drawing, checking the limit and charging are this one step, so nothing can come between them.
-func (j *Job) draw(e ident.Enrollment) (ident.Task, bool) {
+func (j *Job) draw(e ident.Enrollment, search bool) (ident.Task, bool) {
 	owner := j.owner(e)
 	if j.Cards() == 0 || j.shutOut(owner) || j.Room(owner) == 0 {
 		return 0, false
 	}
-	id, ok := j.fresh.Draw(func(id ident.Task) bool {
+	mayTake := func(id ident.Task) bool {
 		_, may := j.price(owner, id)
 		return may
-	})
+	}
+	id, ok := j.fresh.Draw(mayTake)
+	if !ok && search {
+		if id, ok = j.fresh.Search(mayTake); ok {
+			j.record(transcript.Event{Kind: transcript.Open, Number: transcript.SearchVersion})
+		}
+	}
 	if ok {
 		j.charge(e, id, Fresh)
 		j.task(id).fresh--

@@ -203,13 +203,16 @@ func (k *Kernel) review(id ident.Machine, m *machine, resend bool) {
 
 // deal takes up an offer, and returns how many of the n tasks it gave.
 func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt int) {
-	j := k.numbered(offer.Job)
+	j, search := k.numbered(offer.Job), offer.Deck == Searched
+	if search {
+		offer.Deck = Fresh
+	}
 	for ; j != nil && j.Dealing() && dealt < n; dealt++ {
 		task, ok := offer.Task, false
 		switch offer.Deck {
 		case Fresh:
 			j.warmDraws()
-			task, ok = j.draw(m.enrollment)
+			task, ok = j.draw(m.enrollment, search)
 		case Won:
 			ok = j.take(m.enrollment, task)
 		case Again:

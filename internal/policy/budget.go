@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"slices"
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -86,6 +87,34 @@ func (b *budget) goLean() bool {
 	return true
 }
 
+// spendLast finds a read for a copy of one of the job's last attempts, where that cannot raise its limit.
+func (b *budget) spendLast(id ident.Task, holder ident.Enrollment) bool {
+	isShort := b.isShort(b.job.FanIn(id))
+	if isShort && b.mostNeeds() > 0 && b.surelyUsable(holder) < b.mostNeeds()+int64(b.job.FanIn(id)) || !b.anyCouldTake(b.job.pool().reachable, id) {
+		return false
+	}
+	if isShort && !b.job.note.Lean {
+		b.job.note.Lean = true
+		b.job.saveNote()
+	}
+	return true
+}
+
+// surelyUsable is the room that all reachable owners but one can use in any order of asking. No more can go unused than the roomiest have left.
+func (b *budget) surelyUsable(without ident.Enrollment) (room int64) {
+	var rooms []uint32
+	for _, e := range b.job.pool().reachable {
+		if e != b.fleet.kernel.Owner(without) && b.job.Admits(e) && b.isUseful(e) {
+			rooms = append(rooms, b.job.Room(e))
+		}
+	}
+	slices.Sort(rooms)
+	for _, own := range rooms[:max(0, len(rooms)+1-b.job.terms.ReadsPerGroup())] {
+		room += int64(own)
+	}
+	return room
+}
+
 func (b *budget) headroomOf(owners []ident.Enrollment, counts func(ident.Enrollment) bool) job.Headroom {
 	read := make([]uint32, 0, len(owners))
 	for _, e := range owners {
@@ -102,7 +131,7 @@ func (b *budget) outlook() job.Outlook {
 	j, f := b.job, b.fleet
 	o := job.Outlook{
 		Terms: j.terms, Limit: j.Limit(), Started: j.Counts().Grants > 0, Reads: b.needs(), Certain: b.certain(), Readers: j.leastReaders(),
-		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough), Outage: f.hasOutage() || j.pool().hasOutage(),
+		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough).With(j.lapsed()), Outage: j.hasOutage(),
 	}
 	o.Outage = o.Outage || o.Started && f.areMostUnheardOf(j.pool())
 	if o.Active = o.Known; len(j.pool().suspended) > 0 {

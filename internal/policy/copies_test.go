@@ -1,12 +1,10 @@
 package policy_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
-	"capline/internal/lab/knownbugs"
 )
 
 // No task here is out for four long ones, so every copy is on its machine's word.
@@ -104,7 +102,7 @@ func TestCopiesOfSlowAttemptsLeaveATightJobTheReadsForItsLosses(t *testing.T) {
 	if t.Logf("they took %.2f reads a group", reads); reads > 4.8 {
 		t.Fail()
 	}
-	t.Run("known", func(t *testing.T) {
-		knownbugs.Expect(t, "copies-leave-a-tight-job-short", raised > 0, fmt.Sprint("the limit rose in ", raised, " of ", jobs, " jobs"))
-	})
+	if raised > 0 {
+		t.Errorf("the limit rose in %d of %d jobs", raised, jobs)
+	}
 }

@@ -120,17 +120,17 @@ func (n *entrants) leastShort(fanIn int, haste bool) int {
 }
 
 // shortlist lists only as many owners as keep each one's chance within the bound, and reports whether the fleet has more than so many.
-// They are the quickest if the task is worth haste, and any others by chance. So a job in a large fleet makes no pass over all owners.
+// They are those who deliver if nearly all fail, or else the quickest if the task is worth haste, and any others by chance. So a job in a large fleet makes no pass over all owners.
 func (n *entrants) shortlist(id ident.Task) bool {
 	j, f, fanIn := n.job, n.fleet, n.job.FanIn(id)
 	haste := j.isWorthHaste(id) || n.ofQuickest && f.now < n.shortUntil
 	least := n.leastShort(fanIn, haste)
-	size := 5 * least / 2
-	if haste {
+	size, favoured := 5*least/2, f.fewSound()
+	if haste || len(favoured) > 0 {
 		size /= 2
 	}
 	switch {
-	case f.isFaulty() || size >= len(j.pool().reachable) || f.now < n.tooFewUntil:
+	case f.isFaulty() && len(favoured) == 0 || size >= len(j.pool().reachable) || f.now < n.tooFewUntil:
 		return false
 	case f.now < n.shortUntil && n.ofQuickest == haste && n.countListed(least, fanIn) == least:
 		return true
@@ -144,7 +144,14 @@ func (n *entrants) shortlist(id ident.Task) bool {
 			}
 		}
 	}
-	for i := 0; haste && affording < size && i < len(f.quickest(j)); i++ {
+	for i := 0; affording < size && i < len(favoured); i++ {
+		choose(favoured[i])
+	}
+	stands := max(silentAfter, j.long)
+	if len(favoured) > 0 && 2*affording < size { // More will soon have shown themselves.
+		stands = max(2*slack, j.long)
+	}
+	for i := 0; haste && len(favoured) == 0 && affording < size && i < len(f.quickest(j)); i++ {
 		choose(f.quickest(j)[i].owner)
 	}
 	slices.Sort(chosen)
@@ -162,7 +169,7 @@ func (n *entrants) shortlist(id ident.Task) bool {
 	}
 	slices.Sort(chosen)
 	// A new leader has yet to hear who is quick, so its first lists are soon made again.
-	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, tallies{}, f.now+min(max(silentAfter, j.long), f.now+slack), haste
+	n.listed, n.listedWith, n.shortUntil, n.ofQuickest = chosen, tallies{}, f.now+min(stands, f.now+slack), haste
 	*j.commands = j.commands.List(j.order.ID, chosen)
 	return true
 }

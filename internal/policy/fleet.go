@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/running"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -37,6 +38,8 @@ type fleet struct {
 	overload
 	// expectedUntil is the latest of any holding's.
 	expectedUntil Moment
+	// absence is how long, in seconds, the machines stayed away that came back to tasks which were lost or copied.
+	absence running.Mean
 	// unsureAt is when the directory last could not have told of an outage: it was silent, or its leader was new.
 	unsureAt Moment
 
@@ -45,6 +48,9 @@ type fleet struct {
 	// stranger stands for a machine that has not come. It has the median pace.
 	stranger machine
 	rankings [2]ranking
+	// sound is the answer of fewSound until soundUntil.
+	sound      []ident.Enrollment
+	soundUntil Moment
 }
 
 func (f *fleet) meet(id ident.Machine, e ident.Enrollment) *machine {
@@ -114,6 +120,22 @@ func (f *fleet) restLeft(m *machine) Moment { return max(0, m.score.restsUntil(f
 
 // isSilent reports whether a machine that holds work has stopped saying so.
 func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > silentAfter }
+
+// noteReturn is for a machine that is about to be heard.
+func (f *fleet) noteReturn(m *machine) {
+	if f.now-m.heardAt > LostAfter && len(m.held) > 0 && !m.cameBack {
+		f.absence.Add((f.now - m.heardAt).Seconds())
+		m.cameBack = true
+	}
+}
+
+// returnsWithin is how long a silent machine may well stay away, if many have come back. It is well within the hour after which a limit would rise anyway.
+func (f *fleet) returnsWithin() time.Duration {
+	if f.absence.Samples < firstHold {
+		return 0
+	}
+	return min(seconds(farOff*f.absence.Value), patienceMinutes*time.Minute/3)
+}
 
 // isMissed reports whether a machine that holds work is late with its word, though not yet silent.
 func (f *fleet) isMissed(m *machine) bool {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"capline/internal/kernel"
-	"capline/internal/kernel/roster"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -100,48 +99,6 @@ func TestKnownAJobIsHeldWhereMostOwnersNeverBid(t *testing.T) {
 	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !j.Ended(), f.status(j).Reason)
 }
 
-func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.step = 100 * time.Millisecond
-	f.enroll(200, 1)
-	f.misbehave(haste(f.enroll(4000, 1)), 1, fail)
-	j := f.submit(terms(200, 100))
-	f.runUntil(10*time.Minute, func() bool { return j.Ended() || f.now%time.Second == 0 && f.status(j).State == job.Held })
-	knownbugs.Expect(t, "k29-most-machines-fail", f.status(j).Parked > 0, f.status(j).Reason)
-}
-
-// stallsUnderElections has some machines die with their hands full, and a new leader every 100 s.
-func stallsUnderElections(t *testing.T, theirOwners roster.Presence) (stalled bool, evidence string) {
-	f, j := handsFull(t, 1)
-	f.eachStep = nil
-	dead := f.machines[:4]
-	cutOff(dead)
-	for round := 0; round < 10 && !f.runUntil(100*time.Second, j.Ended); round++ {
-		if round == 1 {
-			f.setPresence(dead, theirOwners)
-		}
-		f.failOver()
-	}
-	stalled, s := !j.Ended(), f.status(j)
-	f.setPresence(dead, roster.Seen)
-	f.ends(j, 10*time.Minute)
-	return stalled, fmt.Sprint("after ten elections it was ", s.State, " with ", s.Accepted, " groups accepted")
-}
-
-func TestElectionsDoNotPutOffTheLossOfAnUnreachableOwnersAttempts(t *testing.T) {
-	t.Parallel()
-	if stalled, evidence := stallsUnderElections(t, roster.Seen); stalled {
-		t.Error(evidence)
-	}
-}
-
-func TestKnownElectionsPutOffTheLossOfAnAttempt(t *testing.T) {
-	t.Parallel()
-	stalled, evidence := stallsUnderElections(t, roster.Reachable)
-	knownbugs.Expect(t, "elections-put-off-lost-attempts", stalled, evidence)
-}
-
 func TestKnownAPlacerThatDropsChosenBidsHoldsAJob(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
@@ -170,24 +127,7 @@ func TestKnownEachDrawOfALotIsAFurtherChance(t *testing.T) {
 	knownbugs.Expect(t, "k18-small-lots", len(named) > 5, fmt.Sprint(len(named), " of ", owners, " owners were named for one combine"))
 }
 
-func TestKnownASuspensionThatLeavesTheBareRoomCanRaiseTheLimit(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.step = 250 * time.Millisecond
-	f.takes(2*time.Second, 3*time.Second)
-	f.vary(f.enroll(12, 2), [2]int{4, 16}, [2]float64{1, 1})
-	asked := terms(80, 32)
-	asked.Combine = false
-	j := f.submit(asked)
-	f.runFor(2 * time.Second)
-	f.suspend(f.machines[:4], true)
-	f.runFor(time.Minute)
-	f.suspend(f.machines[:4], false)
-	f.ends(j, 2*time.Hour)
-	knownbugs.Expect(t, "bare-room-after-a-suspension", j.Limit() > 16, fmt.Sprint("the job ended after ", f.now, " at a limit of ", j.Limit()))
-}
-
-// The placers' word of the delay waits in the same queues as the input, so for the first seconds the shard has none.
+// One placer among many hardly moves their mean lag, and its own word comes only with its machines' requests. So for the first seconds the shard has none.
 func TestKnownASuddenOverloadIsTakenForAbandonment(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
@@ -226,7 +166,7 @@ func TestAKeyThatIsLongMissingSpendsNoReads(t *testing.T) {
 	}
 }
 
-func TestKnownOnePlacersLastingDelayKeepsAJobWaitingForOwnersWhoNeverBid(t *testing.T) {
+func TestOnePlacersLastingDelayKeepsNoJobWaitingForEverForOwnersWhoNeverBid(t *testing.T) {
 	t.Parallel()
 	ends := func(delay time.Duration) bool {
 		f := newFleet(t, 1)
@@ -239,14 +179,41 @@ func TestKnownOnePlacersLastingDelayKeepsAJobWaitingForOwnersWhoNeverBid(t *test
 	if !ends(0) {
 		t.Fatal("it stands with no delay too")
 	}
-	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !ends(3*time.Second), "it has not ended after three hours")
+	if !ends(3 * time.Second) {
+		t.Error("it has not ended after three hours")
+	}
 }
 
-func TestKnownAQueueOfOverAnHourCountsAsALoss(t *testing.T) {
+// amongFailers runs a job on 200 sound machines and so many that always fail, until it ends or is held.
+func amongFailers(t *testing.T, seed uint64, failers int) job.Status {
+	f := newFleet(t, seed)
+	f.step = 100 * time.Millisecond
+	f.enroll(200, 1)
+	f.misbehave(haste(f.enroll(failers, 1)), 1, fail)
+	j := f.submit(terms(200, 100))
+	f.runUntil(10*time.Minute, func() bool { return j.Ended() || f.now%time.Second == 0 && f.status(j).State == job.Held })
+	return f.status(j)
+}
+
+func TestNoSoundGroupIsParkedWhereNineteenMachinesInTwentyFail(t *testing.T) {
 	t.Parallel()
-	f, j := tightJob(t)
-	f.inputDelay, f.coy = 70*time.Minute, true
-	f.runFor(65 * time.Minute)
-	p, _ := f.p.Progress(j.View())
-	knownbugs.Expect(t, "wait-of-over-an-hour-counts-as-lost", p.Awaited < int(j.Counts().Grants), fmt.Sprint(p.Awaited, " of ", j.Counts().Grants, " attempts are awaited"))
+	for seed := range uint64(3) {
+		if s := amongFailers(t, seed, 4000); s.State != job.Finished {
+			t.Error(s.Reason)
+		}
+	}
+}
+
+func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
+	t.Parallel()
+	s := amongFailers(t, 1, 30_000)
+	knownbugs.Expect(t, "k29-most-machines-fail", s.Parked > 0, s.Reason)
+}
+
+func TestKnownSeveralMachinesThatFalselySayTheyWaitStallATightJob(t *testing.T) {
+	t.Parallel()
+	asked := terms(60, 38)
+	asked.Combine = false
+	f, j := jobBesideFalseWaits(t, 2, 8, asked)
+	knownbugs.Expect(t, "false-waits-stall-a-tight-job", !f.runUntil(30*time.Minute, j.Ended), f.status(j).Reason)
 }

@@ -33,6 +33,8 @@ type machine struct {
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt Moment
 	gone, inFlight      bool
+	// cameBack is set from its return after a long silence until it delivers a result.
+	cameBack bool
 	// metAt is when anything of its last came.
 	metAt Moment
 	// bidUntil is for how long its last bid shows that it takes work, and idleUntil that it has an idle core.
@@ -93,8 +95,9 @@ type holding struct {
 	// interrupted is set if it was awaited when a bar, a long silence or a missing key kept its machine from it, until it is awaited again.
 	interrupted bool
 	// copied is set if another machine was slow with its task.
-	copied bool
-	stage  stage
+	copied  bool
+	stage   stage
+	earlier earlier
 	waits
 }
 

@@ -51,7 +51,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 		p.observeList(m)
 	}
 	for _, offer := range a.Offers {
-		if r := p.numbered[offer.Job]; r != nil && offer.Deck == kernel.Fresh {
+		if r := p.numbered[offer.Job]; r != nil && (offer.Deck == kernel.Fresh || offer.Deck == kernel.Searched) {
 			r.window.promised, r.window.promisedInVain = r.window.promised-int(offer.N), len(reply.Grants) == 0
 			if r.window.promisedInVain && !reply.Again && !reply.Barred && len(m.held) < exchange.MaxHeld {
 				r.window.noteMiss(p.kernel.Owner(a.Enrollment))
@@ -101,7 +101,7 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 			r.retries.noteFailure(h.task, m.enrollment)
 		}
 	default:
-		m.delivered++
+		m.delivered, m.cameBack = m.delivered+1, false
 		m.time(&h, p.fleet.now)
 		p.observeResult(r, closed, vote{id, float32(h.spent.Seconds()), h.serial, closed.Answer})
 		s := r.tasks.state(h.task)

@@ -32,13 +32,15 @@ func (f *fleet) noteLag(lag Moment) {
 
 // isExcused reports whether an overload could explain that an attempt's result, or its machine's word, has not come.
 // A choked placer has said a sixth of the true delay, so its word explains eight times as much, and no more, and only while some placer still says as much.
-// A machine's word that it has no work stands unless its own input waited, since the deal may then be behind that word.
+// A machine's word that it has no work stands unless its own input waited, or all input does, since the deal may then be behind that word.
 func (w *watch) isExcused(m *machine, h *holding) bool {
 	f, excuse := w.fleet, 8*(min(h.inputDelay, max(w.fleet.said, w.fleet.saidBefore))-slack)
 	if f.worstDelay > slack && !h.neglected {
 		excuse = max(excuse, 8*f.worstDelay)
 	}
 	switch {
+	case h.neglected && f.worstDelay > slack && f.now-h.dealtAt < 2*f.worstDelay:
+		return true
 	case excuse <= 0:
 		return false
 	case w.isSilent(m, h):

@@ -35,9 +35,9 @@ type census struct {
 }
 
 // A pool has in known the owners who were seen in the last day and are not revoked. Of those, reachable are there now, and suspended may not be.
-// All are in order.
+// The others who are not revoked are absent. All are in order.
 type pool struct {
-	known, reachable, suspended []ident.Enrollment
+	known, reachable, suspended, absent []ident.Enrollment
 	// mostUnheard is the answer of areMostUnheard until heardUntil.
 	mostUnheard bool
 	heardUntil  Moment
@@ -53,7 +53,7 @@ func (j *liveJob) pool() *pool {
 		holders := func(owners []ident.Enrollment) []ident.Enrollment {
 			return slices.DeleteFunc(slices.Clone(owners), func(e ident.Enrollment) bool { return !c.kernel.HasTags(e, tags) })
 		}
-		c.tagged[tags] = &pool{known: holders(c.known), reachable: holders(c.reachable), suspended: holders(c.suspended)}
+		c.tagged[tags] = &pool{known: holders(c.known), reachable: holders(c.reachable), suspended: holders(c.suspended), absent: holders(c.absent)}
 	}
 	return c.tagged[tags]
 }
@@ -101,6 +101,7 @@ func (c *census) recount() {
 		return
 	}
 	clear(c.tagged)
+	c.absent = c.absent[:0]
 	c.stale, c.version, c.counts = false, c.kernel.Version(), c.counts+1
 	c.known, c.reachable, c.suspended, c.merged = c.known[:0], c.reachable[:0], c.suspended[:0], map[ident.Enrollment][]ident.Enrollment{}
 	for e := range ident.Enrollment(len(c.standings)) {
@@ -119,6 +120,8 @@ func (c *census) recount() {
 			} else if c.isSuspended(e) {
 				c.suspended = append(c.suspended, e)
 			}
+		} else if c.anyEnrollment(e, func(ident.Enrollment) bool { return true }) {
+			c.absent = append(c.absent, e)
 		}
 	}
 }

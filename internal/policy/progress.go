@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"capline/internal/kernel"
-	"capline/internal/kernel/deck"
 	"capline/internal/proto/job"
 )
 
@@ -39,7 +38,7 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 	if g.Note.HoldRecord = r.holds.logged; g.Hold != "" {
 		g.Parked = max(g.Parked, g.Note.Parked)
 	}
-	g.Busy, g.Missed, g.Shunned = r.stall.waitsItsTurn, len(r.window.misses()) > 0 && r.Cards() > deck.SearchLimit, now < r.shunnedUntil && now >= r.flowingUntil
+	g.Busy, g.Shunned = r.stall.waitsItsTurn, now < r.shunnedUntil && now >= r.flowingUntil
 	if g.Unproven = r.budget.unproven; r.dataWait.lasts {
 		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}

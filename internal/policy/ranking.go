@@ -51,6 +51,32 @@ func (f *fleet) quickest(j *liveJob) []ranked {
 	return r.machines
 }
 
+// fewSound returns the owners whose machines deliver results, if nearly all others' fail.
+func (f *fleet) fewSound() []ident.Enrollment {
+	if !f.isFaulty() {
+		return nil
+	}
+	if f.now < f.soundUntil {
+		return f.sound
+	}
+	f.sound, f.soundUntil = nil, f.now+max(beat, f.passEvery())
+	failing := 0
+	for i := 0; i < len(f.machines); i += 1 + len(f.machines)/mostEffort {
+		if m := &f.machines[i]; m.delivered > 0 && (m.confirmed > 0 || m.score.faults == 0) {
+			f.sound = append(f.sound, f.kernel.Owner(m.enrollment))
+		} else if m.score.faults > 0 {
+			failing++
+		}
+	}
+	if failing < (1+freePasses)*len(f.sound) { // A lot among all will likely name one.
+		f.sound = nil
+	}
+	slices.Sort(f.sound)
+	f.sound = slices.Compact(f.sound)
+	f.random.Shuffle(len(f.sound), func(a, b int) { f.sound[a], f.sound[b] = f.sound[b], f.sound[a] })
+	return f.sound
+}
+
 // usualWinner is the pace of the quickest of those whom a lot names. Quick owners are the first to run out of room.
 func (ls *lots) usualWinner() float32 {
 	j, f := ls.job, ls.fleet

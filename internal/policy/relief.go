@@ -3,9 +3,8 @@ package policy
 import (
 	"math"
 
-	"capline/internal/proto/job"
-
 	"capline/internal/kernel"
+	"capline/internal/proto/job"
 )
 
 // An attempt is copied if it has copyGain times as long left as its copy would take, since both are rough.
@@ -38,6 +37,8 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 	case away && (w.callBack(r, m, h) || h.calledUntil == 0 && w.relay(r, m, h)):
 	case r.copies.shareLeft(kind) > 0 && w.isWorthCopy(r, m, h, kind, e) && r.retries.canSpareReader(h.task) && r.copies.pay(kind, h.task):
 		w.copy(r, m, h, kind)
+	case !away && w.aloneHoldsUp(r, m, h) && r.retries.canSpareReader(h.task) && r.budget.spendLast(h.task, m.enrollment):
+		w.copy(r, m, h, slow)
 	case away: // a call back can make a stuck sibling seem ready, so after one a copy comes first
 		w.relay(r, m, h)
 	}
@@ -52,7 +53,8 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 	last, unusual := r.copies.isLast(h.task), r.paceOf(m) >= farOff*r.quickPace || 2*e.size > 3*r.long
 	told := h.arrived && (last || away || unusual || r.terms.Groups <= smallJob || r.isOftenLeft())
 	// Input that waits, with no word from its placer, makes attempts overdue. It makes no machine silent, and none seem slow beforehand.
-	known := told || last && (away || !e.overdue)
+	// A large job's last combines are thousands of reads between them, so a guess at those has only the share for guesses.
+	known := told || last && (away || !e.overdue && (!h.task.IsCombine() || r.terms.Groups <= smallJob))
 	switch {
 	case w.isExcused(m, h), !away && h.isUploading(f.now):
 		return delayed
@@ -94,6 +96,8 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		return false
 	case kind == abandoned:
 		return true
+	case h.isUntold(f.now):
+		return false
 	case !timed || f.now < h.dealtAt+h.inputDelay || e.left <= r.copies.last.soonest && !e.overdue:
 		return false
 	case r.copies.isLast(h.task): // Any gain will do for the first copy. Each raises that, so that they do not use up a task's readers.

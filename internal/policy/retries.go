@@ -249,7 +249,7 @@ func (r *retries) recallSome(id ident.Task, needed int, test func(ident.Enrollme
 		return 0
 	}
 	left := slices.DeleteFunc(slices.Collect(r.job.Pending(id)), func(e ident.Enrollment) bool {
-		return f.presenceOf(e) == roster.Absent || !r.hasLeftUndone(e, id) || !test(e) ||
+		return f.presenceOf(e) == roster.Absent && r.job.lapsed() == 0 || !r.hasLeftUndone(e, id) || !test(e) ||
 			slices.ContainsFunc(r.recalls[id], func(c *call) bool { return f.kernel.Owner(c.owner) == f.kernel.Owner(e) })
 	})
 	// If it can do without some of them, it is those who are away.
@@ -267,6 +267,19 @@ func (r *retries) hasLeftUndone(e ident.Enrollment, id ident.Task) bool {
 		h := m.find(r.job, id)
 		return h != nil && h.stage != writtenOff
 	})
+}
+
+// callBackReaders is for a task whose card nobody may take. It calls the machines that were kept from it, and may have forgotten it, since their owners have paid.
+func (r *retries) callBackReaders(id ident.Task) {
+	mayTakeUp := func(m *machine) bool {
+		h := m.find(r.job, id)
+		return h != nil && h.stage == writtenOff && h.mayBeForgotten() && m.keptAt != r.job
+	}
+	for e := range r.job.Pending(id) {
+		if r.fleet.isThere(e) && r.fleet.anyMachine(e, mayTakeUp) {
+			r.board.place(&call{job: r.job, task: id, owner: e, deck: kernel.Again, onlyReminds: true, until: r.fleet.now + slack})
+		}
+	}
 }
 
 // hasPlaceFor reports whether a task lacks a vote that nobody works on, and that an owner has paid for.

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A run is a job that has not ended, with the state of each rule for it.
@@ -29,6 +30,11 @@ type run struct {
 	grantedAt Moment
 	// ratedFrom is when the rates, which fade during a hold, have recovered from the last.
 	ratedFrom Moment
+	// outageAt is when the minutes since an outage were last counted.
+	outageAt Moment
+	// clocks has what the watch has gathered for the note, in which they were last left at clocksAt.
+	clocks   []job.AttemptClocks
+	clocksAt Moment
 	// scanned is how far the tasks that an earlier leader left have been looked at, and scanEnd where they end.
 	scanned, scanEnd ident.Task
 
@@ -85,10 +91,12 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	}
 	dealing = dealing && r.isWilling()
 	r.guess.review(r.fleet)
+	r.followOutage()
 	if now >= r.quickUntil {
 		r.quickPace, r.quickUntil = r.lots.usualWinner(), now+slack
 	}
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts && !r.budget.unproven)
+	r.noteIdleness()
 	r.budget.weigh(r.stall.stands)
 	r.copies.note(now)
 	if r.budget.unproven {
@@ -97,7 +105,7 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	r.canvass.review(r.Dealing() && (r.stall.stands || r.budget.lacking || r.budget.hopeless || r.dataWait.isInVain() || r.lots.inStage[untakeable] > 0),
 		r.needsRoll())
 	r.combiner.chooseFanIn(r.budget.readers, r.budget.usualRoom())
-	widened = r.window.resize() || r.dataWait.count(r)
+	widened = r.window.resize() || r.dataWait.count(r) || r.window.startSearches()
 	switch {
 	case !dealing:
 		effort = 0
@@ -109,6 +117,7 @@ func (r *run) survey(dealing bool, effort int) (widened bool) {
 	}
 	for _, task := range r.lots.tend(effort, r.ending() || len(r.retries.waiting) > 0) {
 		r.retries.review(task)
+		r.retries.callBackReaders(task)
 	}
 	r.retries.reviewWaiting()
 	return widened

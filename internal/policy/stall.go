@@ -30,6 +30,8 @@ type stall struct {
 	// The job has stood idle for idleFor. Until it is accepted, a task brings it no nearer to its end if it costs no read,
 	// or a machine in poor standing takes it between two rests.
 	idleFor time.Duration
+	// excusedFor is how long placers' word of delay has explained that it has had no new read.
+	excusedFor time.Duration
 	// It had so many reads at the last check, and soundReader is set if any other machine has got a task since.
 	reads       uint64
 	soundReader bool
@@ -39,7 +41,7 @@ type stall struct {
 func (s *stall) check(quiet bool) {
 	j, f, elapsed := s.job, s.fleet, s.fleet.now-s.checkedAt
 	if s.checkedAt = f.now; s.reads != j.Counts().Reads {
-		s.reads, j.note.PassingMinutes = j.Counts().Reads, 0
+		s.reads, j.note.PassingMinutes, s.excusedFor = j.Counts().Reads, 0, 0
 		if s.countMinute(false); s.soundReader {
 			s.idleFor = 0
 		}
@@ -48,8 +50,11 @@ func (s *stall) check(quiet bool) {
 	// While a job is being uploaded its owners gain room.
 	quiet = quiet && j.uploaded() && (s.hasFreshToGive() || len(s.lots.byTask) > 0 || len(s.retries.recalls) > 0)
 	nobodyMay := quiet && !j.holdersSuffice && s.lacksTakers()
-	// A placer's word of delay may explain why owners do not ask, but not why those who do keep their tasks.
-	idle := nobodyMay || quiet && j.awaited == 0 && (!f.isCrowded() || s.allWhoCouldHelp(s.keepsWork))
+	// A placer's word of delay may explain for a while why owners do not ask, but not why those who do keep their tasks.
+	if quiet && j.awaited == 0 && f.isCrowded() {
+		s.excusedFor += elapsed
+	}
+	idle := nobodyMay || quiet && j.awaited == 0 && (!f.isCrowded() || s.excusedFor > wordStands || s.allWhoCouldHelp(s.keepsWork))
 	if s.stands, j.starved = false, false; !idle || nobodyMay && s.budget.goLean() {
 		return
 	}
@@ -62,7 +67,7 @@ func (s *stall) check(quiet bool) {
 	}
 	s.stands, j.starved = nobodyMay || s.idleFor >= LostAfter, !nobodyMay && s.idleFor >= silentAfter
 	switch {
-	case f.hasOutage(), j.pool().hasOutage():
+	case j.hasOutage():
 		s.countMinute(false)
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
 	case f.areMostUnheardOf(j.pool()):
@@ -99,7 +104,7 @@ func (s *stall) countMinute(counts bool) {
 	s.job.saveNote()
 }
 
-// isPassing reports whether the job would have the room that it needs, but for suspensions and for disks that hold other jobs' data.
+// isPassing reports whether the job would have the room that it needs, but for suspensions, for tasks that wait, and for disks that hold other jobs' data.
 // What has not passed in a day may never, as when those disks are too small for the job's data anyway.
 func (s *stall) isPassing() bool {
 	j, f := s.job, s.fleet
@@ -108,7 +113,20 @@ func (s *stall) isPassing() bool {
 	}
 	keptAway := func(e ident.Enrollment) bool { return f.isKeptAway(e) && s.mayBeLargeEnough(e) }
 	room := s.budget.headroomOf(j.pool().known, keptAway).Under(j.Limit()) + s.budget.headroomOf(j.pool().reachable, s.isHindered).Under(j.Limit())
-	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.retries.recallsAny(s.isKeptFromTasks)
+	return room > 0 && room+s.headroom().Under(j.Limit()) >= s.budget.needs() || s.dependsOn(s.isKeptFromTasks) || s.dependsOn(s.stillWaits)
+}
+
+// dependsOn reports whether an owner passes a test who is asked to try a task again, or has paid for one that no other may take.
+func (s *stall) dependsOn(test func(ident.Enrollment) bool) bool {
+	return s.retries.recallsAny(test) || slices.ContainsFunc(s.lots.all, func(l *lot) bool {
+		return l.stage == untakeable && count(s.job.Pending(l.task), test) > 0
+	})
+}
+
+// stillWaits reports whether an owner's machine has a task of the job that is no longer awaited, only because it has waited so long.
+func (s *stall) stillWaits(e ident.Enrollment) bool {
+	waits := func(h holding) bool { return h.job == s.job && s.fleet.now < h.waitsUntil }
+	return s.fleet.anyMachine(e, func(m *machine) bool { return slices.ContainsFunc(m.held, waits) })
 }
 
 // isKeptFromTasks reports whether a suspension keeps an owner from its tasks of the job: its own, or that of a machine which holds some,
@@ -155,7 +173,7 @@ func (s *stall) isFetching(e ident.Enrollment) bool {
 // The shard has seen that itself, and no placer brings it about by holding back bids.
 func (s *stall) keepsWork(e ident.Enrollment) bool {
 	kept := func(h holding) bool {
-		return h.job == s.job && h.stage == writtenOff && s.fleet.now-h.dealtAt > LostAfter
+		return h.job == s.job && h.stage == writtenOff && s.fleet.now-h.dealtAt > LostAfter && s.fleet.now >= h.waitsUntil
 	}
 	return s.fleet.anyMachine(e, func(m *machine) bool { return s.fleet.hasLatelyBid(m) && slices.ContainsFunc(m.held, kept) })
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"capline/internal/kernel"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -335,8 +334,7 @@ func TestAJobThatNeedsOneBusyOwnerIsHeldAndSaysSo(t *testing.T) {
 	f.ends(j, 10*time.Minute)
 }
 
-// The draw cannot change, since logs replay it. The job needs the other owner in any case.
-func TestAJobSaysWhenDrawsFromALargeDeckMissTheLastCards(t *testing.T) {
+func TestAnOwnerGetsItsLastCardsOfALargeDeckThoughNobodyElseDraws(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.takes(5*time.Millisecond, 5*time.Millisecond)
@@ -347,12 +345,9 @@ func TestAJobSaysWhenDrawsFromALargeDeckMissTheLastCards(t *testing.T) {
 	asked.Combine = false
 	j := f.submit(asked)
 	f.runFor(time.Minute)
-	drawn := j.Counts().Reads
-	if s := f.status(j); drawn < 2000 && !strings.Contains(s.Reason, "once another owner has drawn") {
-		t.Errorf("after %d reads: %s", drawn, s.Reason)
+	if drawn := j.Counts().Reads; drawn < 2000 {
+		t.Errorf("the owner drew %d of its 2000 cards", drawn)
 	}
 	away(f, all[1:], false)
-	if f.finish(j, time.Minute); !t.Failed() {
-		knownbugs.Expect(t, "k32-draws-give-up-while-cards-are-left", drawn < 2000, fmt.Sprint("the owner drew ", drawn, " of its 2000 cards"))
-	}
+	f.ends(j, time.Minute)
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // A machine's word stops an attempt's clock for wordStands, or the job's time limit if that is more, and for as long
-// as its bytes would take at the least rate. All of that ends at longestWait, so that no machine can keep a task for good.
+// as its bytes would take at the least rate. After that a job waits for it only if it is short of reads.
+// All of that ends at longestWait, so that no machine can keep a task for good.
 const wordStands, longestWait = time.Hour, 24 * time.Hour
 
 // A waitKind is what an attempt does when no core works on it.
@@ -31,6 +32,8 @@ type waits struct {
 	toldAt  Moment
 	// saidWait is by the machine's word, and seenWait is what the ledger has kept its result waiting.
 	saidWait, seenWait time.Duration
+	// waitsUntil is set while only that word, which no longer stands, keeps it from being lost.
+	waitsUntil Moment
 	// uploaded is the most that the ledger has had of its result, and moved what it has got of all the machine's since the deal.
 	uploaded, moved uint32
 }
@@ -90,6 +93,20 @@ func (m *machine) mostWait(h *holding) time.Duration {
 	}
 	bytes := farOff*max(j.note.RecordBytes, j.order.InputBytes/uint64(j.terms.Groups)) + uint64(h.moved)
 	return max(j.timeLimit(), min(turn+seconds(float64(bytes)/exchange.LeastRate), longestWait))
+}
+
+// hasOutwaitedItsWord reports whether an attempt has said for longer than wordStands that it waits, and has done nothing else wrong.
+func (w *watch) hasOutwaitedItsWord(m *machine, h *holding) bool {
+	return h.saidWait >= wordStands && !w.isKeptBeyond(m, h, max(longestWait, h.job.timeLimit()))
+}
+
+// aloneHoldsUp reports whether others have done their part of a job, which now waits only for tasks that one machine has long failed to begin.
+func (w *watch) aloneHoldsUp(r *run, m *machine, h *holding) bool {
+	return h.waiting == unbegun && h.saidWait > LostAfter && !h.isInUsualWait(w.fleet.now) && !w.fleet.isCrowded() &&
+		r.Counts().Accepted > 0 && len(r.lots.byTask) == 0 && r.budget.wanted == 0 &&
+		r.awaited == m.count(func(other *holding) bool {
+			return other.job == h.job && other.stage != writtenOff && other.waiting == unbegun
+		})
 }
 
 // isInUsualWait reports whether a machine cannot tell when an attempt's wait will end, and the job's tasks are usually out for about as long. A copy would wait too.

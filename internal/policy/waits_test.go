@@ -135,3 +135,56 @@ func TestAMachineThatHasLeftNoLongerCountsAsItsOwnersMemory(t *testing.T) {
 	asked.Combine = false
 	f.finish(f.submit(asked), time.Minute)
 }
+
+func TestAQueueOfHoursRaisesNoLimit(t *testing.T) {
+	t.Parallel()
+	for _, cores := range []int{1, 16} {
+		f, j := tightJob(t)
+		f.vary(f.machines, [2]int{cores, cores}, [2]float64{1, 1})
+		f.inputDelay, f.coy = 3*time.Hour, true
+		f.watchLimit(j, 13)
+		f.runFor(time.Second - f.now)
+		f.step = time.Second
+		f.runFor(3 * time.Hour)
+		f.inputDelay = 0
+		f.ends(j, 4*time.Hour)
+	}
+}
+
+// jobBesideFalseWaits has so many machines fill their hands and say for ever that those tasks wait. The owners are just enough at half the cap.
+func jobBesideFalseWaits(t *testing.T, liars, owners int, asked job.Terms) (*fleet, *kernel.Job) {
+	f := newFleet(t, 1)
+	f.step = 100 * ms
+	f.tellTheTruth(f.enroll(owners, 1))
+	for _, m := range f.machines[:liars] {
+		m.cores, m.speed, m.tells = 16, 1e-7, func(task) exchange.Progress { return exchange.Progress{} }
+	}
+	j := f.submit(withLimit(asked, 10))
+	f.watchLimit(j, asked.Plan(owners).Limit)
+	return f, j
+}
+
+func TestOneMachineThatFalselySaysItWaitsHoldsUpNoJobThatCanDoWithoutIt(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		owners      int
+		groups, cap uint32
+		combine     bool
+	}{{6, 20, 18, false}, {6, 60, 54, false}, {8, 60, 38, false}, {8, 20, 20, true}, {10, 20, 20, true}} {
+		asked := terms(c.groups, c.cap)
+		asked.Combine = c.combine
+		f, j := jobBesideFalseWaits(t, 1, c.owners, asked)
+		f.finish(j, 10*time.Minute)
+	}
+}
+
+func TestAJobThatCannotDoWithoutTasksThatNeverBeginIsHeldAndCanBeResumed(t *testing.T) {
+	t.Parallel()
+	asked := terms(60, 38)
+	asked.Combine = false
+	f, j := jobBesideFalseWaits(t, 3, 8, asked)
+	f.held(j, job.HoldOwners, 70*time.Minute)
+	f.eachStep = nil
+	f.resume(j, false)
+	f.ends(j, 70*time.Minute)
+}

@@ -122,7 +122,11 @@ func (r *replay) drawFresh(e ident.Enrollment, who reader, t *task) error {
 			r.narrowest = cards
 		}
 	}
-	if err := r.repeatDraw(e, r.owners.root(who), t, r.decks[freshDeck].Draw, r.barOf); err != nil {
+	draw := r.decks[freshDeck].Draw
+	if r.searches {
+		draw, r.searches = r.decks[freshDeck].Search, false
+	}
+	if err := r.repeatDraw(e, r.owners.root(who), t, draw, r.barOf); err != nil {
 		return err
 	}
 	t.cards--

@@ -29,7 +29,9 @@ type replay struct {
 	release  *release
 
 	limit, peakLimit int
-	decks            [deckCount]*deck.Deck
+	// searches is set if the next fresh card took a search.
+	searches bool
+	decks    [deckCount]*deck.Deck
 	window
 	lottery
 	lineage
@@ -115,7 +117,7 @@ func (r *replay) locate(err error, past uint64) error {
 	return err
 }
 
-var errVersion = fmt.Errorf("this capline reads only transcripts up to version %d: upgrade it", transcript.Version)
+var errVersion = fmt.Errorf("this capline reads only transcripts up to version %d: upgrade it", transcript.SearchVersion)
 
 // handlers has, for each kind of entry that a version knows, its check and whether it begins a step.
 type handlers [transcript.Kinds]struct {
@@ -188,8 +190,12 @@ func (r *replay) open(event transcript.Event) error {
 	first := r.counts.Entries == 1
 	switch {
 	case event.Kind != transcript.Open:
-	case event.Number > transcript.Version:
+	case event.Number > transcript.SearchVersion:
 		return errVersion
+	case event.Number == transcript.SearchVersion:
+		if r.searches = r.version == transcript.Version && !first && !r.state.Ended(); r.searches {
+			return nil
+		}
 	case first && event.Number >= decksVersion:
 		r.follow(event.Number)
 		return nil

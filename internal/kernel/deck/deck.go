@@ -53,8 +53,13 @@ func (d *Deck) Withdraw(task ident.Task) {
 
 // Draw removes and returns a card chosen uniformly from those that may be taken.
 // If it finds none it changes nothing, so only successful draws need to be on the record.
-func (d *Deck) Draw(may func(ident.Task) bool) (ident.Task, bool) {
-	at, found := d.find(func(task ident.Task) bool {
+func (d *Deck) Draw(may func(ident.Task) bool) (ident.Task, bool) { return d.take(false, may) }
+
+// Search gives the card that Draw would, and goes on where that gives up.
+func (d *Deck) Search(may func(ident.Task) bool) (ident.Task, bool) { return d.take(true, may) }
+
+func (d *Deck) take(search bool, may func(ident.Task) bool) (ident.Task, bool) {
+	at, found := d.find(search, func(task ident.Task) bool {
 		return (d.withdrawnCount == 0 || d.withdrawn[task] == 0) && may(task)
 	})
 	if !found {
@@ -68,13 +73,17 @@ func (d *Deck) Draw(may func(ident.Task) bool) (ident.Task, bool) {
 	return task, true
 }
 
-func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
-	for probe := range min(probes, d.cards.Len()) {
+func (d *Deck) find(search bool, may func(ident.Task) bool) (int, bool) {
+	tries := probes
+	if search && d.cards.Len() > SearchLimit { // So only an owner's very last cards cost a pass.
+		tries = d.cards.Len()
+	}
+	for probe := range min(tries, d.cards.Len()) {
 		if at := d.random(d.draws, probe, d.cards.Len()); may(*d.cards.Peek(at)) {
 			return at, true
 		}
 	}
-	if d.cards.Len() > SearchLimit {
+	if !search && d.cards.Len() > SearchLimit {
 		return 0, false
 	}
 	var fit []int
@@ -86,7 +95,7 @@ func (d *Deck) find(may func(ident.Task) bool) (int, bool) {
 	if len(fit) == 0 {
 		return 0, false
 	}
-	return fit[d.random(d.draws, probes, len(fit))], true
+	return fit[d.random(d.draws, tries, len(fit))], true
 }
 
 // Forecast returns where the card lies that a later draw will likely give, after so many others, if the deck has then grown by so much.

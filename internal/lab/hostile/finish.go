@@ -38,6 +38,15 @@ func (r *Rig) BreakOff(run *Run, owners int) {
 	r.Apply(kernel.Entry(nil).Cancel(run.ID, "the upload broke off"))
 }
 
+// SearchOut deals one new owner all that it can draw of a job, and then cancels that.
+func (r *Rig) SearchOut(run *Run) {
+	r.Supply(run)
+	r.Decide(kernel.Commands{}.SetLimit(run.ID, run.terms.HighestLimit()).SetWindow(run.ID, run.stored*uint32(run.terms.Quorum())))
+	for m := r.newcomer(); r.work(m, kernel.Offer{Job: run.Job.Number(), Deck: kernel.Searched, N: exchange.MaxGrants}); {
+	}
+	r.Apply(kernel.Entry(nil).Cancel(run.ID, "nobody else came"))
+}
+
 // Supply stores the rest of a job's packs, or gives a rerun its charges.
 func (r *Rig) Supply(run *Run) {
 	for !run.Job.Ended() && run.stored < run.terms.Groups {

@@ -99,6 +99,8 @@ func (c *conn) Write(p []byte) (int, error) {
 	size := max(1, len(p))
 	if c.process.host.line.slowed+c.peer.process.host.line.slowed > 0 {
 		size = packetBytes
+	} else if _, slow := c.process.network.slowWays[[2]*host{c.process.host, c.peer.process.host}]; slow {
+		size = slowPiece
 	}
 	for packet := range slices.Chunk(p, size) {
 		c.send(segment{data: slices.Clone(packet)})
@@ -113,6 +115,7 @@ func (c *conn) send(s segment) {
 	from, to := c.process.host, c.peer.process.host
 	s.at = time.Now().Add(c.process.network.journey(from, to) + from.backlog(len(s.data)) + to.backlog(len(s.data)))
 	s.at = s.at.Add(from.line.queue(&from.line.upUntil, len(s.data)) + to.line.queue(&to.line.downUntil, len(s.data)))
+	s.at = s.at.Add(c.process.network.slowness(from, to, len(s.data)))
 	if c.peer.inbox = append(c.peer.inbox, s); len(c.peer.inbox) == 1 {
 		c.peer.nudge()
 	}

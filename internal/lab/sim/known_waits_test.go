@@ -2,12 +2,9 @@ package sim
 
 import (
 	"context"
-	"fmt"
-	"net"
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,9 +13,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/setup"
-	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
-	"capline/internal/worker/agent"
 )
 
 func TestALeaderWhoseDiskTakesNoLargeResultsGivesWayUntilItDoes(t *testing.T) {
@@ -66,42 +61,6 @@ func TestAReadOfASlowStoreThatALedgerPassesOn(t *testing.T) {
 			w.demand(err, "reading by way of a follower")
 		}
 	})
-}
-
-// A countedConn adds up what it has read.
-type countedConn struct {
-	net.Conn
-
-	read *atomic.Int64
-}
-
-func (c countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.read.Add(int64(n))
-	return n, err
-}
-
-func TestARecordThatIsUnderWayWhenItsJobEnds(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
-		w.open()
-		var read atomic.Int64
-		w.volunteerWith(2, agent.Hooks{WrapConn: func(conn net.Conn) net.Conn { return countedConn{conn, &read} }})
-		w.slowDown("machine", 2)
-		var text []byte
-		for len(text) < 2<<20 {
-			text = fmt.Append(text, api.NewSecret().Hash())
-		}
-		input := client.InputOf([][]client.Document{{{ID: "long", Bytes: text}}})
-		j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true}))
-		must.Get(w.customer.Submit(w.ctx, j, input, nil))
-		time.Sleep(20 * time.Second)
-		must.Get(w.customer.Cancel(w.ctx, j.ID()))
-		read.Store(0)
-		if time.Sleep(3 * time.Minute); read.Load() > 3<<19 {
-			w.failf("machines got %d bytes of a cancelled job", read.Load())
-		}
-	})
-	knownbugs.Expect(t, "record-is-sent-after-its-job-ends", strings.Contains(failure, "bytes of a cancelled job"), "two machines get the rest of a group of 1 MiB")
 }
 
 func TestMachinesThatANewLeaderHasYetToHear(t *testing.T) {

@@ -26,6 +26,8 @@ type network struct {
 	conns []*conn
 	// cuts counts the faults that stop what one host sends to another.
 	cuts map[[2]*host]int
+	// slowWays has the ways of links that are slow, and until when each is busy.
+	slowWays map[[2]*host]time.Time
 	// refusals counts the faults that make the store refuse some of its keys.
 	refusals map[refusal]int
 	// changed is closed and replaced whenever a fault begins or ends.
@@ -51,7 +53,7 @@ type host struct {
 }
 
 func newNetwork(dice *rand.Rand) *network {
-	return &network{dice: dice, hosts: map[string]*host{}, cuts: map[[2]*host]int{}, refusals: map[refusal]int{}, changed: make(chan struct{})}
+	return &network{dice: dice, hosts: map[string]*host{}, cuts: map[[2]*host]int{}, slowWays: map[[2]*host]time.Time{}, refusals: map[refusal]int{}, changed: make(chan struct{})}
 }
 
 func (n *network) addHost(name string, delay time.Duration) *host {

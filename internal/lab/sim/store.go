@@ -79,7 +79,7 @@ func (s storeLine) request(ctx context.Context, a access, act func(blobs map[str
 	if s.bucket.approached != nil {
 		s.bucket.approached(h, a)
 	}
-	if !sleep.For(ctx, time.Microsecond+n.upTo(s.bucket.delay)) {
+	if !sleep.For(ctx, time.Microsecond+n.upTo(s.bucket.delay)+n.delayOf(h, storeHost, 0)) {
 		return ctx.Err()
 	}
 	if err := n.await(ctx, arrived); err != nil {
@@ -94,7 +94,7 @@ func (s storeLine) request(ctx context.Context, a access, act func(blobs map[str
 		return errStore
 	}
 	err := run()
-	if !sleep.For(ctx, n.upTo(s.bucket.delay)) {
+	if !sleep.For(ctx, n.upTo(s.bucket.delay)+n.delayOf(storeHost, h, 0)) {
 		return ctx.Err()
 	}
 	if flaky && n.chance(0.15) {
@@ -134,6 +134,9 @@ func (s storeLine) Put(ctx context.Context, key string, r io.Reader, size int64)
 	if size != blob.UnknownSize && size != int64(len(data)) {
 		return blob.ErrSize
 	}
+	if !s.network.stream(ctx, s.host, storeHost, len(data)) {
+		return ctx.Err()
+	}
 	return s.request(ctx, access{key, true}, func(blobs map[string][]byte) error {
 		blobs[key] = data
 		return nil
@@ -156,8 +159,19 @@ func (s storeLine) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return io.NopCloser(bytes.NewReader(data)), nil
+	body := bytes.NewReader(data)
+	return io.NopCloser(readerFunc(func(p []byte) (int, error) {
+		n, err := body.Read(p)
+		if !s.network.stream(ctx, storeHost, s.host, n) {
+			return 0, ctx.Err()
+		}
+		return n, err
+	})), nil
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(p []byte) (int, error) { return read(p) }
 
 func (s storeLine) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
 	data, err := s.fetch(ctx, key)
@@ -167,7 +181,9 @@ func (s storeLine) ReadAt(ctx context.Context, key string, p []byte, off int64) 
 	if off < 0 || off+int64(len(p)) > int64(len(data)) {
 		return blob.ErrRange
 	}
-	copy(p, data[off:])
+	if copy(p, data[off:]); !s.network.stream(ctx, storeHost, s.host, len(p)) {
+		return ctx.Err()
+	}
 	return nil
 }
 

@@ -18,8 +18,8 @@ import (
 // A job with many retries, or in a fleet that has grown since, outgrows its reservation. That counts toward its ledgers' room, and where it crowds one, such
 // jobs go on one at a time. Stopping them all would free nothing.
 
-// crowdedPercent of a ledger's memory is the most that its jobs take before that.
-const crowdedPercent = admitPercent + 10
+// crowdedPercent of a ledger's memory is the most that its jobs take before that. At fullPercent the last stops too, or it would end the ledger for all.
+const crowdedPercent, fullPercent = admitPercent + 10, admitPercent + 20
 
 // overgrowthLasts is how long a shard's word on a job stands. A shard that works renews it twice a second.
 const overgrowthLasts = 10 * time.Second
@@ -70,7 +70,9 @@ func (r *Room) crowding(state *directory.State, shard ident.Shard, told map[iden
 			continue
 		}
 		members := l.Groups[j.Shard].Members
-		if !slices.ContainsFunc(members, func(node layout.NodeID) bool { return taken[node] }) {
+		if !slices.ContainsFunc(members, func(node layout.NodeID) bool {
+			return taken[node] || promised[node].sum > r.memoryOf(node)/100*fullPercent
+		}) {
 			for _, node := range members {
 				taken[node] = promised[node].peak() > r.memoryOf(node)/100*crowdedPercent
 			}

@@ -30,6 +30,8 @@ func TestOvergrownJobsGoOnOneAtATimeOnlyWhileTheyCrowdALedger(t *testing.T) {
 	}
 	expect("with memory to spare", 3, -1)
 	expect("on a crowded ledger", 7, -1, 1, 2, 3)
+	expect("on a full ledger", 60, -1, 0, 1, 2, 3)
+	expect("once it has more room", 7, -1, 1, 2, 3)
 	m.expect(2, 1, 600_000, 0, "no room")
 	expect("while the oldest is held", 7, 0, 2, 3)
 	expect("once it is resumed", 7, -1, 1, 2, 3)

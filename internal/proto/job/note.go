@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 )
 
 // A Note is what a shard's policy leaves with a job for the next leader. The kernel's promises do not rest on it.
@@ -31,6 +32,8 @@ type Note struct {
 	Lean bool `json:"lean,omitempty"`
 	// UploadLimit is the limit while the kernel has only the stored groups' share of it.
 	UploadLimit uint32 `json:"upload_limit,omitempty"`
+	// IdleSeconds is about how long nobody has taken its work, on the way to a hold.
+	IdleSeconds uint32 `json:"idle_seconds,omitempty"`
 	// ShortMinutes is how long the job has been held for owners without a break.
 	ShortMinutes uint32 `json:"short_minutes,omitempty"`
 	// PassingMinutes is how long it has been held for causes that should pass, which does not count.
@@ -38,7 +41,33 @@ type Note struct {
 	// Copies has the reads that copies have taken, of attempts that were delayed, seemed abandoned, and were slow.
 	Copies [3]int `json:"copies,omitzero"`
 	// LongTaskMs is about how long a long task takes, for a leader who comes too late to time any.
-	LongTaskMs int64 `json:"long_task_ms,omitempty"`
+	LongTaskMs int64  `json:"long_task_ms,omitempty"`
+	Outage     Outage `json:"outage,omitzero"`
+	// Attempts has some of those that have outlasted a leader.
+	Attempts []AttemptClocks `json:"attempts,omitempty"`
+}
+
+// An Outage has the counts of all owners, and of those who may read a job, from when most of either became unreachable.
+type Outage struct {
+	Fleet   Owners `json:"fleet"`
+	Readers Owners `json:"readers"`
+	// OverMinutes is how long ago it ended.
+	OverMinutes uint32 `json:"over_minutes,omitempty"`
+}
+
+// Owners counts those who were seen in the last day, and the others who are not revoked.
+type Owners struct {
+	Known  int `json:"known"`
+	Absent int `json:"absent"`
+}
+
+// AttemptClocks tell how long a machine has been silent, how long it has kept a task, and for how much of that it said that the task waited.
+type AttemptClocks struct {
+	Machine       ident.Machine `json:"machine"`
+	Task          ident.Task    `json:"task"`
+	SilentSeconds uint32        `json:"silent,omitempty"`
+	KeptSeconds   uint32        `json:"kept,omitempty"`
+	WaitSeconds   uint32        `json:"wait,omitempty"`
 }
 
 // A HoldRecord is the policy's last word on whether it holds a job.

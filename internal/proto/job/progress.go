@@ -28,9 +28,9 @@ type Progress struct {
 	Mustering, Doubted bool
 	// Suspended tells that the job's customer is.
 	Suspended bool
-	// Busy tells that the fleet works for other jobs, and Missed that the draws of those who ask find no card in a large deck.
+	// Busy tells that the fleet works for other jobs.
 	// Shunned tells that machines which were dealt its tasks take no more.
-	Busy, Missed, Shunned bool
+	Busy, Shunned bool
 	// Unproven tells that it has not started, since too few owners have shown the memory for it.
 	Unproven bool
 	// While it waits for owners to fetch its data, so many have it, and so many must.

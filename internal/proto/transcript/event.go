@@ -15,6 +15,10 @@ import (
 // Version is the number in a transcript's first event.
 const Version = 3
 
+// SearchVersion is that of an Open before a fresh card that took a search, which holds for that draw alone.
+// So an earlier release's audit still reads every other job, and asks to be upgraded where it would see a forgery.
+const SearchVersion = 4
+
 // A Kind is a kind of event. The comments name the fields that each one uses.
 type Kind uint8
 

@@ -1,0 +1,74 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"capline/internal/kernel"
+	"capline/internal/kernel/roster"
+	"capline/internal/proto/job"
+)
+
+func (f *fleet) endsUnderElections(j *kernel.Job, every time.Duration) {
+	f.t.Helper()
+	for !f.runUntil(every, j.Ended) {
+		if f.now > 15*time.Minute {
+			f.t.Fatalf("with a new leader every %v: %+v", every, f.status(j))
+		}
+		if f.status(j).Hold == job.HoldOwners { // The dead machines' owners have the only room that is left.
+			f.resume(j, false)
+		}
+		f.failOver()
+	}
+}
+
+func TestElectionsDoNotPutOffTheLossOfADeadMachinesAttempts(t *testing.T) {
+	t.Parallel()
+	for _, itsOwner := range []roster.Presence{roster.Seen, roster.Reachable} {
+		for _, every := range []time.Duration{60 * time.Second, 100 * time.Second} {
+			f, j := handsFull(t, 1)
+			f.eachStep = nil
+			cutOff(f.machines[:4])
+			f.setPresence(f.machines[:4], itsOwner)
+			f.endsUnderElections(j, every)
+		}
+	}
+}
+
+func TestElectionsDoNotPutOffTheLossOfTasksThatAreKept(t *testing.T) {
+	t.Parallel()
+	f, j := tightJob(t)
+	f.vary(f.machines, [2]int{16, 16}, [2]float64{1, 1})
+	alwaysSay(f.machines[:4], time.Hour)
+	f.endsUnderElections(j, 100*time.Second)
+}
+
+func TestElectionsLoseNoAttemptThatWaits(t *testing.T) {
+	t.Parallel()
+	f, j := tightJob(t)
+	f.inputDelay, f.coy = 10*time.Minute, true
+	for range 14 {
+		f.runFor(40 * time.Second)
+		f.failOver()
+	}
+	f.inputDelay = 0
+	f.endsClean(j, 15*time.Minute)
+}
+
+// Leads move as jobs end, which is when the others are near their end too.
+func TestANewLeaderCopiesNoAttemptBeforeItsMachineCouldTellOfIt(t *testing.T) {
+	t.Parallel()
+	const groups = 20_000
+	f := newFleet(t, 1)
+	f.step, f.batches = 100*ms, true
+	f.takes(time.Second, 15*time.Second)
+	f.vary(f.enroll(2000, 1), [2]int{2, 8}, usual)
+	j := f.submit(terms(groups, 400))
+	f.runUntil(time.Hour, func() bool { return j.Counts().Accepted >= groups-20 })
+	f.failOver()
+	before := job.ReadNote(j.Note()).Copies
+	if f.runFor(2 * time.Second); job.ReadNote(j.Note()).Copies != before {
+		t.Errorf("the reads of copies went from %v to %v", before, job.ReadNote(j.Note()).Copies)
+	}
+	f.finish(j, time.Minute)
+}
