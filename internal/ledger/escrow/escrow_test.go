@@ -164,8 +164,17 @@ func (s *site) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 	if store == nil {
 		return nil, errors.New("connection refused")
 	}
-	store.Handler().ServeHTTP(answer, r)
+	store.Handler().ServeHTTP(finalOnly{answer}, r)
 	return answer.Result(), nil
+}
+
+// finalOnly drops interim answers, which a recorder would take for the last.
+type finalOnly struct{ http.ResponseWriter }
+
+func (f finalOnly) WriteHeader(status int) {
+	if status >= http.StatusOK {
+		f.ResponseWriter.WriteHeader(status)
+	}
 }
 
 func (s *site) check(err error) {

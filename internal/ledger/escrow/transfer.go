@@ -37,7 +37,9 @@ func (s *Store) Handler() http.Handler {
 	mux.HandleFunc("POST "+questionPath, s.serveQuestion)
 	mux.HandleFunc("GET "+copyPath, s.serveCopy)
 	mux.HandleFunc("PUT "+copyPath, func(w http.ResponseWriter, r *http.Request) {
-		if err := s.takeCopy(r); err != nil {
+		body, done := reportWaits(w, r)
+		err := s.takeCopy(r, body)
+		if done(); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})
@@ -56,8 +58,8 @@ func (s *Store) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Store) takeCopy(r *http.Request) error {
-	d, err := s.shelf.draft(r.Context(), r.URL.Query().Get("key"), r.Body)
+func (s *Store) takeCopy(r *http.Request, body io.Reader) error {
+	d, err := s.shelf.draft(r.Context(), r.URL.Query().Get("key"), body)
 	if err != nil {
 		return err
 	}
@@ -78,6 +80,7 @@ func (s *Store) request(ctx context.Context, method string, node layout.Node, pa
 		return nil, err
 	}
 	mesh.NameCaller(request, s.config.Node)
+	mesh.AskForHeadway(request)
 	response, err := s.config.Client.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("ledger %d: %w", node.ID, errors.Unwrap(err)) // without the URL
@@ -163,7 +166,7 @@ func (s *Store) place(ctx context.Context, l label, open func() (io.ReadCloser, 
 func (s *Store) send(ctx context.Context, node layout.Node, l label, open func() (io.ReadCloser, error)) error {
 	body, err := open()
 	if err == nil {
-		body, err = s.request(ctx, http.MethodPut, node, l.path(), smallReads{headway.Reader(ctx, body)}) // The request closes its body.
+		body, err = s.request(mesh.FollowHeadway(ctx), http.MethodPut, node, l.path(), smallReads{headway.Reader(ctx, body)}) // The request closes its body.
 	}
 	if err != nil {
 		return err
@@ -175,6 +178,6 @@ func (s *Store) send(ctx context.Context, node layout.Node, l label, open func()
 // is a silence, for which the client's ping ends the connection.
 type smallReads struct{ io.ReadCloser }
 
-const frameSize = 32 << 10
+const frameSize = 8 << 10
 
 func (r smallReads) Read(p []byte) (int, error) { return r.ReadCloser.Read(p[:min(len(p), frameSize)]) }

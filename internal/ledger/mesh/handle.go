@@ -5,11 +5,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"time"
 
-	"capline/internal/base/headway"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/pki"
 )
@@ -19,10 +16,7 @@ func Handle(serve func(ctx context.Context, body []byte) ([]byte, error)) http.H
 	return pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxMessage))
 		if err == nil {
-			ctx, done := r.Context(), func() {}
-			if r.Header.Get(headwayHeader) != "" {
-				ctx, done = headway.Report(ctx, time.Second, func() { w.WriteHeader(http.StatusProcessing) })
-			}
+			ctx, done := ReportHeadway(w, r, time.Second)
 			body, err = serve(ctx, body)
 			done()
 		}
@@ -32,20 +26,6 @@ func Handle(serve func(ctx context.Context, body []byte) ([]byte, error)) http.H
 		}
 		_, _ = w.Write(body)
 	}), pki.Ledger)
-}
-
-const headwayHeader = "Capline-Headway"
-
-type followsKey struct{}
-
-// FollowHeadway returns a context whose calls pass on to it the headway that their handlers make.
-func FollowHeadway(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(context.WithValue(ctx, followsKey{}, true), &httptrace.ClientTrace{
-		Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			headway.Note(ctx)
-			return nil
-		},
-	})
 }
 
 // WriteError answers so that the caller tries again if the error came from replication, and otherwise does not.

@@ -218,10 +218,7 @@ func (m *Mesh) Stream(ctx context.Context, addr, path string, body []byte) (io.R
 	if m.Caller != 0 {
 		NameCaller(request, m.Caller)
 	}
-	follows := ctx.Value(followsKey{}) != nil
-	if follows {
-		request.Header.Set(headwayHeader, "1")
-	}
+	follows := AskForHeadway(request)
 	response, err := m.client.Do(request)
 	if err != nil {
 		return nil, errors.Unwrap(err) // without the method and URL, which mean nothing to an operator
