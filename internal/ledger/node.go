@@ -114,8 +114,8 @@ func RunIn(ctx context.Context, config setup.LedgerConfig, around Surroundings, 
 func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, registry prometheus.Registerer) (n *node, err error) {
 	n = &node{config: config, log: log, vault: config.Vault(), store: around.Store, hosted: map[ident.Shard]*hosted{}}
 	store := around.Store
-	n.writes.Store, n.writes.suspect = store.Store, n.line.suspect
-	n.line.try, n.line.tryPeers = n.tryStore, n.tryPeersStores
+	n.writes.Store, n.writes.suspect, n.writes.suspectSize = store.Store, n.line.suspect, n.line.suspectSize
+	n.line.try, n.line.tryPeers, n.line.load = n.tryStore, n.tryPeersStores, &n.writes.load
 	if around.Wall == nil {
 		around.Wall = time.Now
 	}

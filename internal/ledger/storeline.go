@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
 	"capline/internal/base/sleep"
 	"capline/internal/proto/layout"
 )
@@ -39,20 +41,50 @@ const (
 	reading = ""
 )
 
+// A trial is a request about a top folder. If it writes, it is padded to so many bytes.
+type trial struct {
+	Folder string `json:"folder"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// A wrong MTU, or a proxy's limit, fails only writes from some size on. Trials climb through these, so that the smallest
+// which shows the fault is the one that is repeated. onePacket passes any.
+var trialSizes = []int64{128 << 10, 2 << 20, blob.MaxWhole}
+
+const onePacket = 512
+
 // A storeLine finds out whether another ledger has a much better line to the blob store. A ledger's own failures do not
 // show that, since a follower writes nothing, and so never fails. So it has the others make the very request that went badly.
 type storeLine struct {
 	// suspects has the top folders in which a request has gone badly, and none well since.
 	suspects sync.Map
-	// try and tryPeers time a request about a folder, here and at the quickest peer.
-	try, tryPeers func(ctx context.Context, folder string) time.Duration
+	// failedBytes has the size of the largest write that has failed in each of them.
+	failedBytes sync.Map
+	// try and tryPeers time a request, here and at the quickest peer.
+	try, tryPeers func(context.Context, trial) time.Duration
 	ails          atomic.Bool
 	// rests is set while the ledger should be handed no lead that another can keep.
 	rests  atomic.Bool
 	trying singleflight.Group
+	// load may be nil.
+	load *storeLoad
+	// peersBulk is how long the quickest peer took for the bulkTrial, at bulkAt. They belong to run.
+	peersBulk time.Duration
+	bulkAt    time.Time
 }
 
 func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
+
+func (l *storeLine) suspectSize(folder string, bytes int64) {
+	if earlier, known := l.failedBytes.LoadOrStore(folder, bytes); known && earlier.(int64) < bytes {
+		l.failedBytes.Store(folder, bytes)
+	}
+}
+
+func (l *storeLine) acquit(folder any) {
+	l.suspects.Delete(folder)
+	l.failedBytes.Delete(folder)
+}
 
 // run makes no request while there is no suspect.
 func (l *storeLine) run(ctx context.Context) {
@@ -60,8 +92,8 @@ func (l *storeLine) run(ctx context.Context) {
 	var outdoneAt time.Time
 	var rest time.Duration
 	for pause := lookEvery; sleep.For(ctx, pause); {
-		latest := l.look(ctx)
-		if pause = lookEvery; latest.own > 0 && !latest.outdone() {
+		latest, bytes := l.look(ctx)
+		if pause = lookEvery; latest.own > 0 && !latest.outdone() || bytes > 0 && l.ails.Load() {
 			pause = lookAgainAfter
 		}
 		lately = append(lately[1:], latest)
@@ -93,18 +125,54 @@ func kindest(looks []look) look {
 	return all
 }
 
-func (l *storeLine) look(ctx context.Context) (worst look) {
+// look also returns the size of its last trial.
+func (l *storeLine) look(ctx context.Context) (worst look, bytes int64) {
 	for folder := range l.suspects.Range {
-		own := l.try(ctx, folder.(string))
-		if own < slowRequest {
-			l.suspects.Delete(folder)
-		} else if worst = (look{own, l.tryPeers(ctx, folder.(string))}); worst.outdone() {
+		t, own := l.findBad(ctx, folder.(string))
+		if own == 0 {
+			l.acquit(folder)
+		} else if worst, bytes = l.compare(ctx, t, own), t.Bytes; worst.outdone() {
 			break
 		} else if !l.ails.Load() { // It is as bad for the others. Only a real request raises the question again.
-			l.suspects.Delete(folder)
+			l.acquit(folder)
 		}
 	}
-	return worst
+	return worst, bytes
+}
+
+var bulkTrial = trial{"archives", 2 << 20}
+
+const bulkStands = time.Minute
+
+// compare goes by the rate if a request was slow behind this ledger's own large writes. Those would fill an idle peer's line too, unless it is thicker.
+func (l *storeLine) compare(ctx context.Context, t trial, own time.Duration) look {
+	var loaded time.Duration
+	if l.load != nil && t.Bytes == 0 {
+		loaded = l.load.leastTime(bulkTrial.Bytes, own)
+	}
+	if plain := (look{own, l.tryPeers(ctx, t)}); loaded == 0 || !plain.outdone() {
+		return plain
+	}
+	if time.Since(l.bulkAt) >= bulkStands {
+		l.peersBulk, l.bulkAt = l.tryPeers(ctx, bulkTrial), time.Now()
+	}
+	return look{min(loaded, probeTimeout), l.peersBulk}
+}
+
+// findBad returns the smallest trial that goes badly here, and its time, or zero. A large one may be slow, so it must fail or stall.
+func (l *storeLine) findBad(ctx context.Context, folder string) (trial, time.Duration) {
+	t := trial{Folder: folder}
+	if own := l.try(ctx, t); own >= slowRequest {
+		return t, own
+	}
+	failed, known := l.failedBytes.Load(folder)
+	for i := 0; known && i < len(trialSizes) && max(t.Bytes, onePacket) < failed.(int64); i++ {
+		t.Bytes = trialSizes[i]
+		if own := l.try(ctx, t); own >= probeTimeout {
+			return t, own
+		}
+	}
+	return t, 0
 }
 
 func (l *storeLine) problem() string {
@@ -125,11 +193,11 @@ func (n *node) proveStore(ctx context.Context) error {
 
 // tryStore gives probeTimeout for a request that takes longer, and never only for one that fails. So of a store that
 // is about that slow for all, no ledger has a much better opinion than another.
-func (n *node) tryStore(ctx context.Context, folder string) time.Duration {
-	took := n.line.trying.DoChan(folder, func() (any, error) {
+func (n *node) tryStore(ctx context.Context, t trial) time.Duration {
+	took := n.line.trying.DoChan(fmt.Sprint(t), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*probeTimeout) // Others may share it, and an asker that leaves is no failure.
 		defer cancel()
-		return n.timeRequest(ctx, folder), nil
+		return n.timeRequest(ctx, t), nil
 	})
 	select {
 	case result := <-took:
@@ -140,14 +208,15 @@ func (n *node) tryStore(ctx context.Context, folder string) time.Duration {
 	return probeTimeout
 }
 
-func (n *node) timeRequest(ctx context.Context, folder string) time.Duration {
+func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 	began, err := time.Now(), error(nil)
 	var took time.Duration
-	if folder == reading {
+	if t.Folder == reading {
 		err, took = n.store.Check(ctx), time.Since(began)
 	} else {
-		key := fmt.Sprintf("%s/trial-%.16s-%d", folder, n.config.Incarnation, n.config.Node)
-		err, took = n.store.Put(ctx, key, strings.NewReader(key), int64(len(key))), time.Since(began)
+		key := fmt.Sprintf("%s/trial-%.16s-%d", t.Folder, n.config.Incarnation, n.config.Node)
+		content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, blob.MaxWhole))-len(key)))
+		err, took = n.store.Put(ctx, key, strings.NewReader(content), int64(len(content))), time.Since(began)
 		// A write that fails may have been carried out. A blob that stays holds only its name, and goes with the next trial.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 		defer cancel()
@@ -161,19 +230,23 @@ func (n *node) timeRequest(ctx context.Context, folder string) time.Duration {
 	return min(took, probeTimeout)
 }
 
-func (n *node) serveStoreTrial(ctx context.Context, folder []byte) ([]byte, error) {
+func (n *node) serveStoreTrial(ctx context.Context, body []byte) ([]byte, error) {
+	var t trial
+	if err := json.Unmarshal(body, &t); err != nil {
+		return nil, err
+	}
 	if n.line.ails.Load() { // It is no better leader, and so ledgers cannot keep each other ailing.
 		return json.Marshal(never)
 	}
-	return json.Marshal(n.tryStore(ctx, string(folder)))
+	return json.Marshal(n.tryStore(ctx, t))
 }
 
-func (n *node) tryPeersStores(ctx context.Context, folder string) time.Duration {
+func (n *node) tryPeersStores(ctx context.Context, t trial) time.Duration {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var mu sync.Mutex
 	quickest := never
-	n.askPeersAbout(ctx, 2*probeTimeout, storeTrialPath, []byte(folder), func(_ layout.NodeID, answer []byte) {
+	n.askPeersAbout(ctx, 2*probeTimeout, storeTrialPath, must.Get(json.Marshal(t)), func(_ layout.NodeID, answer []byte) {
 		mu.Lock()
 		defer mu.Unlock()
 		if took := never; json.Unmarshal(answer, &took) == nil {

@@ -24,8 +24,8 @@ func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
 			var own, trials atomic.Int64
 			own.Store(int64(c.own))
 			l := &storeLine{
-				try:      func(context.Context, string) time.Duration { trials.Add(1); return time.Duration(own.Load()) },
-				tryPeers: func(context.Context, string) time.Duration { return c.peers },
+				try:      func(context.Context, trial) time.Duration { trials.Add(1); return time.Duration(own.Load()) },
+				tryPeers: func(context.Context, trial) time.Duration { return c.peers },
 			}
 			go l.run(t.Context())
 			l.suspect("uploads")
@@ -47,8 +47,10 @@ func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
 func TestAStoreThatStallsUnevenlyForAllMakesNobodyAil(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dice := rand.New(rand.NewPCG(1, 1))
-		try := func(context.Context, string) time.Duration { return slowRequest << dice.IntN(5) }
-		l := &storeLine{try: try, tryPeers: func(ctx context.Context, folder string) time.Duration { return min(try(ctx, folder), try(ctx, folder)) }}
+		try := func(context.Context, trial) time.Duration { return slowRequest << dice.IntN(5) }
+		l := &storeLine{try: try, tryPeers: func(ctx context.Context, request trial) time.Duration {
+			return min(try(ctx, request), try(ctx, request))
+		}}
 		l.suspect("marks")
 		go l.run(t.Context())
 		for range 600 {
@@ -62,8 +64,8 @@ func TestAStoreThatStallsUnevenlyForAllMakesNobodyAil(t *testing.T) {
 func TestTheSlowestOfSlowLinesAils(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &storeLine{
-			try:      func(context.Context, string) time.Duration { return 8 * slowRequest },
-			tryPeers: func(context.Context, string) time.Duration { return slowRequest },
+			try:      func(context.Context, trial) time.Duration { return 8 * slowRequest },
+			tryPeers: func(context.Context, trial) time.Duration { return slowRequest },
 		}
 		go l.run(t.Context())
 		l.suspect("uploads")
@@ -77,8 +79,8 @@ func TestALineThatIsSlowOnlyUnderALeadersLoadIsGivenItEverMoreRarely(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		var own atomic.Int64
 		l := &storeLine{
-			try:      func(context.Context, string) time.Duration { return time.Duration(own.Load()) },
-			tryPeers: func(context.Context, string) time.Duration { return time.Millisecond },
+			try:      func(context.Context, trial) time.Duration { return time.Duration(own.Load()) },
+			tryPeers: func(context.Context, trial) time.Duration { return time.Millisecond },
 		}
 		go l.run(t.Context())
 		leads := 0
@@ -93,4 +95,26 @@ func TestALineThatIsSlowOnlyUnderALeadersLoadIsGivenItEverMoreRarely(t *testing.
 			t.Errorf("it led %d times in an hour, and rests for good: %v", leads, l.rests.Load())
 		}
 	})
+}
+
+func TestALedgerWhoseOwnWritesFillItsLineAilsOnlyIfAPeersIsThicker(t *testing.T) {
+	for peersBulk, ails := range map[time.Duration]bool{2 * time.Second: false, 20 * time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &storeLine{load: new(storeLoad), try: func(context.Context, trial) time.Duration { return 2 * slowRequest }}
+			l.tryPeers = func(_ context.Context, request trial) time.Duration {
+				return time.Millisecond + peersBulk*time.Duration(request.Bytes/bulkTrial.Bytes)
+			}
+			go l.run(t.Context())
+			defer l.load.add(50 * bulkTrial.Bytes)() // which take it 100 s
+			ailed := false
+			for range 100 {
+				l.suspect(reading)
+				time.Sleep(time.Second)
+				ailed = ailed || l.ails.Load()
+			}
+			if ailed != ails {
+				t.Errorf("beside peers that take %v, it ailed: %v", peersBulk, ailed)
+			}
+		})
+	}
 }

@@ -29,6 +29,9 @@ type writeWatch struct {
 	failures sync.Map
 	// suspect, if set, hears of the top folder of each write that fails, and of small ones that are slow.
 	suspect func(folder string)
+	// suspectSize, if set, first hears the size of each that fails.
+	suspectSize func(folder string, bytes int64)
+	load        storeLoad
 	// throttled is set from a swap that was throttled until the store has taken a burst of them.
 	throttled atomic.Pointer[error]
 }
@@ -42,9 +45,15 @@ type failure struct {
 const smallWrite = 64 << 10
 
 func (w *writeWatch) watch(key string, size int64, write func() error) error {
+	if size > smallWrite {
+		defer w.load.add(size)()
+	}
 	began := time.Now()
 	err := write()
 	failed := w.note(path.Dir(key), err)
+	if top, _, _ := strings.Cut(key, "/"); failed && w.suspectSize != nil {
+		w.suspectSize(top, size)
+	}
 	if w.judge(key, failed); size >= 0 && size <= smallWrite {
 		w.judgePace(began)
 	}
