@@ -46,7 +46,7 @@ func (s Source) seekOwn(ctx context.Context, originals []uint32) (found *finding
 	numbers := make([]uint32, len(originals))
 	for i, row := range originals {
 		doc, err := read(row)
-		l.setBare(doc.Text)
+		l.setBare(common.toSketch(doc.Text))
 		numbers[i] = uint32(i)
 		if err = cmp.Or(err, sketches.put(sketcher.of(&l, 0, numbers[i]))); err != nil {
 			return found, nil, err

@@ -3,7 +3,6 @@ package sent
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -55,10 +54,4 @@ func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfADocument(t *testing.T) 
 	docs := prose(1000).matter(1, unchanged)
 	found := must.Get(PassagesOf(docs[0].Bytes[:400]).FindInList(must.Get(saved(t, encoded(t, casedVersion, api.Secret{1}, nil, docs...)))))
 	knownbugs.Expect(t, "earlier-uploads-rerun-may-quote-a-part", found == "", fmt.Sprintf("found %q", found))
-}
-
-func TestKnownIssueStampedCopiesWithinAnUploadAreNotCounted(t *testing.T) {
-	letter := someWords(rand.New(rand.NewPCG(0, 0)), 100)
-	texts := slices.Compact(must.Get(indexOf(prose(0).matter(1, within(letter+" PRD#"))...).source.Texts(t.Context())))
-	knownbugs.Expect(t, "stamped-copies-are-spread-uncounted", len(texts) > 1, fmt.Sprint("one letter counts as ", len(texts), " texts"))
 }

@@ -225,7 +225,7 @@ type sighting struct {
 func (r *rowSearch) look(content []byte) {
 	const lettersAtOnce = 1 << 18
 	clear(r.seen)
-	r.letters.setBare(content)
+	r.letters.setBare(r.table.common.toSketch(content))
 	text, base := r.letters.text, r.table.common.base
 	widths := r.widthsFor(len(text))
 	for start := 0; start < len(text); start += lettersAtOnce {

@@ -117,12 +117,20 @@ type boilerplate struct {
 	phrases map[piece]bool
 	// rowDigits is how many it takes to count the input's rows.
 	rowDigits int
+	// dropsStamps is set for today's lists. forms are as in sampleForms.
+	dropsStamps bool
+	forms       []uint64
 }
 
-func sampleBoilerplate(ctx context.Context, s Source, k kind) (*boilerplate, error) {
+func sampleBoilerplate(ctx context.Context, s Source, k kind) (_ *boilerplate, err error) {
 	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 128 << 10, 8
 	base, l := k.roller(), k.letters()
 	b, read, seen := &boilerplate{base: base, rowDigits: len(strconv.Itoa(s.Rows))}, s.Reader(ctx), map[piece]bool{}
+	if b.dropsStamps = l.isCaseless; b.dropsStamps {
+		if b.forms, err = sampleForms(ctx, s); err != nil {
+			return nil, err
+		}
+	}
 	var all []piece
 	// Rows rise, so each takes a stride that spreads what is left of the sample over what is left of the input.
 	for row, taken := 0, 1; row < s.Rows; taken++ {
@@ -133,7 +141,7 @@ func sampleBoilerplate(ctx context.Context, s Source, k kind) (*boilerplate, err
 		if len(doc.Text) > 2*endBytes {
 			doc.Text = slices.Concat(doc.Text[:endBytes], doc.Text[len(doc.Text)-endBytes:])
 		}
-		l.setBare(doc.Text)
+		l.setBare(b.toSketch(doc.Text))
 		if whole := base.pieceOf(l.text); whole != 0 && doc.ID != noID && !seen[whole] {
 			seen[whole], b.models = true, append(b.models, bytes.Clone(l.text))
 			for _, phrase := range base.windows(zeroDigits(l.text), phraseBytes) {

@@ -1,8 +1,10 @@
 package sent
 
 import (
+	"cmp"
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -93,10 +95,50 @@ func (s Source) Texts(ctx context.Context) ([]uint64, error) {
 		l := letters{isCaseless: true}
 		return func(row uint32, read func(uint32) (Document, error)) error {
 			doc, err := read(row)
-			if l.set(doc.Text); len(l.text) > 0 {
-				texts[row] = xxh3.Hash(l.text)
+			texts[row] = l.numberOf(doc.Text)
+			return err
+		}
+	})
+}
+
+// StampedTexts is Texts, but with one number also for copies that differ in their stamps.
+func (s Source) StampedTexts(ctx context.Context) ([]uint64, error) {
+	texts, bodies := make([]uint64, s.Rows), make([]uint64, s.Rows)
+	err := s.each(ctx, func() visitor {
+		l := letters{isCaseless: true}
+		return func(row uint32, read func(uint32) (Document, error)) error {
+			doc, err := read(row)
+			texts[row] = l.numberOf(doc.Text)
+			if body := bodyOf(doc.Text); len(body) != len(doc.Text) {
+				bodies[row] = l.numberOf(body)
 			}
 			return err
 		}
 	})
+	// What passes for a stamp depends on case and white space, which must part no copies.
+	rows := make([]uint32, s.Rows)
+	for row := range rows {
+		rows[row] = uint32(row)
+	}
+	slices.SortFunc(rows, func(a, b uint32) int {
+		if texts[a] != texts[b] {
+			return cmp.Compare(texts[a], texts[b])
+		}
+		return cmp.Compare(bodies[b], bodies[a])
+	})
+	var text, number uint64
+	for _, row := range rows {
+		if texts[row] != text {
+			text, number = texts[row], cmp.Or(bodies[row], texts[row])
+		}
+		texts[row] = number
+	}
+	return texts, err
+}
+
+func (l *letters) numberOf(text []byte) uint64 {
+	if l.set(text); len(l.text) == 0 {
+		return 0
+	}
+	return xxh3.Hash(l.text)
 }

@@ -118,7 +118,7 @@ func (s Shape) Arrange(ctx context.Context, in *intake.Input, fates []sent.Fate,
 	}
 	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
 	if !s.copiesByBytes {
-		texts, err := sent.SourceOf(in).Texts(ctx)
+		texts, err := sent.SourceOf(in).StampedTexts(ctx)
 		if err != nil {
 			return nil, err
 		}

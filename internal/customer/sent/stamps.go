@@ -1,0 +1,115 @@
+package sent
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"unicode"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A production gives each page a Bates number, such as SMITH-0000017. Those differ between copies, and with each
+// custodian's prefix, so no sample shows where they start. They are known by their shape and their place.
+
+const (
+	// leastStamped is the length under which a text may owe its meaning to such a number.
+	leastStamped = 3 * runBytes
+	// longestLegend bounds what stands with the number, as "HIGHLY CONFIDENTIAL - ATTORNEYS' EYES ONLY" does.
+	longestLegend = 96
+)
+
+func isSpace(b byte) bool { return b == ' ' || '\t' <= b && b <= '\r' }
+func isBreak(b byte) bool { return '\n' <= b && b <= '\r' }
+
+// isBates takes two letters or more, and then a number.
+func isBates(word []byte, leastDigits int) bool {
+	const longest, mostDigits = 40, 12
+	prefix := bytes.TrimRight(word, "0123456789-_.")
+	digits := countDigits(word[len(prefix):])
+	return len(word) <= longest && leastDigits <= digits && digits <= mostDigits && len(prefix) >= 2 && isASCII(prefix) &&
+		isSmall(lowerCase[prefix[0]]) && isSmall(lowerCase[prefix[1]]) && countDigits(prefix) == 0 && !bytes.ContainsAny(prefix, ":=/#$,")
+}
+
+// unstamped leaves out each Bates number that starts or ends a text, or has no more than a legend on its line. It returns text itself if there is none.
+func unstamped(text []byte) []byte {
+	const innerDigits = 4
+	whole := bytes.TrimSpace(text)
+	if len(whole) < leastStamped {
+		return text
+	}
+	var out []byte
+	taken := 0
+	for end := 1; end <= len(whole); end++ {
+		if !isDigit(whole[end-1]) || end < len(whole) && !isSpace(whole[end]) {
+			continue
+		}
+		start := end
+		for start > 0 && !isSpace(whole[start-1]) {
+			start--
+		}
+		if word := whole[start:end]; (start == 0 || end == len(whole)) && isBates(word, 1) || isBates(word, innerDigits) && standsApart(whole, start, end) {
+			out, taken = append(out, whole[taken:start]...), end
+		}
+	}
+	if taken == 0 {
+		return text
+	}
+	out = append(out, whole[taken:]...)
+	if 4*len(out) < 3*len(whole) { // It is a list of such numbers.
+		return text
+	}
+	return out
+}
+
+// standsApart reports whether the rest of a word's line is short, and in capitals.
+func standsApart(text []byte, start, end int) bool {
+	from, to := start, end
+	for from > 0 && start-from <= longestLegend && !isBreak(text[from-1]) {
+		from--
+	}
+	for to < len(text) && to-end <= longestLegend && !isBreak(text[to]) {
+		to++
+	}
+	return start-from+to-end <= longestLegend && !bytes.ContainsFunc(text[from:start], isOfBody) && !bytes.ContainsFunc(text[end:to], isOfBody)
+}
+
+func isOfBody(r rune) bool { return unicode.IsLetter(r) && !unicode.IsUpper(r) }
+
+// bodyOf is an unstamped text without the numbers and the legends at its ends.
+func bodyOf(text []byte) []byte {
+	text = unstamped(text)
+	body := bytes.TrimFunc(text, func(r rune) bool { return !isOfBody(r) })
+	if cut := len(text) - len(body); len(body) < leastStamped || cut > 2*longestLegend || 2*cut > len(body) {
+		return text
+	}
+	return body
+}
+
+// sampleForms returns the unstamped texts that over a quarter of an input has. Their numbers are all that such documents have of their own.
+func sampleForms(ctx context.Context, s Source) (forms []uint64, _ error) {
+	const most = 32
+	read, counts, n := s.Reader(ctx), map[uint64]int{}, min(most, s.Rows)
+	for i := range n {
+		doc, err := read(uint32(int64(i) * int64(s.Rows) / int64(n)))
+		if err != nil {
+			return nil, err
+		}
+		form := xxh3.Hash(unstamped(doc.Text))
+		if counts[form]++; counts[form] == max(mostSharers, n/4)+1 {
+			forms = append(forms, form)
+		}
+	}
+	return forms, nil
+}
+
+// toSketch returns the part of a text that sketches are made of, and sought in.
+func (b *boilerplate) toSketch(text []byte) []byte {
+	if !b.dropsStamps {
+		return text
+	}
+	if bare := unstamped(text); len(b.forms) == 0 || !slices.Contains(b.forms, xxh3.Hash(bare)) {
+		return bare
+	}
+	return text
+}

@@ -1,0 +1,73 @@
+package sent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/proto/api"
+)
+
+// onEachPage puts a stamp, with a number for its %d, after each fifty words.
+func onEachPage(stamp string) change {
+	return func(row int, text string) (pages string) {
+		for page := range slices.Chunk(strings.Fields(text), 50) {
+			pages += strings.Join(page, " ") + fmt.Sprintf(stamp, 10_000*row+len(pages))
+		}
+		return pages
+	}
+}
+
+// copied has each of its texts in so many rows.
+func copied(rows int) writer {
+	return func(_ *rand.Rand, row int) string { return someWords(rand.New(rand.NewPCG(uint64(row/rows), 7)), 150) }
+}
+
+func TestStampedCopiesWithinAnUploadAreOneText(t *testing.T) {
+	for i, c := range []change{
+		within("* PRD#"), within("*", "*\nSMITH-000#", "JONES_#.002 *", "*\n\nHIGHLY CONFIDENTIAL LEE 000#\n", "* prd#"), onEachPage("\nCONFIDENTIAL ACME%07d\n"),
+		func(row int, text string) string { return []string{text, strings.ToUpper(text)}[row%2] + " AB 17" },
+	} {
+		if texts := slices.Compact(must.Get(indexOf(copied(10).matter(1, c)...).source.StampedTexts(t.Context()))); len(texts) != matterRows/10 {
+			t.Errorf("under change %d there are %d texts", i, len(texts))
+		}
+	}
+	if texts := slices.Compact(must.Get(indexOf(prose(0).matter(1, within("Please pay invoice INV-000#"))...).source.StampedTexts(t.Context()))); len(texts) != matterRows {
+		t.Errorf("short texts count as %d", len(texts))
+	}
+}
+
+func TestAnExportIsKnownWhateverItsBatesNumbers(t *testing.T) {
+	threads := writer(func(_ *rand.Rand, row int) string {
+		return strings.Repeat(copied(1)(nil, 1000+row)+"\n> ", row%2) + copied(2)(nil, row)
+	})
+	for i, c := range [][2]change{
+		{within("*\nSMITH000#", "*\nJONES000#", "*\nLEE000#", "*\nKAY000#", "*\nWOLF000#", "*\nDOE000#", "*\nPAK000#"), within("*\nPROD5000#")},
+		{onEachPage("\nACME%07d\n"), onEachPage("\fprod-%09d\n")},
+		{unchanged, onEachPage("\nACME%07d\n")},
+	} {
+		list := encoded(t, version, api.Secret{1}, nil, threads.matter(1, c[0])...)
+		if same, other := compare(t, list, renumbered(threads.matter(1, c[1]))...).sure(), compare(t, list, prose(150).matter(2, c[0])...).Known; same != matterRows || other != 0 {
+			t.Errorf("under change %d, %d are known, and %d of another matter", i, same, other)
+		}
+	}
+}
+
+func TestACopyWithANumberOnEachPageHoldsAKeptText(t *testing.T) {
+	holders := must.Get(indexOf(copied(2).matter(1, onEachPage("\nACME%07d\n"))...).source.Holders(t.Context(), []uint32{4}))
+	if len(holders) != 1 || holders[5] != 4 {
+		t.Errorf("got %v", holders)
+	}
+}
+
+func TestNoticesOfOneFormAreToldApartByTheirNumbers(t *testing.T) {
+	list := encoded(t, version, api.Secret{1}, nil, copied(matterRows).matter(1, within("* REF1000#"))...)
+	for form, want := range map[string]int{"* REF2000#": 0, "Classify: * REF1000#": matterRows} {
+		if m := compare(t, list, renumbered(copied(matterRows).matter(1, within(form)))...); m.Known != want {
+			t.Errorf("as %q, %d are known", form, m.Known)
+		}
+	}
+}
