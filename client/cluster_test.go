@@ -179,7 +179,7 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 		return api.ListIndex{}, nil
 	case api.SetListKey.Name:
 		return body, nil
-	case api.PutList.Name:
+	case api.PutList.Name, api.HasRoom.Name:
 		return api.None{}, nil
 	case api.Prepare.Name:
 		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, ticket.Claim{Job: id, Manifest: m.opened[id]}, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil

@@ -13,6 +13,7 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/customer/jobdir"
 	"capline/internal/lab/clustertest"
 	"capline/internal/lab/knownbugs"
 )
@@ -332,4 +333,55 @@ func TestKnownIssueRegroupedDocumentsOfAnOlderJobAreLeftOut(t *testing.T) {
 	firm.submitWith(clustertest.Release(t, "c84e5ac"), batchOf(t, 0, 100, "F", 2), "--cap", "40%")
 	code, _ := firm.colleague().runUntil(0, "submit", batchOf(t, 0, 150, "F", 3), "--cap", "40%", "--only-new", "--function", familyModule(t))
 	knownbugs.Expect(t, "regrouped-documents-of-an-older-job-are-left-out", code == exitOK, fmt.Sprint("exit code ", code))
+}
+
+func TestASubmitThatAQuotaRefusesReleasesNoUnreadJob(t *testing.T) {
+	t.Parallel()
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
+	allow := func(memory int64) {
+		noError(t, firm.operator.SetQuota(t.Context(), client.QuotaRequest{Customer: "firm", Memory: &memory}))
+	}
+	id := firm.submit(input, "--cap", "40%").ID.String()
+	firm.run(exitOK, "cancel", id)
+	allow(1)
+	if code, _ := firm.runUntil(0, "submit", input, "--cap", "50%"); code == exitOK {
+		t.Fatal("the quota let the job in")
+	}
+	allow(1 << 30)
+	firm.run(exitOK, "rerun", id)
+}
+
+func TestAProgramKeepsIDsThatAreNotUTF8(t *testing.T) {
+	in := client.Input{Groups: 10, Index: new(driftingIndex), Fingerprint: [32]byte{1}}
+	job, ids := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100)})), []string{"M\xfcller", "M\xf6ller", "plain"}
+	noError(t, job.Keep([][]string{ids}))
+	if kept := must.Get((*jobdir.Job)(job).KeptIDs()); !slices.Equal(kept[0], ids) {
+		t.Errorf("it keeps %q", kept)
+	}
+}
+
+// A steadyIndex has one document in each group.
+type steadyIndex struct{ *driftingIndex }
+
+func (steadyIndex) Reader(context.Context) func(int) ([]client.Document, error) {
+	return func(group int) ([]client.Document, error) {
+		return []client.Document{{ID: fmt.Sprint(group), Bytes: fmt.Appendf(nil, "%08d", group)}}, nil
+	}
+}
+
+func TestAProgramThatSendsAnUnreadJobsDocumentsEndsItsReruns(t *testing.T) {
+	t.Parallel()
+	c := must.Get(client.New(strings.TrimSpace(newIdleCustomer(t).run(exitOK, "login", "--share")), client.Options{}))
+	defer c.Close()
+	in, root := client.Input{Groups: 10, Index: steadyIndex{}, Fingerprint: [32]byte{1}}, t.TempDir()
+	var jobs []*client.Job
+	for range 2 {
+		job := must.Get(client.NewJob(root, in, client.JobOptions{Cap: client.Percent(100)}))
+		must.Get(c.Submit(t.Context(), job, in, nil))
+		must.Get(c.Cancel(t.Context(), job.ID()))
+		jobs = append(jobs, job)
+	}
+	if _, err := c.Rerun(t.Context(), jobs[0], client.RerunOptions{}); client.CodeOf(err) != client.Refused {
+		t.Errorf("the documents have two budgets: %v", err)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"unicode/utf8"
 
 	"capline/internal/base/codec"
 	"capline/internal/customer/intake"
@@ -50,13 +51,40 @@ type KeptIDs struct {
 	Texts KeptTexts `json:"texts,omitempty"`
 }
 
+// savedKeptIDs has the bytes of each group with an ID that is not UTF-8, which a string of JSON cannot hold.
+type savedKeptIDs struct {
+	*plainKeptIDs
+	Raw map[int][][]byte `json:"raw,omitempty"`
+}
+
+type plainKeptIDs KeptIDs
+
+// MarshalJSON loses no byte of an ID.
+func (k KeptIDs) MarshalJSON() ([]byte, error) {
+	saved := savedKeptIDs{(*plainKeptIDs)(&k), map[int][][]byte{}}
+	for place, ids := range k.Groups {
+		if slices.ContainsFunc(ids, func(id string) bool { return !utf8.ValidString(id) }) {
+			for _, id := range ids {
+				saved.Raw[place] = append(saved.Raw[place], []byte(id))
+			}
+		}
+	}
+	return json.Marshal(saved)
+}
+
 // UnmarshalJSON also reads the groups alone, as earlier releases wrote them.
 func (k *KeptIDs) UnmarshalJSON(data []byte) error {
 	if bytes.HasPrefix(data, []byte("[")) {
 		return json.Unmarshal(data, &k.Groups)
 	}
-	type plain KeptIDs
-	return json.Unmarshal(data, (*plain)(k))
+	saved := savedKeptIDs{plainKeptIDs: (*plainKeptIDs)(k)}
+	err := json.Unmarshal(data, &saved)
+	for place, ids := range k.Groups {
+		for i := range min(len(ids), len(saved.Raw[place])) {
+			ids[i] = string(saved.Raw[place][i])
+		}
+	}
+	return err
 }
 
 // KeptIDs returns those of each group that was never sent.

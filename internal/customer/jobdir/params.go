@@ -16,7 +16,8 @@ import (
 )
 
 // imprintFile, in an upload's folder, holds the imprint of all its input's documents, and a checksum. Earlier releases wrote none.
-const imprintFile = "imprint"
+// readBackFile then has that of the documents that were uploaded.
+const imprintFile, readBackFile = "imprint", "imprint-of-upload"
 
 // HashOfParams is their SHA-256, or zero for none. It would confirm a guess at them, so it is only for the customer's own rows.
 func HashOfParams(params []byte) ident.Hash {
@@ -38,9 +39,13 @@ func (j *Job) GuardParams(ctx context.Context, in Input, documents sent.Source) 
 	} else if err != nil {
 		return err
 	}
-	return safefile.WriteWith(j.Path(imprintFile), func(w io.Writer) error {
+	return j.saveImprint(imprintFile, func(w io.Writer) error { return documents.WriteImprint(ctx, w) })
+}
+
+func (j *Job) saveImprint(name string, write func(io.Writer) error) error {
+	return safefile.WriteWith(j.Path(name), func(w io.Writer) error {
 		sum := crc32.NewIEEE()
-		if err := documents.WriteImprint(ctx, io.MultiWriter(w, sum)); err != nil {
+		if err := write(io.MultiWriter(w, sum)); err != nil {
 			return err
 		}
 		_, err := w.Write(sum.Sum(nil))
@@ -48,43 +53,34 @@ func (j *Job) GuardParams(ctx context.Context, in Input, documents sent.Source) 
 	})
 }
 
-// CheckParams is for a rerun. It reports whether the upload's folder had more than a sample to go by.
-func (j *Job) CheckParams(params []byte) (isWhole bool, _ error) {
-	passages := sent.PassagesOf(params)
+// ErrNoImprint tells that only MakeImprint can give the folder one.
+var ErrNoImprint = errors.New("the job's folder has no imprint of its documents")
+
+// FindInImprint returns the passage that find does, and reports whether the imprint has the documents that were not sent too.
+func (j *Job) FindInImprint(find func(io.Reader) (string, error)) (passage string, isWhole bool, _ error) {
 	file, err := os.Open(j.Path(imprintFile))
+	if isWhole = !errors.Is(err, fs.ErrNotExist); !isWhole {
+		file, err = os.Open(j.Path(readBackFile))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, j.checkSample(passages)
+		return "", false, ErrNoImprint
 	} else if err != nil {
-		return false, err
+		return "", false, err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
 	info, err := file.Stat()
 	if err != nil {
-		return false, err
+		return "", false, err
 	}
 	sum := crc32.NewIEEE()
-	if passage, err := passages.FindInImprint(io.TeeReader(io.LimitReader(file, info.Size()-crc32.Size), sum)); passage != "" {
-		return true, ErrQuotes(passage)
-	} else if err != nil {
-		return false, err
+	if passage, err = find(io.TeeReader(io.LimitReader(file, info.Size()-crc32.Size), sum)); passage != "" || err != nil {
+		return passage, isWhole, err
 	}
 	stored, err := io.ReadAll(file)
 	if err == nil && string(stored) != string(sum.Sum(nil)) {
 		err = damagedFile(file.Name())
 	}
-	return true, err
-}
-
-func (j *Job) checkSample(passages sent.Passages) error {
-	sample, err := j.sample()
-	for _, docs := range sample {
-		for _, doc := range docs {
-			if passage := passages.Find(doc); passage != "" {
-				return ErrQuotes(passage)
-			}
-		}
-	}
-	return err
+	return "", isWhole, err
 }
 
 // ErrQuotes refuses parameters for what they have of a document.

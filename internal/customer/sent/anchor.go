@@ -12,9 +12,11 @@ const anchorHash = 0xffff_ffff << 32
 func (a anchor) inCore() int  { return int(a >> 16 & widthMask) }
 func (a anchor) inHeart() int { return int(a & widthMask) }
 
+var anchorWidths = [...]int{4 * leastCore, 2 * leastCore, leastCore}
+
 // anchorWidth is zero for a heart that is too short to be sought.
 func anchorWidth(heart int) int {
-	for _, width := range [...]int{4 * leastCore, 2 * leastCore, leastCore} {
+	for _, width := range anchorWidths {
 		if heart >= width {
 			return width
 		}

@@ -220,11 +220,6 @@ func (b *Book) passOverIfUnread(ctx context.Context, job ident.Job) (bool, error
 // PassedOver returns the unread jobs that must be released before what was reviewed is sent.
 func (b *Book) PassedOver() []ident.Job { return b.unread }
 
-// Release reports whether nobody has read a job's documents, and then sees to it that nobody ever can, so that they may be sent again.
-func (b *Book) Release(ctx context.Context, job ident.Job) (bool, error) {
-	return api.Release.Call(ctx, b.caller, api.JobRef{Job: job})
-}
-
 func (b *Book) canFetch(upload api.Upload) bool {
 	return b.key != (api.Secret{}) && upload.StoredBy != (ident.Hash{})
 }

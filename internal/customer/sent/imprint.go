@@ -2,10 +2,12 @@ package sent
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -36,7 +38,7 @@ func (s Source) WriteImprint(ctx context.Context, w io.Writer) error {
 		return func(row uint32, read func(uint32) (Document, error)) error {
 			doc, err := read(row)
 			text = appendAlphanumerics(text[:0], doc.Text)
-			if out = appendImprint(out, text); err != nil || len(out) < bytesAtOnce {
+			if out = appendImprint(out, doc.Text, text); err != nil || len(out) < bytesAtOnce {
 				return err
 			}
 			return flush(&out)
@@ -50,8 +52,18 @@ func (s Source) WriteImprint(ctx context.Context, w io.Writer) error {
 	return err
 }
 
-func appendImprint(dst, text []byte) []byte {
-	if isShort(text) {
+// ImprintOf returns that of some documents. Imprints may be joined.
+func ImprintOf(documents [][]byte) (imprint []byte) {
+	for _, doc := range documents {
+		imprint = appendImprint(imprint, doc, appendAlphanumerics(nil, doc))
+	}
+	return imprint
+}
+
+func appendImprint(dst, document, text []byte) []byte {
+	if isTelling(document, text) {
+		return binary.BigEndian.AppendUint64(dst, xxh3.Hash(text))
+	} else if isShort(text) {
 		return binary.BigEndian.AppendUint64(dst, shortImprint(string(text)))
 	}
 	for at := 0; len(text) >= PassageBytes && at+blockBytes <= len(text); at += blockBytes {
@@ -61,8 +73,26 @@ func appendImprint(dst, text []byte) []byte {
 }
 
 // FindInImprint is Find for all documents of an imprint. It may take a quotation that is a block short of a passage for one.
-func (p Passages) FindInImprint(imprint io.Reader) (string, error) {
-	quotations := map[uint64]string{}
+func (p Passages) FindInImprint(imprint io.Reader) (found string, _ error) {
+	err := p.eachQuotation(imprint, maps.Clone(p.tiny), func(quotation string, _ int) { found = cmp.Or(found, quotation) })
+	return found, err
+}
+
+// FindRareInImprint is for another upload's. It passes over tiny documents, and over what many have, since they may have had this very prompt in their texts.
+func (p Passages) FindRareInImprint(imprint io.Reader) (found string, _ error) {
+	const mostHolders = 4
+	hits, blocks := 0, map[int]bool{}
+	err := p.eachQuotation(imprint, map[uint64]string{}, func(quotation string, left int) {
+		found, hits, blocks[left/blockBytes] = cmp.Or(found, quotation), hits+1, true
+	})
+	if hits > mostHolders*len(blocks) {
+		return "", err
+	}
+	return found, err
+}
+
+// eachQuotation adds to quotations, and visits each that the imprint has, with the length of the parameters from there on.
+func (p Passages) eachQuotation(imprint io.Reader, quotations map[uint64]string, visit func(quotation string, left int)) error {
 	for _, text := range p.texts {
 		for rest := text; len(rest) >= ShortestQuoted; rest = rest[1:] {
 			var row uint64
@@ -78,17 +108,17 @@ func (p Passages) FindInImprint(imprint io.Reader) (string, error) {
 	for {
 		hash, err := in.Peek(2)
 		if errors.Is(err, io.EOF) {
-			return "", nil
+			return nil
 		} else if err != nil {
-			return "", err
+			return err
 		}
 		row = row<<16 | uint64(binary.BigEndian.Uint16(hash))
 		if quotation, found := quotations[row]; found {
-			return quotation, nil
+			visit(quotation, len(quotation))
 		}
 		for _, rest := range p.starts[uint16(row>>48)] {
 			if width := int(byte(row >> 40)); ShortestQuoted <= width && width <= len(rest) && shortImprint(rest[:width]) == row {
-				return rest[:width], nil
+				visit(rest[:width], len(rest))
 			}
 		}
 		_, _ = in.Discard(len(hash)) // They are in the buffer.

@@ -9,12 +9,6 @@ import (
 	"capline/internal/proto/api"
 )
 
-func TestKnownIssueParametersMayQuoteAShortDocument(t *testing.T) {
-	const document = "The safe's code is 7731-0046."
-	found := PassagesOf([]byte(`{"prompt": "Say whether a note gives away a secret, as this does: ` + document + `"}`)).Find([]byte(document))
-	knownbugs.Expect(t, "parameters-may-quote-a-short-document", found == "", "the guard misses a whole document")
-}
-
 func TestKnownIssueNewNoticesWithFewDigitsCountAsSent(t *testing.T) {
 	forms := prose(100).matter(1, unchanged)
 	notice := writer(func(dice *rand.Rand, row int) string {
@@ -22,4 +16,10 @@ func TestKnownIssueNewNoticesWithFewDigitsCountAsSent(t *testing.T) {
 	})
 	m := compare(t, encoded(t, version, api.Secret{1}, nil, notice.matter(1, unchanged)...), renumbered(notice.matter(2, unchanged))...)
 	knownbugs.Expect(t, "new-form-letters-count-as-sent", m.Known > 0, fmt.Sprint(m.Known, " new notices are known"))
+}
+
+func TestKnownIssueParametersMayQuoteAShortDocument(t *testing.T) {
+	const document = "Shred the Acme files."
+	found := PassagesOf([]byte(`{"prompt": "Say whether a note gives away a secret, as this does: ` + document + `"}`)).Find([]byte(document))
+	knownbugs.Expect(t, "parameters-may-quote-a-short-document", found == "", "the guard misses a whole document")
 }

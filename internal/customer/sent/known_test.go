@@ -3,6 +3,7 @@ package sent
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,8 +51,8 @@ func TestKnownIssueAnOlderListMissesARenumberedExportThatChanged(t *testing.T) {
 	knownbugs.Expect(t, "older-list-misses-a-renumbered-export", recased+stamped < 2*matterRows, fmt.Sprint(recased, " and ", stamped, " are known"))
 }
 
-func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfADocument(t *testing.T) {
+func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfAKeptDocument(t *testing.T) {
 	docs := prose(1000).matter(1, unchanged)
-	found := must.Get(PassagesOf(docs[0].Bytes[:400]).FindInList(must.Get(saved(t, encoded(t, casedVersion, api.Secret{1}, nil, docs...)))))
+	found := must.Get(PassagesOf(docs[0].Bytes[:400]).FindInList(must.Get(saved(t, encoded(t, casedVersion, api.Secret{1}, slices.Repeat([]Fate{Keep}, len(docs)), docs...)))))
 	knownbugs.Expect(t, "earlier-uploads-rerun-may-quote-a-part", found == "", fmt.Sprintf("found %q", found))
 }

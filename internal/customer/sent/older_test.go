@@ -15,6 +15,17 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// asOtherMatter counts the rows that stay known once the customer has said that the input is another matter.
+// It demands that so many were held until then.
+func (m Match) asOtherMatter(t *testing.T, held int) int {
+	t.Helper()
+	if m.Known != held {
+		t.Errorf("%d rows are held, and not %d", m.Known, held)
+	}
+	m.dropNamesakes()
+	return m.Known
+}
+
 // sure counts the rows that no flag for another matter would send.
 func (m Match) sure() int { return m.Known - m.Namesakes }
 
@@ -26,7 +37,7 @@ func TestPromptedTextsOfTheLastReleaseAreKnownAndAnotherMatterIsNot(t *testing.T
 		"Document %04[1]d of the matter:\n%[2]s\nEnd of %04[1]d", strings.Repeat("A long prompt. ", 600) + "%[2]s",
 	} {
 		wrap := func(row int, text string) string { return fmt.Sprintf(form, row, plain(row, text)) }
-		if same, other := compare(t, list, lettersOf(1, 300, wrap)...).sure(), compare(t, list, lettersOf(2, 300, wrap)...).sure(); same != 200 || other != 0 {
+		if same, other := compare(t, list, lettersOf(1, 300, wrap)...).asOtherMatter(t, 200), compare(t, list, lettersOf(2, 300, wrap)...).asOtherMatter(t, 200); same != 200 || other != 0 {
 			t.Errorf("as %.50q, %d are known, and %d of another matter", form, same, other)
 		}
 	}
@@ -42,7 +53,7 @@ func TestTextsOfTheLastReleaseAreKnownInATemplate(t *testing.T) {
 			wrap := func(row int, text string) string {
 				return fmt.Sprintf(form, strings.Repeat(string(rune('a'+row)), 3+row), strings.TrimSpace(plain(row, text)))
 			}
-			if same, other := compare(t, list, lettersOf(1, 20, wrap)...).sure(), compare(t, list, lettersOf(2, 20, wrap)...).sure(); same != 20 || other != 0 {
+			if same, other := compare(t, list, lettersOf(1, 20, wrap)...).asOtherMatter(t, 20), compare(t, list, lettersOf(2, 20, wrap)...).asOtherMatter(t, 20); same != 20 || other != 0 {
 				t.Errorf("trimmed of %q and as %q, %d are known, and %d of another matter", end, form, same, other)
 			}
 		}

@@ -21,6 +21,8 @@ const (
 	halfPassage  = PassageBytes / 2
 	// ShortestQuoted is the least that a shorter document has, if all of it counts as a passage. Any prompt may have a few words by chance.
 	ShortestQuoted = 32
+	// ShortestTelling is the least of a document that is shorter still, and counts only if it is no likely label: see isTelling.
+	ShortestTelling = 9
 )
 
 // Passages are all that a function's parameters have.
@@ -28,6 +30,8 @@ type Passages struct {
 	wholes, halves map[string]bool
 	// starts has the texts from each place on, by startOf.
 	starts map[uint16][]string
+	// tiny has each run of whole words that is shorter than ShortestQuoted, by its hash.
+	tiny map[uint64]string
 	// texts have the letters of each of the readings.
 	texts    []string
 	readings [][]byte
@@ -38,7 +42,7 @@ func startOf(text string) uint16 { return uint16(xxh3.HashString(text[:ShortestQ
 
 // PassagesOf reads the parameters as text, and also as JSON, whose escapes would hide a passage.
 func PassagesOf(params []byte) Passages {
-	p := Passages{wholes: map[string]bool{}, halves: map[string]bool{}, starts: map[uint16][]string{}}
+	p := Passages{wholes: map[string]bool{}, halves: map[string]bool{}, starts: map[uint16][]string{}, tiny: map[uint64]string{}}
 	p.add(params)
 	for tokens := json.NewDecoder(bytes.NewReader(asText(params))); ; {
 		token, err := tokens.Token()
@@ -53,6 +57,7 @@ func PassagesOf(params []byte) Passages {
 func (p *Passages) add(text []byte) {
 	letters := string(appendAlphanumerics(nil, text))
 	p.texts, p.readings = append(p.texts, letters), append(p.readings, asText(text))
+	p.addTiny(text)
 	for rest := letters; len(rest) >= ShortestQuoted; rest = rest[1:] {
 		if p.starts[startOf(rest)] = append(p.starts[startOf(rest)], rest); len(rest) >= halfPassage {
 			p.halves[rest[:halfPassage]] = true
@@ -61,6 +66,29 @@ func (p *Passages) add(text []byte) {
 			p.wholes[rest[:PassageBytes]] = true
 		}
 	}
+}
+
+func (p *Passages) addTiny(text []byte) {
+	for words := wordsOf(text); len(words) > 0; words = words[1:] {
+		var run []byte
+		for _, word := range words {
+			if run = appendAlphanumerics(run, word); len(run) >= ShortestQuoted {
+				break
+			} else if len(run) >= ShortestTelling {
+				p.tiny[xxh3.Hash(run)] = string(run)
+			}
+		}
+	}
+}
+
+func wordsOf(text []byte) [][]byte {
+	return bytes.FieldsFunc(asText(text), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !unicode.IsMark(r) })
+}
+
+// isTelling reports whether a tiny document has a number, or more words than a label such as "privileged and confidential" has.
+func isTelling(document, letters []byte) bool {
+	const leastDigits, leastWords = 4, 5
+	return ShortestTelling <= len(letters) && len(letters) < ShortestQuoted && (countDigits(letters) >= leastDigits || len(bytes.Fields(document)) >= leastWords)
 }
 
 func asText(raw []byte) []byte {
@@ -100,7 +128,9 @@ func appendAlphanumerics(out, text []byte) []byte {
 // Find returns one of the passages that a document has too, or nothing.
 func (p Passages) Find(document []byte) string {
 	text := appendAlphanumerics(nil, document)
-	if isShort(text) {
+	if isTelling(document, text) {
+		return p.tiny[xxh3.Hash(text)]
+	} else if isShort(text) {
 		whole := string(text)
 		if slices.ContainsFunc(p.starts[startOf(whole)], func(rest string) bool { return strings.HasPrefix(rest, whole) }) {
 			return whole
@@ -122,7 +152,7 @@ func (p Passages) Find(document []byte) string {
 
 // FindIn is Find for all of a source's documents. It reads none if there are no passages.
 func (p Passages) FindIn(ctx context.Context, documents Source) (found string, _ error) {
-	if len(p.starts) == 0 {
+	if len(p.starts)+len(p.tiny) == 0 {
 		return "", nil
 	}
 	var first sync.Once
@@ -138,10 +168,20 @@ func (p Passages) FindIn(ctx context.Context, documents Source) (found string, _
 	return found, err
 }
 
-// FindInList is for an upload that has no imprint. It finds a document's core, or both of its runs, so most of it must be quoted.
+// FindInList is for documents that no imprint at hand has. It finds a document's core, or both of its runs, so most of it must be quoted.
 func (p Passages) FindInList(list List) (found string, _ error) {
 	base, l := list.kind().roller(), list.kind().letters()
-	l.setBare(bytes.Join(p.readings, nil))
+	text := bytes.Join(p.readings, []byte("\n"))
+	if bare := unstamped(text); l.isCaseless && len(bare) != len(text) {
+		text = slices.Concat(text, bare)
+	}
+	l.setBare(text)
+	anchors := map[anchor]bool{0: true}
+	for _, width := range anchorWidths {
+		for _, p := range base.windows(l.text, width) {
+			anchors[anchor(p)&anchorHash] = true
+		}
+	}
 	places := map[piece]int{}
 	isIndexed := map[int]bool{0: true}
 	find := func(sought piece) string {
@@ -160,9 +200,10 @@ func (p Passages) FindInList(list List) (found string, _ error) {
 		if s.part != sketchesPart || found != "" {
 			return
 		}
-		// Where there are runs, only a text that has one is worth the search for its core.
-		switch k := decodeSketched(record).sketch; {
-		case k[0].width() < ShortestQuoted, k[1].width() == runBytes && find(k[1]) == "":
+		// Where there are runs or an anchor, only a text that has those is worth the search for its core.
+		listed := decodeSketched(record)
+		switch k := listed.sketch; {
+		case k[0].width() < ShortestQuoted, k[1].width() != runBytes && !anchors[listed.anchor&anchorHash], k[1].width() == runBytes && find(k[1]) == "":
 		case k[1].width() == runBytes && k[2].width() == runBytes:
 			found = find(k[2])
 		default:

@@ -1,10 +1,14 @@
 package sent
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"strconv"
 	"strings"
 	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/proto/api"
 )
 
 func TestAPassageIsFoundWhereverItLiesAndHoweverItIsSpaced(t *testing.T) {
@@ -24,5 +28,34 @@ func TestAPassageIsFoundWhereverItLiesAndHoweverItIsSpaced(t *testing.T) {
 	}
 	if text := strings.Repeat("契約書を送りました。", 9); PassagesOf([]byte(strconv.QuoteToASCII(text))).Find([]byte(text)) == "" {
 		t.Error("escapes hid a passage")
+	}
+}
+
+func TestATinyDocumentIsFoundUnlessItCouldBeALabel(t *testing.T) {
+	passages := PassagesOf([]byte(`{"prompt": "Is it privileged and confidential?\nThe safe's code is 7731-0046.\nMeet me at the dock\n078-05-1120", "seed": 9988776655443}`))
+	for document, want := range map[string]bool{
+		"THE SAFE’S CODE IS 7731 0046": true, "Meet me at the dock!": true, "078051120": true,
+		"Privileged and confidential": false, "8877665544": false, "Meet me at the do": false, "Meet me at the bar": false,
+	} {
+		imprint := bytes.NewReader(ImprintOf([][]byte{[]byte(document)}))
+		if direct, later := passages.Find([]byte(document)), must.Get(passages.FindInImprint(imprint)); direct != later || (direct != "") != want {
+			t.Errorf("of %q, found %q and %q", document, direct, later)
+		}
+	}
+}
+
+func TestAnotherUploadsDocumentIsFoundAndItsPromptIsNot(t *testing.T) {
+	prompt := someWords(rand.New(rand.NewPCG(0, 9)), 100)
+	for _, form := range []string{prompt + " * AB000#", "* " + prompt} {
+		docs := prose(100).matter(1, within(form))
+		var imprint bytes.Buffer
+		must.Get(0, indexOf(docs...).source.WriteImprint(t.Context(), &imprint))
+		list := must.Get(saved(t, encoded(t, version, api.Secret{1}, nil, docs...)))
+		for params, want := range map[string]bool{prompt: false, "Like " + string(prose(100).matter(1, unchanged)[3].Bytes): true} {
+			p := PassagesOf([]byte(params))
+			if a, b := must.Get(p.FindRareInImprint(bytes.NewReader(imprint.Bytes()))), must.Get(p.FindInList(list)); (a != "") != want || (b != "") != want {
+				t.Errorf("in %.20q, found %.20q and %.20q", params, a, b)
+			}
+		}
 	}
 }

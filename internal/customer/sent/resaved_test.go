@@ -148,8 +148,8 @@ func TestANewTextUnderAKnownIDIsNewBesideAFewEditedOnes(t *testing.T) {
 func TestAPlaceholderDoesNotMakeAnotherMatterKnownToAListWithoutSketches(t *testing.T) {
 	withPlaceholders := within("Produced in native format", "*", "*", "*")
 	list := encoded(t, unsketchedVersion, api.Secret{1}, nil, prose(20).matter(1, withPlaceholders)...)
-	if m := compare(t, list, prose(20).matter(2, withPlaceholders)...); m.sure() != matterRows/4 {
-		t.Errorf("%d are known", m.Known)
+	if known := compare(t, list, prose(20).matter(2, withPlaceholders)...).asOtherMatter(t, matterRows); known != matterRows/4 {
+		t.Errorf("%d are known", known)
 	}
 }
 

@@ -59,17 +59,19 @@ type surveyed struct {
 	readers       map[ident.Job]job.Readers
 }
 
-// A listing is what the directory is told of a new upload.
+// A listing is what the directory is told of a new job.
 type listing struct {
 	compared              *api.Compared
 	keptNothing, repeated bool
+	unread                []ident.Job
+	runDocuments          uint64
 }
 
 // openUpload opens a job if none of its documents has been sent. It calls offer when that looks to be so.
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.Source, seen *surveyed, manifest ident.Hash, offer func() error) (api.JobStatus, error) {
+func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.Source, seen *surveyed, manifest ident.Hash, room api.RoomRequest, offer func() error) (api.JobStatus, error) {
 	k := &opening{Engine: e, job: j, documents: documents, index: sent.NewIndex(documents), clear: map[ident.Job]bool{j.ID(): true}, seen: seen}
 	if seen != nil {
 		for _, id := range seen.clear {
@@ -86,20 +88,23 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 	for offered := false; ; offered = true {
 		list, compared, err := k.check(ctx)
 		if err == nil && !offered {
+			err = checkParamsAgainstOthers(k.book, j, j.Record().Params, ": if it is no secret, name that job in --other-matter, or JobOptions.OtherMatters")
+		}
+		if err == nil && !offered {
 			if err = j.Update(func(course *jobdir.Course) { course.Account = k.book.Account() }); err == nil {
 				err = offer()
+			}
+			if err == nil { // Neither the list nor a release can be taken back, so a refusal must come first.
+				_, err = api.HasRoom.Call(ctx, e.caller, room)
 			}
 			if err == nil {
 				err = k.book.Publish(ctx, list)
 			}
 		}
-		if err == nil {
-			err = k.release(ctx)
-		}
 		if err != nil {
 			return api.JobStatus{}, err
 		}
-		word.compared, word.keptNothing = k.besideOthers(ctx, compared), list.KeptNothing()
+		word.compared, word.keptNothing, word.unread = k.besideOthers(ctx, compared), list.KeptNothing(), k.unread
 		status, err := e.openOffered(ctx, j, manifest, word, offerAgain)
 		if err == nil {
 			err = k.book.Add(list)
@@ -108,18 +113,6 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 			return status, err
 		}
 	}
-}
-
-// release comes last, since it ends those jobs' reruns for good.
-func (k *opening) release(ctx context.Context) error {
-	for ; len(k.unread) > 0; k.unread = k.unread[1:] {
-		if released, err := k.book.Release(ctx, k.unread[0]); err != nil {
-			return err
-		} else if !released {
-			return api.Errorf(api.Refused, "these documents were not sent, since job %s has some of them, and may have been run again", words.ShortID(k.unread[0]))
-		}
-	}
-	return nil
 }
 
 func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, word *listing, offer func() error) (api.JobStatus, error) {
@@ -164,6 +157,7 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	}
 	k.readers = readers
 	err = k.compare(ctx)
+	k.unread = append(k.unread, k.book.PassedOver()...)
 	if err == nil {
 		list, err = k.job.ListWithKept(ctx, k.book, k.index, k.documents)
 	}

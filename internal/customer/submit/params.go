@@ -3,31 +3,76 @@ package submit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
+	"capline/internal/base/words"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 )
 
-// checkParams refuses those of a rerun if they quote a document of its upload. The upload's own were checked when it opened.
+// checkParams refuses those of a rerun if they quote a document. The upload's own were checked when it opened.
 func (e *Engine) checkParams(ctx context.Context, input *jobdir.Job, params []byte) error {
-	if len(params) < sent.ShortestQuoted || bytes.Equal(params, input.Record().Params) {
+	if len(params) < sent.ShortestTelling || bytes.Equal(params, input.Record().Params) {
 		return nil
 	}
-	if isWhole, err := input.CheckParams(params); isWhole || err != nil {
-		return err
-	}
-	list, found, err := e.listOf(ctx, input)
-	if err == nil && !found {
-		err = api.Errorf(api.Refused, "this profile has no list of them: rerun the job in the profile that submitted it")
-	}
-	if err != nil {
-		return fmt.Errorf("the parameters cannot be checked against the job's documents: %w", err)
-	}
-	passage, err := sent.PassagesOf(params).FindInList(list)
+	passage, err := e.findInUpload(ctx, input, sent.PassagesOf(params))
 	if passage != "" {
 		return jobdir.ErrQuotes(passage)
+	} else if err != nil {
+		return fmt.Errorf("the parameters cannot be checked against the job's documents: %w", err)
 	}
-	return err
+	book, err := sent.OpenLocal(e.bookDir(filepath.Dir(input.Dir())))
+	if err != nil {
+		return err
+	}
+	return checkParamsAgainstOthers(book, input, params, "")
+}
+
+func (e *Engine) findInUpload(ctx context.Context, input *jobdir.Job, passages sent.Passages) (string, error) {
+	passage, isWhole, err := input.FindInImprint(passages.FindInImprint)
+	if errors.Is(err, jobdir.ErrNoImprint) {
+		if err = input.MakeImprint(ctx, e.caller); err == nil {
+			passage, isWhole, err = input.FindInImprint(passages.FindInImprint)
+		}
+	}
+	if passage != "" || isWhole || err != nil {
+		return passage, err
+	}
+	// Only the list has anything of the documents that were kept.
+	list, found, err := e.listOf(ctx, input)
+	if err != nil {
+		return "", err
+	} else if !found {
+		return "", api.Errorf(api.Refused, "this profile has no list of them: rerun the job in the profile that submitted it")
+	}
+	return passages.FindInList(list)
+}
+
+// checkParamsAgainstOthers refuses parameters that quote a document of another upload, since a prompt's examples often come from an earlier batch.
+// A record that is damaged is that upload's trouble.
+func checkParamsAgainstOthers(book *sent.Book, input *jobdir.Job, params []byte, wayOut string) error {
+	if len(params) < sent.ShortestQuoted {
+		return nil
+	}
+	passages := sent.PassagesOf(params)
+	for _, id := range book.Jobs() {
+		if id == input.ID() || slices.Contains(input.Record().OtherMatters, id) {
+			continue
+		}
+		var passage string
+		if other, err := jobdir.OpenUnder(filepath.Dir(input.Dir()), id); err == nil {
+			passage, _, _ = other.FindInImprint(passages.FindRareInImprint)
+		}
+		if list, found, _ := book.Find(id); found && passage == "" {
+			passage, _ = passages.FindInList(list)
+		}
+		if passage != "" {
+			return fmt.Errorf("%w. The document is one of job %s%s", jobdir.ErrQuotes(passage), words.ShortID(id), wayOut)
+		}
+	}
+	return nil
 }

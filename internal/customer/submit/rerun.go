@@ -227,11 +227,29 @@ func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *pack.Manifest)
 	if err := offer(); err != nil {
 		return api.JobStatus{}, err
 	}
-	status, err := e.openOffered(ctx, j, hash, nil, offer)
+	status, err := e.openOffered(ctx, j, hash, &listing{runDocuments: documentsToRun(j.Input(), m)}, offer)
 	if err != nil {
 		return status, err
 	}
 	return status, j.Settle()
+}
+
+// documentsToRun is zero if a rerun leaves nothing out, or the folder cannot tell. The cluster then goes by the average group.
+func documentsToRun(input *jobdir.Job, m *pack.Manifest) uint64 {
+	if m.Skipped == nil {
+		return 0
+	}
+	sizes, err := input.Sizes()
+	if err != nil {
+		return 0
+	}
+	var groups []uint32
+	for group := range m.Terms.Groups {
+		if !m.Skipped.Has(group) {
+			groups = append(groups, group)
+		}
+	}
+	return uint64(input.SizeOf(sizes, groups).Documents)
 }
 
 // PlanRerun weighs what [Engine.Rerun] would do against the room that the owners seen in the last day have left. It changes nothing.

@@ -95,14 +95,20 @@ func (e *Engine) turnedAway(ctx context.Context, j *jobdir.Job, refusal error) e
 
 // open is safe to repeat.
 func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, word *listing) (api.JobStatus, error) {
-	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Params: j.Record().Params}
+	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Params: j.Record().Params, Heeds: true}
 	if word != nil {
 		request.Compared, request.KeptNothing, request.Repeated = word.compared, word.keptNothing, word.repeated
+		request.Release, request.RunDocuments = word.unread, word.runDocuments
 	}
 	if j.Input() != j {
 		request.Input = j.Input().Record().Secret
 	}
-	return api.Submit.Call(ctx, e.caller, request)
+	status, err := api.Submit.Call(ctx, e.caller, request)
+	if api.CodeOf(err) == api.Warning {
+		_, _ = api.Heed.Call(ctx, e.caller, api.None{}) // At worst the customer is stopped again.
+		err = api.Errorf(api.Refused, "%v", err)
+	}
+	return status, err
 }
 
 // mend is what a repeated command does for a job that is running, with its upload whole.
@@ -135,7 +141,8 @@ func (e *Engine) send(ctx context.Context, seen *surveyed, j *jobdir.Job, in job
 		return status, err
 	}
 	defer k.Close()
-	data, hash, err := k.Manifest(prepared.Incarnation).Encode()
+	manifest := k.Manifest(prepared.Incarnation)
+	data, hash, err := manifest.Encode()
 	if err != nil {
 		return status, api.Errorf(api.Invalid, "%v", err)
 	}
@@ -155,7 +162,8 @@ func (e *Engine) send(ctx context.Context, seen *surveyed, j *jobdir.Job, in job
 			err = j.GuardParams(ctx, in, documents)
 		}
 		if err == nil {
-			status, err = e.openUpload(ctx, j, documents, seen, hash, func() error { return e.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
+			room := api.RoomRequest{Job: j.ID(), Terms: manifest.Terms, InputBytes: manifest.InputBytes()}
+			status, err = e.openUpload(ctx, j, documents, seen, hash, room, func() error { return e.uploadHeader(ctx, j, u, prepared.Incarnation, hash, data) })
 		}
 		if err == nil { // Only a ticket for a job that is open lets packs in.
 			err = u.RenewTicket(ctx)

@@ -43,7 +43,7 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 	if allowed.SameMatters, err = s.SameMatters(s.book.Jobs()); err != nil {
 		return nil, err
 	}
-	s.compared = slices.Clone(allowed.SendKept)
+	s.compared, s.Options.OtherMatters = slices.Clone(allowed.SendKept), allowed.OtherMatters
 	h, err := review(ctx, s.book, s.index, allowed, func(ident.Job) bool { return false }, func(m *sent.Match) {
 		s.compared = append(s.compared, m.Job)
 		if !slices.Contains(allowed.SendKept, m.Job) && !slices.Contains(allowed.OtherMatters, m.Job) {

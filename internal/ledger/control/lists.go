@@ -248,10 +248,10 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 	if err != nil {
 		return err
 	}
-	if err := c.checkWarned(ctx); err != nil {
+	if err := c.checkWarned(ctx, request.Heeds); err != nil {
 		return err
 	}
-	return c.admit(ctx, bind, request.Params, keys.JobSecret(request.Secret))
+	return c.admit(ctx, bind, request.Params, request.Release, keys.JobSecret(request.Secret))
 }
 
 // checkNoNarrowerRerun has an upload compared again if a rerun has since set a condition that it lacks.

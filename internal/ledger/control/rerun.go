@@ -38,13 +38,13 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manif
 	if err := c.Archives.SaveSpareManifest(ctx, order.ID, order.Manifest, stored); err != nil {
 		return err
 	}
-	order.InputBytes = input.InputBytes
+	order.InputBytes, order.RunDocuments = input.InputBytes, request.RunDocuments
 	for group := range order.Terms.Groups {
 		if manifest.Skipped.Has(group) {
 			order.Skipped++
 		}
 	}
-	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, request.Params, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
+	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, request.Params, nil, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
 }
 
 // inputOf returns the job whose documents a rerun's manifest names, if they can be run again.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -35,7 +34,8 @@ func (c *caller) checkInquest(upload ident.Job) (err error) {
 }
 
 // checkWarned stops a customer once before it sends what a list that went back with the store might have named.
-func (c *caller) checkWarned(ctx context.Context) error {
+// A client repeats a call whose reply was lost, so only its own word shows that the stop has reached it.
+func (c *caller) checkWarned(ctx context.Context, heeds bool) error {
 	if err := c.Restore.AwaitInquest(ctx, c.directory); err != nil {
 		return err
 	}
@@ -43,9 +43,20 @@ func (c *caller) checkWarned(ctx context.Context) error {
 	if c.directory.Inspect(func(state *directory.State) { due = state.MustWarn(c.id) }); !due {
 		return nil
 	}
+	code := api.Warning
+	if !heeds {
+		code = api.Refused
+		if _, err := c.heed(ctx, api.None{}); err != nil {
+			return err
+		}
+	}
+	return api.Errorf(code, "nothing was sent, since the cluster was restored on an old copy of its blob store, and no longer knows what you or a colleague sent after that copy. "+
+		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once")
+}
+
+func (c *caller) heed(ctx context.Context, _ api.None) (api.None, error) {
 	_, err := c.directory.Commit(ctx, directory.Command{Warn: c.id}, nil)
-	return cmp.Or(err, api.Errorf(api.Refused, "nothing was sent, since the cluster was restored on an old copy of its blob store, and no longer knows what you or a colleague sent after that copy. "+
-		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once"))
+	return api.None{}, err
 }
 
 // doubtTroubles says nothing while no job waits, since owners may stay away for good.

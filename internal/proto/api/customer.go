@@ -100,6 +100,12 @@ type SubmitRequest struct {
 	KeptNothing bool `json:"kept_nothing,omitempty"`
 	// Repeated tells that an earlier try has offered this upload. A cluster that was rolled back may have run it.
 	Repeated bool `json:"repeated,omitempty"`
+	// RunDocuments counts those that a rerun runs, if it leaves some out.
+	RunDocuments uint64 `json:"run_documents,omitempty"`
+	// Release has the unread jobs that must be released, if this upload is to open.
+	Release []ident.Job `json:"release,omitempty"`
+	// Heeds tells that the client answers a Warning. Those of earlier releases do not.
+	Heeds bool `json:"heeds,omitempty"`
 	// Params are the function's parameters, which the manifest's terms pin.
 	Params []byte `json:"params,omitempty"`
 }

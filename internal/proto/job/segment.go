@@ -41,12 +41,13 @@ func (t Terms) StoredRoom() int64 {
 	return t.Function.StoredRoom(uint64(t.Groups), t.Documents) + int64(t.Groups)*bytesForSeal
 }
 
-// StoredRoom is that of the groups which the job runs. No server knows a group's documents, so each counts as an average one.
+// StoredRoom is that of the groups which the job runs. No server knows a group's documents, so each counts as an average one, unless the customer has declared more.
 func (o *Order) StoredRoom() int64 {
 	run := o.Terms
 	if o.Skipped > 0 {
 		run.Groups -= o.Skipped
 		run.Documents = (run.Documents*uint64(run.Groups) + uint64(o.Terms.Groups) - 1) / uint64(o.Terms.Groups)
+		run.Documents = max(run.Documents, min(o.RunDocuments, o.Terms.Documents))
 	}
 	return run.StoredRoom()
 }

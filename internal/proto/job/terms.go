@@ -56,6 +56,8 @@ func (t Terms) Validate() error {
 		return errors.New("the job has no documents")
 	case t.Groups > MaxGroups:
 		return fmt.Errorf("the job has %d groups, and the limit is %d: put more documents in a group, or split the job", t.Groups, MaxGroups)
+	case t.Documents > uint64(t.Groups)*spec.MaxGroupDocs:
+		return fmt.Errorf("%d groups cannot hold %d documents", t.Groups, t.Documents)
 	case t.Cap > t.Groups:
 		return fmt.Errorf("the cap of %d groups is more than the job's %d", t.Cap, t.Groups)
 	case t.Checks < 1 || t.Checks > MaxChecks:
@@ -129,6 +131,8 @@ type Order struct {
 	HeaderBytes uint64 `json:"header_bytes,omitempty"`
 	// Skipped counts the groups that a rerun leaves out. Only the quota goes by it.
 	Skipped uint32 `json:"skipped_groups,omitempty"`
+	// RunDocuments is the customer's word for how many documents the other groups have, or zero.
+	RunDocuments uint64 `json:"run_documents,omitempty"`
 	// Owners is how many owners the cluster had numbered when the job reserved its memory.
 	Owners uint32 `json:"owners,omitempty"`
 	// WrappedSecret is the job secret under a key in the blob store, which is destroyed when the job ends.

@@ -1,4 +1,4 @@
-import pathlib, sys; sys.dont_write_bytecode = True; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2])); from rig import *
+import pathlib, sys; sys.dont_write_bytecode = True; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[4] / "internal/lab/knownbugs/testdata")); from rig import *
 # A submit is refused for its quota, the quota is raised, and the cluster is backed up and restored. The customer repeats the command.
 # With --control the ledgers only restart.
 c = Cluster(placers=1)

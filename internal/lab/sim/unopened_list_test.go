@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"capline/internal/base/must"
+	"capline/internal/customer/jobdir"
+	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/api"
+	"capline/internal/proto/pack"
+)
+
+func TestKnownAListWhoseJobNeverOpenedCountsAfterARestore(t *testing.T) {
+	var counts bool
+	play(t, 3, func(w *world) {
+		w.open()
+		caller := w.customer.Caller()
+		id := must.Get(api.Prepare.Call(w.ctx, caller, api.PrepareRequest{Secret: api.NewSecret()})).Job
+		must.Get(api.PutList.Call(w.ctx, caller, api.ListPart{Job: id, Sealed: []byte{1}}))
+		w.backUp()
+		w.restoreFrom(0)
+		counts = slices.ContainsFunc(must.Get(api.Lists.Call(w.ctx, caller, api.None{})).Uploads, func(u api.Upload) bool { return u.Job == id })
+	})
+	knownbugs.Expect(t, "refused-submit-counts-as-sent-after-restore", counts, "the cluster names it as an upload")
+}
+
+func TestACallWhoseReplyIsLostDoesNotSpendTheStopOnAnOldStore(t *testing.T) {
+	play(t, 3, func(w *world) {
+		_, back := w.restoreOnCopy(false)
+		back()
+		caller, secret := w.customer.Caller(), api.NewSecret()
+		prepared := must.Get(api.Prepare.Call(w.ctx, caller, api.PrepareRequest{Secret: secret}))
+		terms := must.Get(jobdir.Options{Cap: jobdir.Percent(100)}.Terms(10))
+		terms.Documents = 10
+		data, hash, err := (&pack.Manifest{Job: prepared.Job, Terms: terms, Incarnation: prepared.Incarnation, Packs: []pack.Ref{{Size: 4096, Groups: 10}}}).Encode()
+		w.demand(err, "the manifest")
+		w.demand(w.store.Create(w.ctx, pack.Manifests.Key(prepared.Job, hash), data), "its upload")
+		must.Get(api.PutList.Call(w.ctx, caller, api.ListPart{Job: prepared.Job, Sealed: []byte{1}}))
+		for range 2 {
+			if _, err := api.Submit.Call(w.ctx, caller, api.SubmitRequest{Secret: secret, Manifest: hash, Heeds: true}); api.CodeOf(err) != api.Warning {
+				w.failf("the submit gives %v", err)
+			}
+		}
+	})
+}
