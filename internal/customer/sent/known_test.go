@@ -56,3 +56,8 @@ func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfAKeptDocument(t *testing
 	found := must.Get(PassagesOf(docs[0].Bytes[:400]).FindInList(must.Get(saved(t, encoded(t, casedVersion, api.Secret{1}, slices.Repeat([]Fate{Keep}, len(docs)), docs...)))))
 	knownbugs.Expect(t, "earlier-uploads-rerun-may-quote-a-part", found == "", fmt.Sprintf("found %q", found))
 }
+
+func TestKnownIssueCopiesWithWordedStampsAreNotCounted(t *testing.T) {
+	texts := slices.Compact(must.Get(indexOf(copied(matterRows).matter(1, within("*\nPage # of the production"))...).source.StampedTexts(t.Context())))
+	knownbugs.Expect(t, "stamped-copies-are-spread-uncounted", len(texts) > 1, fmt.Sprint("one letter counts as ", len(texts), " texts"))
+}
