@@ -35,7 +35,9 @@ func TestACallWhoseReplyIsLostDoesNotSpendTheStopOnAnOldStore(t *testing.T) {
 		terms.Documents = 10
 		data, hash, err := (&pack.Manifest{Job: prepared.Job, Terms: terms, Incarnation: prepared.Incarnation, Packs: []pack.Ref{{Size: 4096, Groups: 10}}}).Encode()
 		w.demand(err, "the manifest")
-		w.demand(w.store.Create(w.ctx, pack.Manifests.Key(prepared.Job, hash), data), "its upload")
+		w.bucket.mu.Lock()
+		w.bucket.blobs[pack.Manifests.Key(prepared.Job, hash)] = data
+		w.bucket.mu.Unlock()
 		must.Get(api.PutList.Call(w.ctx, caller, api.ListPart{Job: prepared.Job, Sealed: []byte{1}}))
 		for range 2 {
 			if _, err := api.Submit.Call(w.ctx, caller, api.SubmitRequest{Secret: secret, Manifest: hash, Heeds: true}); api.CodeOf(err) != api.Warning {
