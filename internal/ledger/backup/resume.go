@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ import (
 )
 
 // A salvage whose every log reaches its mark has all that the cluster ever confirmed. Restoring it branches no history,
-// so it founds no incarnation and ends no job: see setup.Resumption.
+// so it founds no incarnation and ends no job: see setup.Resumption, and short.go for a shard that falls short.
 
 const marksWithin = time.Minute
 
@@ -45,6 +46,11 @@ func (f folder) saveTails(t tails) error {
 		f.tailsFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(t) }),
 		f.incarnationFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(f.vault.Incarnation()) }),
 	)
+}
+
+func (f folder) namesIncarnation() bool {
+	_, err := os.Stat(f.incarnationFile().path)
+	return err == nil
 }
 
 // asSalvaged returns a config of the salvage's own incarnation, since the operator's may be from before a restore.
@@ -73,6 +79,9 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	store := cmp.Or(r.store, opened)
 	ctx, cancel := context.WithTimeout(context.Background(), marksWithin)
 	defer cancel()
+	if err := store.Check(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", errStoreUnread, err)
+	}
 	own := restore.Marks(store, config.Vault())
 	marks, err := setup.ReadMarks(ctx, own, next)
 	if errors.Is(err, replica.ErrRetired) {
@@ -91,11 +100,16 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 			}
 		}
 		if !held.reach(group, marks[group]) {
-			return nil, fmt.Errorf("the salvage lacks what was last confirmed in %s", layout.GroupName(group))
+			if err := r.checkMayFallShort(ctx, store, group); err != nil {
+				return nil, err
+			}
+			r.short = append(r.short, group)
 		}
 	}
 	return marks, config.CheckUnresumed(ctx, store, r.directory.Layout().Nodes)
 }
+
+var errStoreUnread = errors.New("the blob store cannot be read")
 
 var errStopped = errors.New("the cluster had been rolled back, or had yet to open")
 
@@ -113,7 +127,7 @@ func (r *restorer) prepareToResume(config setup.LedgerConfig, next layout.Layout
 			}
 		}
 		at := directory.Progress{Shard: group, Version: shard.kernel.Version(), Epoch: shard.kernel.Epoch()}
-		if shard.kernel.RolledBack() || r.directory.Lacks(at) || r.directory.Following().Has(group, at.Version+1) {
+		if shard.kernel.RolledBack() || r.directory.Lacks(at) || r.directory.Following().Has(group, at.Version+1) && !slices.Contains(r.short, group) {
 			return nil, errStopped
 		}
 		if err := r.keep(group, shard.kernel.Snapshot()); err != nil {
@@ -126,13 +140,21 @@ func (r *restorer) prepareToResume(config setup.LedgerConfig, next layout.Layout
 func (r *restorer) resume(dir string, config setup.LedgerConfig, next layout.Layout, marks map[ident.Shard]replica.Point) (Restored, error) {
 	former := r.directory.Layout()
 	next = next.Succeeding(former)
+	for _, group := range former.Groups {
+		if next.Groups[group.ID].Remade = group.Remade; slices.Contains(r.short, group.ID) {
+			next.Groups[group.ID].Remade = next.Version
+		}
+	}
+	lost, err := r.cutShort()
+	if err != nil {
+		return Restored{}, err
+	}
 	r.directory.Resume(next)
-	err := r.keep(layout.Directory, r.directory.Snapshot())
-	if err == nil {
+	if err = r.keep(layout.Directory, r.directory.Snapshot()); err == nil {
 		err = setup.Resume(dir, config, former.Nodes, next, r.states, marks)
 	}
 	if err != nil {
 		return Restored{}, err
 	}
-	return Restored{Taken: r.folder.Taken, Layout: next, Registered: true, Resumed: true}, r.folder.handOutCopies(dir)
+	return Restored{Taken: r.folder.Taken, Layout: next, Registered: true, Resumed: true, Short: r.short, Ended: r.ended, Lost: lost}, r.folder.handOutCopies(dir)
 }

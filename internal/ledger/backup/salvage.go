@@ -73,13 +73,15 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 		})
 		if missing = errors.Join(missing, err); err != nil || state.aheadOf(found.State) {
 			state, leftOut = emptyShard(), append(leftOut, group)
-			delete(disks.tails, group)
+			if delete(disks.tails, group); err == nil {
+				delete(disks.tails, layout.Directory) // It is that which falls short, whatever its mark says.
+			}
 		}
 		return errors.Join(state.doubtEnds(disk, group, found.State), f.save(group, state.Snapshot()))
 	})
 	label.LeftOut, label.Damaged = leftOut, disks.damaged
 	if err == nil && missing != nil {
-		err = fmt.Errorf("%s has a backup of all but shards %v. A restore from it ends every running job, and loses those shards' jobs that are not archived\n%w", dir, leftOut, missing)
+		err = fmt.Errorf("%s has a backup of all but shards %v. A restore from it loses those shards' jobs that are not archived\n%w", dir, leftOut, missing)
 	}
 	return label, err
 }

@@ -98,8 +98,8 @@ func TestASalvageSavesTheRestIfAShardHasNoDisk(t *testing.T) {
 	if label, err := Salvage(dir, []setup.LedgerConfig{disks[0], disks[4]}); err == nil || !slices.Equal(label.LeftOut, []ident.Shard{1, 6}) {
 		t.Fatalf("it leaves out %v: %v", label.LeftOut, err)
 	}
-	if restored, err := Restore(t.TempDir(), dir, disks[0], Options{}); err != nil || restored.Resumed {
-		t.Errorf("it is resumed: %t: %v", restored.Resumed, err)
+	if restored, err := Restore(t.TempDir(), dir, disks[0], Options{}); err != nil || !restored.Resumed || !slices.Equal(restored.Short, []ident.Shard{1, 6}) {
+		t.Errorf("it gives %+v: %v", restored, err)
 	}
 }
 
@@ -124,13 +124,6 @@ func TestASalvageGoesOnUnderAConfigFromBeforeARestore(t *testing.T) {
 	if !restored.Resumed || must.Get(setup.LoadLedger(filepath.Join(dir, "ledger-1"))).Incarnation != disks[0].Incarnation {
 		t.Errorf("it does not go on: %s", restored.NotResumed)
 	}
-}
-
-func TestASalvageThatFallsShortInAnIdleShard(t *testing.T) {
-	disks, dir := founded(t, 5, unchanged), t.TempDir()
-	_, _ = Salvage(dir, []setup.LedgerConfig{disks[0], disks[4]}) // It names the shards that it lacks.
-	restored := must.Get(Restore(t.TempDir(), dir, disks[0], Options{}))
-	knownbugs.Expect(t, "one-short-shard-ends-every-job", !restored.Resumed, restored.NotResumed)
 }
 
 func TestTheSecretInARehearsalsConfig(t *testing.T) {

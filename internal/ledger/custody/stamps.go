@@ -17,13 +17,22 @@ import (
 type Stamper struct {
 	mac     hash.Hash
 	end     exchange.Proof
+	remade  map[ident.Shard]uint64
 	scratch [sha256.Size]byte
 }
 
 // Stamper returns a new Stamper.
 func (v *Vault) Stamper() *Stamper {
 	key := v.Derive("stamps of replies " + v.incarnation.String())
-	return &Stamper{mac: hmac.New(sha256.New, key[:]), end: v.proveEnd(v.incarnation)}
+	return &Stamper{mac: hmac.New(sha256.New, key[:]), end: v.proveEnd(v.incarnation), remade: v.remade}
+}
+
+// NoteRemade makes a shard's stamps from before a version of the layout void, since it is known to lack them. It comes before any Stamper.
+func (v *Vault) NoteRemade(shard ident.Shard, version uint64) {
+	if v.remade == nil {
+		v.remade = map[ident.Shard]uint64{}
+	}
+	v.remade[shard] = version
 }
 
 // ProveEnds returns the proofs that some incarnations have ended. Whoever has one can stop that incarnation, and no other.
@@ -45,6 +54,9 @@ func (v *Vault) proveEnd(incarnation ident.Hash) exchange.Proof {
 func (s *Stamper) prove(shard ident.Shard, machine ident.Machine, enrollment ident.Enrollment, seq uint64) exchange.Proof {
 	said := binary.BigEndian.AppendUint32(s.scratch[:0], uint32(shard))
 	said = binary.BigEndian.AppendUint64(said, uint64(machine)<<32|uint64(enrollment))
+	if version := s.remade[shard]; version != 0 {
+		said = binary.BigEndian.AppendUint64(said, version)
+	}
 	s.mac.Reset()
 	s.mac.Write(binary.BigEndian.AppendUint64(said, seq))
 	return exchange.Proof(s.mac.Sum(s.scratch[:0]))
