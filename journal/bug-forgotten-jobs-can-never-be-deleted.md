@@ -6,4 +6,4 @@
 - **Fix:** Such a restore takes back each job whose archive opens, for the customer who has its list. So its results can be read too.
 - **Test:** `TestAnArchivedJobOutlastsTheRegisterAndAMissingArchiveIsNamedAtOnce`.
 - **Cost:** That restore lists `archives/` once more. The job loses its name.
-- **Left:** A job that had no archive: `forgotten-upload-stays-in-the-store`.
+- **Left:** A job that had no archive: [fixed later](bug-forgotten-upload-stays-in-the-store.md).

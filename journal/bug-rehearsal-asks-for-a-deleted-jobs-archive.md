@@ -4,5 +4,4 @@
 - **Showed:** Its `cluster status` failed a sound backup, and told the operator to put the archive back.
 - **Cause:** A rehearsal reads the register once, and searched the real store for as long as it ran.
 - **Fix:** It searches for real jobs' archives only as it opens.
-- **Test:** Only the finder's script.
-- **Left:** Reading such a job in the rehearsal still calls its archive missing.
+- **Test:** `TestARehearsalMissesNoArchiveThatTheRealClusterDeletes`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,6 +37,8 @@ type allegiance struct {
 	ctx   context.Context
 	end   context.CancelFunc
 	since bids.Moment
+	// unproven is set while the incarnation has shown no life.
+	unproven atomic.Bool
 }
 
 // admit returns the context for a link to a ledger of an incarnation, unless the placer must not serve that.
@@ -56,6 +59,7 @@ func (ls *linkSet) admit(address, incarnation string) (context.Context, error) {
 		return nil, errOtherIncarnation
 	}
 	ls.renounce()
+	a.unproven.Store(incarnation != a.highest.Incarnation)
 	a.ctx, a.end = context.WithCancel(p.ctx)
 	a.incarnation, a.since = incarnation, p.now()
 	return a.ctx, nil
@@ -100,6 +104,15 @@ func (ls *linkSet) confirm() {
 	if err := ls.learnLife(links[0].address, a.incarnation); errors.Is(err, errOtherIncarnation) {
 		ls.renounce()
 	}
+	a.unproven.Store(a.incarnation != a.highest.Incarnation)
+}
+
+// isProven reports whether the ledgers have shown a life that the placer's own store does not gainsay.
+func (ls *linkSet) isProven() bool {
+	if ls.allegiance.unproven.Load() {
+		ls.confirm()
+	}
+	return !ls.allegiance.unproven.Load()
 }
 
 func (ls *linkSet) renounce() {

@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"capline/client"
+	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/ledger/muster"
 	"capline/internal/worker/agent"
@@ -104,6 +109,83 @@ func TestANewerBackupBringsBackNoVoidTag(t *testing.T) {
 		w.restoreFrom(1)
 		if tags := must.Get(w.operator.Accounts(w.ctx, client.Owner))[0].Tags; len(tags) > 0 {
 			w.failf("the owner has the tags %v", tags)
+		}
+	})
+}
+
+func TestAJobWithNoArchiveThatALostRegisterForgotCanBeDeleted(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.backUp()
+		j := must.Get(w.submit(w.ctx, w.customer))
+		w.restoreWithout("register/")
+		w.awaitWhole()
+		w.demand(w.customer.Delete(w.ctx, j.ID()), "deleting")
+		for key := range w.storeNow() {
+			if strings.HasPrefix(key, "jobs/"+j.ID().String()) {
+				w.failf("%s stays", key)
+			}
+		}
+	})
+}
+
+// The placers' store never gets the restored ledgers' signpost, as if those wrote it to another copy.
+func TestNoCallReachesLedgersThatWereRestoredOnAnotherCopyOfTheStore(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var placersHave map[string][]byte
+		w.otherStore = func(p *process) blob.Store {
+			if strings.HasPrefix(p.host.name, "placer") {
+				return formerSignpost{storeLine{p, w.bucket}, &placersHave}
+			}
+			return storeLine{p, w.bucket}
+		}
+		w.open()
+		w.backUp()
+		restart := killAll(w.ledgers)
+		placersHave = w.storeNow()
+		w.install(w.backups[0])
+		restart()
+		for range 1500 {
+			go func() {
+				ctx, cancel := context.WithTimeout(w.ctx, 100*time.Millisecond)
+				defer cancel()
+				if _, err := w.customer.Jobs(ctx); err == nil {
+					w.failf("a call was answered")
+				}
+			}()
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+}
+
+type formerSignpost struct {
+	blob.Store
+	blobs *map[string][]byte
+}
+
+func (s formerSignpost) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	if former := (*s.blobs)[key]; former != nil && strings.HasSuffix(key, "/ledgers") {
+		return io.NopCloser(bytes.NewReader(former)), nil
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestTagsThatAreGivenAgainAfterAVerdictStay(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 4)
+		before := w.takeImage()
+		w.awaitEnd(w.finish(w.customer))
+		w.awaitEnd(w.finish(w.customer))
+		w.putBack(before)()
+		w.awaitVerdict()
+		w.backUp()
+		back := fleet.kill()
+		w.restoreFrom(0)
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: []string{"owner0"}, Give: []string{theTag}}))
+		back()
+		if time.Sleep(time.Minute); len(must.Get(w.operator.Accounts(w.ctx, client.Owner))[0].Tags) == 0 {
+			w.failf("the tag is gone")
 		}
 	})
 }

@@ -138,10 +138,11 @@ func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) fun
 
 func (w *world) bootPlacer(p *process, config setup.PlacerConfig) func(context.Context) error {
 	credential, listener := w.credential(p, pki.Placer), must.Get(p.listen("tcp", config.Listen))
+	store := setup.GuardStore(w.storeOf(p), config.Blobs, config.Root)
 	return func(ctx context.Context) error {
 		return placer.Run(ctx, placer.Config{
 			Listener: listener, Credential: credential, Ledgers: config.Ledgers, TicketKey: config.TicketKey, CacheBytes: 16 << 20,
-			Blobs: setup.GuardStore(w.storeOf(p), config.Blobs, config.Root).Store, Logger: w.logger(p), OpenFiles: 4096,
+			Blobs: store.Store, PostedLife: store.PostedLife, Logger: w.logger(p), OpenFiles: 4096,
 		})
 	}
 }

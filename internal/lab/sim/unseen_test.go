@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/worker/agent"
@@ -85,17 +84,4 @@ func TestAPlainRestoreOnACopyOfTheStore(t *testing.T) {
 		w.expectNoAlarm()
 	})
 	knownbugs.Expect(t, "restore-on-a-copy-stops-the-original", strings.Contains(failure, "false alarm"), "the original cluster stops")
-}
-
-func TestAJobWithNoArchiveThatALostRegisterForgot(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
-		w.open()
-		w.backUp()
-		j := must.Get(w.submit(w.ctx, w.customer))
-		w.restoreWithout("register/")
-		if w.awaitWhole(); client.CodeOf(w.customer.Delete(w.ctx, j.ID())) == client.NotFound {
-			w.failf("the job cannot be deleted")
-		}
-	})
-	knownbugs.Expect(t, "forgotten-upload-stays-in-the-store", strings.Contains(failure, "cannot be deleted"), "the job cannot be deleted")
 }

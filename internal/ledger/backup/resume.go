@@ -86,12 +86,14 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	marks, err := setup.ReadMarks(ctx, own, next)
 	if errors.Is(err, replica.ErrRetired) {
 		return nil, errors.New("the cluster has been restored since these ledgers served")
-	} else if err != nil {
+	} else if errors.Is(err, replica.ErrMarkLost) {
 		return nil, fmt.Errorf("the blob store does not show what was confirmed in %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w for %w", errStoreUnread, err)
 	}
 	marked, err := replica.MarkedGroups(ctx, store, own.Name)
 	if err != nil {
-		return nil, fmt.Errorf("the blob store does not show which groups have had a mark: %w", err)
+		return nil, fmt.Errorf("%w: %w", errStoreUnread, err)
 	}
 	for _, group := range r.folder.Groups {
 		if marks[group] == (replica.Point{}) && slices.Contains(marked[own.Name], replica.GroupID(group)) {

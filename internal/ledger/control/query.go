@@ -119,6 +119,11 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		if !found.Missing && !found.Unchecked && api.CodeOf(err) != api.Damaged {
 			return bound, found, err
 		}
+		if api.CodeOf(err) == api.Damaged {
+			if err := c.followRealDeletion(ctx, &bound); err != nil {
+				c.Logger.Warn("cannot tell whether the real cluster has deleted a job", "job", id, "error", err)
+			}
+		}
 		// A shard drops a job, and an archive is removed, only after the directory has recorded why.
 		var now directory.Job
 		if err := c.directory.Barrier(ctx, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {

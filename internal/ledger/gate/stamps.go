@@ -73,7 +73,7 @@ func (s *Shard) confront(machine ident.Machine, enrollment ident.Enrollment, sta
 
 // advanceMuster counts only the time in which machines could hear the call, and only once the directory has said who they are.
 func (s *Shard) advanceMuster(p *policy.Policy, conditions policy.Conditions) {
-	if s.muster.HeardEnough() || s.muster.Call() != s.tenure.call || conditions.Placers == 0 || !p.Informed() {
+	if s.muster.HeardEnough() || s.muster.Call() != s.tenure.call || conditions.Placers == 0 || !p.Informed() || !s.muster.MayAdvance() {
 		return
 	}
 	count := s.muster.Advance(conditions.Elapsed, p)

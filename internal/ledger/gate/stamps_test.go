@@ -34,6 +34,7 @@ func TestAColdShardHearsNoRequestUntilHalfOfTheOwnersHaveAnsweredItsCall(t *test
 	r.gate.eachShard(func(s *Shard) { s.muster.Begin() })
 	r.reads()
 	call := r.shard.muster.Call()
+	r.shard.muster.Discount(call, nil)
 	r.answerCall(call+2, 50)
 	r.answerCall(call, 24)
 	if verdict, _ := r.send(r.forward(1, firstAsk)); verdict.Status != wire.Retry {
@@ -78,6 +79,15 @@ func TestAPlacerCannotVoidTheStampOfAWitnessWhoIsStillCalled(t *testing.T) {
 	r.present(1, exchange.Present{Call: roll.Call(), Stamp: stamp})
 	if r.answerCall(0, 0); !r.shard.rolledBack.Load() {
 		t.Error("the stamp proves nothing")
+	}
+}
+
+func TestAMusterThatBeginsAgainCountsNobodyUntilItKnowsWhoIsNew(t *testing.T) {
+	r := newRig(t)
+	r.gate.eachShard(func(s *Shard) { s.muster.Begin() })
+	r.reads()
+	if r.answerCall(r.shard.muster.Call(), 50); r.shard.muster.HeardEnough() {
+		t.Error("they may all be newcomers")
 	}
 }
 

@@ -48,7 +48,9 @@ type Muster struct {
 	mu        sync.Mutex
 	present   map[ident.Enrollment]bool
 	newcomers feed.Enrollments
-	waited    time.Duration
+	// discounted tells that the newcomers are known.
+	discounted bool
+	waited     time.Duration
 	// heard, if anybody waits on it, is closed when a call has next been heard by enough.
 	heard chan struct{}
 }
@@ -57,7 +59,7 @@ type Muster struct {
 func (m *Muster) Begin() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.present, m.newcomers, m.waited = map[ident.Enrollment]bool{}, nil, 0
+	m.present, m.newcomers, m.discounted, m.waited = map[ident.Enrollment]bool{}, nil, false, 0
 	m.short.Store(true) // first, so that nobody sees the new call as heard
 	m.call.Store(newCall())
 }
@@ -136,8 +138,15 @@ func (m *Muster) Discount(call uint64, newcomers feed.Enrollments) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if call == m.Call() {
-		m.newcomers = newcomers
+		m.newcomers, m.discounted = newcomers, true
 	}
+}
+
+// MayAdvance reports whether the directory has said who does not count under the present call.
+func (m *Muster) MayAdvance() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.discounted
 }
 
 // Excuse ends the wait for machines under one call. The shard must know which jobs are still to wait.

@@ -83,3 +83,6 @@ var (
 	ErrOutcomeUnknown = core.ErrOutcomeUnknown
 	ErrCommandSize    = core.ErrCommandSize
 )
+
+// ErrMarkLost tells that the store has answered, and has no usable mark.
+var ErrMarkLost = core.ErrMarkLost

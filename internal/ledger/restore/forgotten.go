@@ -11,9 +11,11 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
-// findForgotten takes back the archived jobs that only a lost register knew, so that they can be read and deleted.
+// findForgotten takes back the jobs that only a lost register knew, so that they can be read and deleted.
 // An upload is the customer's who has its list, and a rerun goes with its upload.
 func (h *heir) findForgotten(ctx context.Context) error {
 	customers, err := h.uploaders(ctx)
@@ -36,6 +38,37 @@ func (h *heir) findForgotten(ctx context.Context) error {
 		}
 		if err != nil && api.CodeOf(err) != api.Damaged { // Another cluster's archive does not open.
 			return err
+		}
+	}
+	for id, customer := range customers {
+		if err := h.takeUpload(ctx, id, customer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeUpload makes an upload Lost if it has no archive. Ledgers keep a spare of its manifest from just before it opens.
+func (h *heir) takeUpload(ctx context.Context, id ident.Job, customer ident.Hash) error {
+	var known bool
+	if h.directory.Inspect(func(state *directory.State) { known = state.Knows(id) }); known {
+		return nil
+	}
+	for info, err := range h.Blobs.List(ctx, archive.SparePrefix(id)) {
+		if err != nil {
+			return err
+		}
+		var hash ident.Hash
+		if hash.UnmarshalText([]byte(path.Base(info.Key))) != nil {
+			continue
+		}
+		stored := make([]byte, min(info.Size, pack.Manifests.MaxSize()))
+		if err := h.Blobs.ReadAt(ctx, info.Key, stored, 0); err != nil {
+			return err
+		}
+		if manifest, damage := pack.DecodeManifest(stored, hash); damage == nil && manifest.Rerun == nil {
+			order := job.Order{ID: id, Terms: manifest.Terms, Manifest: hash, InputBytes: manifest.InputBytes()}
+			return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Job: &directory.JobFact{Place: directory.Lost, Customer: customer, Order: order}}}})
 		}
 	}
 	return nil

@@ -28,6 +28,9 @@ func (k *Keeper) Run(ctx context.Context, d *dirlog.Log) {
 	defer pruning.Wait()
 	pruning.Go(func() { k.keepOthersEnded(ctx, d) })
 	k.persist(ctx, d, func() error { return k.inherit(ctx, d) })
+	if ctx.Err() == nil {
+		k.opened.CompareAndSwap(nil, new(time.Now()))
+	}
 	k.Inherited()
 	pruning.Go(func() { k.holdInquest(ctx, d) })
 	pruning.Go(func() { k.destroySuperseded(ctx, d) })

@@ -5,6 +5,7 @@ package restore
 import (
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/archive"
@@ -25,4 +26,15 @@ type Keeper struct {
 	Inherited func()
 
 	hearing atomic.Pointer[hearing]
+	opened  atomic.Pointer[time.Time]
+}
+
+// placersLookWithin is ample for each placer to compare its store with a restored cluster's.
+// There is a limit, so that a store which loses the ledgers' signpost later stops no call.
+const placersLookWithin = 15 * time.Second
+
+// HasJustOpened reports whether this leader of the directory has taken calls for less than that.
+func (k *Keeper) HasJustOpened() bool {
+	at := k.opened.Load()
+	return at == nil || time.Since(*at) < placersLookWithin
 }
