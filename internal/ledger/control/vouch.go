@@ -62,7 +62,7 @@ func (c *caller) heed(ctx context.Context, _ api.None) (api.None, error) {
 // doubtTroubles says nothing while no job waits, since owners may stay away for good.
 func doubtTroubles(d *dirlog.Log) (troubles []string) {
 	d.Inspect(func(state *directory.State) {
-		jobs, doubt := len(state.DoubtedJobs()), state.Doubt()
+		jobs, doubt := len(state.DoubtedJobs()), state.HoldingDoubt()
 		waiting := "so nothing is dealt of " + words.Count(jobs, "job") + " with earlier documents. " + howToVouch
 		switch needed := state.Inquest().Needed; {
 		case jobs == 0:

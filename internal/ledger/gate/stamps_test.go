@@ -165,6 +165,7 @@ func TestANewLinkBesideSilentOnesGetsNoKeyBeforeAMuster(t *testing.T) {
 		r.gate.pulse()
 	}
 	resumed.reads()
+	r.shard.muster.Discount(r.shard.muster.Call(), nil) // as the directory's answer would
 	resumed.answerCall(r.shard.muster.Call(), 25)
 	if r.shard.muster.HeardEnough() {
 		r.shard.muster.End(r.shard.muster.Call()) // as the other shards' word would
