@@ -45,6 +45,8 @@ const (
 type trial struct {
 	Folder string `json:"folder"`
 	Bytes  int64  `json:"bytes"`
+	// Key, if set, is a blob of which it reads as many.
+	Key string `json:"key,omitempty"`
 }
 
 // A wrong MTU, or a proxy's limit, fails only writes from some size on. Trials climb through these, so that the smallest
@@ -60,6 +62,8 @@ type storeLine struct {
 	suspects sync.Map
 	// failedBytes has the size of the largest write that has failed in each of them.
 	failedBytes sync.Map
+	// failedRead is the last blob whose read has failed.
+	failedRead atomic.Pointer[string]
 	// try and tryPeers time a request, here and at the quickest peer.
 	try, tryPeers func(context.Context, trial) time.Duration
 	ails          atomic.Bool
@@ -79,6 +83,12 @@ func (l *storeLine) suspectSize(folder string, bytes int64) {
 	if earlier, known := l.failedBytes.LoadOrStore(folder, bytes); known && earlier.(int64) < bytes {
 		l.failedBytes.Store(folder, bytes)
 	}
+}
+
+func (l *storeLine) suspectRead(key string) {
+	l.failedRead.Store(&key)
+	l.suspectSize(reading, blob.MaxWhole)
+	l.suspect(reading)
 }
 
 func (l *storeLine) acquit(folder any) {
@@ -140,7 +150,7 @@ func (l *storeLine) look(ctx context.Context) (worst look, bytes int64) {
 	return worst, bytes
 }
 
-var bulkTrial = trial{"archives", 2 << 20}
+var bulkTrial = trial{Folder: "archives", Bytes: 2 << 20}
 
 const bulkStands = time.Minute
 
@@ -164,6 +174,9 @@ func (l *storeLine) findBad(ctx context.Context, folder string) (trial, time.Dur
 	t := trial{Folder: folder}
 	if own := l.try(ctx, t); own >= slowRequest {
 		return t, own
+	}
+	if key := l.failedRead.Load(); folder == reading && key != nil {
+		t.Key = *key
 	}
 	failed, known := l.failedBytes.Load(folder)
 	for i := 0; known && i < len(trialSizes) && max(t.Bytes, onePacket) < failed.(int64); i++ {
@@ -211,9 +224,12 @@ func (n *node) tryStore(ctx context.Context, t trial) time.Duration {
 func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 	began, err := time.Now(), error(nil)
 	var took time.Duration
-	if t.Folder == reading {
+	switch {
+	case t.Key != "":
+		err, took = tryReading(ctx, n.store.Store, t.Key, t.Bytes), time.Since(began)
+	case t.Folder == reading:
 		err, took = n.store.Check(ctx), time.Since(began)
-	} else {
+	default:
 		key := fmt.Sprintf("%s/trial-%.16s-%d", t.Folder, n.config.Incarnation, n.config.Node)
 		content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, blob.MaxWhole))-len(key)))
 		err, took = n.store.Put(ctx, key, strings.NewReader(content), int64(len(content))), time.Since(began)

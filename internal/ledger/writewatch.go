@@ -32,6 +32,8 @@ type writeWatch struct {
 	// suspectSize, if set, first hears the size of each that fails.
 	suspectSize func(folder string, bytes int64)
 	load        storeLoad
+	// suspectRead, if set, hears of each blob whose read fails.
+	suspectRead func(key string)
 	// throttled is set from a swap that was throttled until the store has taken a burst of them.
 	throttled atomic.Pointer[error]
 }

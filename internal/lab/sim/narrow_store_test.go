@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/base/sleep"
+	"capline/internal/proto/layout"
 )
 
 // A narrowLine fails large writes after a time, while its fault lasts.
@@ -53,4 +55,32 @@ func TestALeaderWhoseLargeWritesToTheStoreFailGivesWayUntilTheyPass(t *testing.T
 			})
 		})
 	}
+}
+
+func (l narrowLine) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	if len(p) > 500_000 && l.faulty() {
+		sleep.For(ctx, l.stall)
+		return cmp.Or(ctx.Err(), errStore)
+	}
+	return l.Store.ReadAt(ctx, key, p, off)
+}
+
+func TestALeaderWhoseLargeReadsStallGivesWayUntilTheyPass(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var sick atomic.Pointer[host]
+		w.otherStore = func(p *process) blob.Store {
+			return narrowLine{storeLine{p, w.bucket}, func() bool { return sick.Load() == p.host }, time.Hour}
+		}
+		w.open()
+		w.volunteer(2)
+		j := w.submitLarge(2, 1<<20)
+		w.awaitFinished(j)
+		sick.Store(w.ledgers[w.health().Leader(layout.Directory)-1].host)
+		overdue := time.AfterFunc(90*time.Second, func() { w.failf("the results do not come") })
+		w.recordsOf(j)
+		overdue.Stop()
+		w.expectProblem("the lead to others")
+		sick.Store(nil)
+		w.awaitWhole()
+	})
 }

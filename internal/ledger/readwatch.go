@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"capline/internal/base/blob"
+)
+
+// The probe reads one tiny blob, so it passes while larger reads fail or stall.
+
+func (w *writeWatch) judgeRead(key string, began time.Time, err error) {
+	switch {
+	case err == nil, w.suspectRead == nil, errors.Is(err, blob.ErrNotFound), errors.Is(err, blob.ErrRange):
+	case errors.Is(err, context.Canceled) && time.Since(began) < probeTimeout: // A caller who leaves later may have given up.
+	default:
+		w.suspectRead(key)
+	}
+}
+
+func (w *writeWatch) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	began := time.Now()
+	err := w.Store.ReadAt(ctx, key, p, off)
+	w.judgeRead(key, began, err)
+	return err
+}
+
+func (w *writeWatch) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	began := time.Now()
+	body, err := w.Store.Get(ctx, key)
+	if w.judgeRead(key, began, err); err != nil {
+		return nil, err
+	}
+	return watchedBody{body, func(err error) { w.judgeRead(key, began, err) }}, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	broke func(error)
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.broke(err)
+	}
+	return n, err
+}
+
+// tryReading reads the first bytes of a blob. One that has been deleted meanwhile is no failure.
+func tryReading(ctx context.Context, store blob.Store, key string, bytes int64) error {
+	info, err := store.Stat(ctx, key)
+	if bytes = min(bytes, info.Size, blob.MaxWhole); err == nil && bytes > 0 {
+		err = store.ReadAt(ctx, key, make([]byte, bytes), 0)
+	}
+	if errors.Is(err, blob.ErrNotFound) {
+		return nil
+	}
+	return err
+}
