@@ -253,8 +253,15 @@ func (k keepsake) checkOneBudget() {
 	}
 	grown := []string{"submit", folderOf(t, fresh), "--cap", "10%", "--docs-per-group", "1", "--only-new"}
 	if k.release != "c84e5ac.zip" {
-		colleague.exits(6, "60 of these 70 documents have the IDs of earlier ones", grown...)
-	} else if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10 {
+		said := colleague.exits(6, "60 of these 70 documents have the IDs of earlier ones", grown...).stderr
+		if k.release != "73d01d6.zip" {
+			return
+		}
+		for _, flag := range regexp.MustCompile(`--other-matter \w+`).FindAllString(said, -1) {
+			grown = append(grown, strings.Fields(flag)...)
+		}
+	}
+	if added := ask[submitted](colleague, grown...); added.Documents != keptGroups+10 {
 		t.Errorf("new texts under old IDs gave %+v", added)
 	} else {
 		colleague.ok("cancel", added.ID.String())

@@ -15,7 +15,6 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
 	"capline/internal/lab/clustertest"
-	"capline/internal/lab/knownbugs"
 )
 
 // A cue acts when a command first says something, and holds the command up meanwhile.
@@ -327,14 +326,6 @@ func TestAProgramUploadsNothingThatItsListLacks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRegroupedDocumentsOfAnOlderJobAreLeftOut(t *testing.T) {
-	t.Parallel()
-	firm := newIdleCustomer(t)
-	firm.submitWith(clustertest.Release(t, "c84e5ac"), batchOf(t, 0, 100, "F", 2), "--cap", "40%")
-	code, _ := firm.colleague().runUntil(0, "submit", batchOf(t, 0, 150, "F", 3), "--cap", "40%", "--only-new", "--function", familyModule(t))
-	knownbugs.Expect(t, "regrouped-documents-of-an-older-job-are-left-out", code == exitOK, fmt.Sprint("exit code ", code))
-}
-
 func TestASubmitThatAQuotaRefusesReleasesNoUnreadJob(t *testing.T) {
 	t.Parallel()
 	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
@@ -384,4 +375,14 @@ func TestAProgramThatSendsAnUnreadJobsDocumentsEndsItsReruns(t *testing.T) {
 	if _, err := c.Rerun(t.Context(), jobs[0], client.RerunOptions{}); client.CodeOf(err) != client.Refused {
 		t.Errorf("the documents have two budgets: %v", err)
 	}
+}
+
+func TestRegroupedDocumentsOfAnOlderJobAreNotLeftOutUnasked(t *testing.T) {
+	t.Parallel()
+	firm := newIdleCustomer(t)
+	id := firm.submitWith(clustertest.Release(t, "c84e5ac"), batchOf(t, 0, 100, "F", 2), "--cap", "40%")
+	colleague, args := firm.colleague(), []string{"--cap", "40%", "--only-new", "--function", familyModule(t)}
+	colleague.refuses("--same-matter "+id[:10], append(args, batchOf(t, 0, 150, "F", 3))...)
+	colleague.submit(append(args, batchOf(t, 0, 150, "F", 2))...)
+	colleague.submit(append(args, batchOf(t, 0, 200, "F", 3), "--same-matter", id)...)
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"capline/client"
+	"capline/internal/base/must"
 	"capline/internal/lab/clustertest"
 )
 
@@ -48,4 +50,19 @@ func TestParametersQuoteNoDocumentOfAnyUpload(t *testing.T) {
 			firm.run(exitOK, append(second, "--other-matter", first)...)
 		},
 	})
+}
+
+func TestAProgramsParametersQuoteNothingThatItKeeps(t *testing.T) {
+	t.Parallel()
+	c := must.Get(client.New(strings.TrimSpace(newIdleCustomer(t).run(exitOK, "login", "--share")), client.Options{}))
+	defer c.Close()
+	in, secret := client.Input{Groups: 10, Index: steadyIndex{}, Fingerprint: [32]byte{1}}, []byte("The board will sell the northern plant before the winter.")
+	job := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100), Module: must.Get(os.ReadFile(familyModule(t))), Params: secret}))
+	noError(t, job.Keep([][]string{{"K"}}))
+	must.Get(c.FinishKept(t.Context(), job, client.FinishOptions{Documents: func(uint32, []string) ([]client.Document, error) {
+		return []client.Document{{ID: "K", Bytes: secret}}, nil
+	}}))
+	if _, err := c.Submit(t.Context(), job, in, nil); !strings.Contains(fmt.Sprint(err), "the parameters quote") {
+		t.Errorf("got %v", err)
+	}
 }

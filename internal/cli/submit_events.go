@@ -129,6 +129,9 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 		id, _, _ := n.in.Names(e[0].Rows[0])
 		return exitErrorf(exitHeld, "nothing was sent: you have sent the family of document %q with other members, so its rows were made without some of these, or beside others. Such families: %s. "+
 			"Take them out of the input. %s", id, words.Number(len(e)), tryHere(n.in))
+	case submit.MayBeRegrouped:
+		return exitErrorf(exitHeld, "nothing was sent: this function sees families whole, and nothing here tells whether job %s had its documents in the families that they form now. "+
+			"If it had, pass --same-matter %[1]s. Otherwise take the families that changed out of the input. %s", words.ShortID(e.Job), tryHere(n.in))
 	case submit.MayBeUnlisted:
 		return exitErrorf(exitHeld, "nothing was sent: the folder of job %s is not whole, or its submit is not known to have succeeded, and this login cannot tell whether it has these documents. "+
 			"%s completes it. For a further budget, give this one a new --name", words.ShortID(e.Job), sameCommand)

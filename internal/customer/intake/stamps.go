@@ -55,7 +55,10 @@ func (in *Input) Stamp(row uint32) Stamp {
 }
 
 // Kinship stands for which documents are a family, whatever their order and the families' names. It is never zero.
-func (in *Input) Kinship() uint64 {
+func (in *Input) Kinship() uint64 { return in.KinshipAmong(func(uint32) bool { return true }) }
+
+// KinshipAmong is the Kinship of an input with only some of the rows.
+func (in *Input) KinshipAmong(has func(row uint32) bool) uint64 {
 	var sum uint64
 	var ids []uint64
 	var encoded []byte
@@ -66,7 +69,12 @@ func (in *Input) Kinship() uint64 {
 		}
 		ids, encoded = ids[:0], encoded[:0]
 		for _, row := range rows {
-			ids = append(ids, in.Digest(row).ID)
+			if has(row) {
+				ids = append(ids, in.Digest(row).ID)
+			}
+		}
+		if len(ids) < 2 {
+			continue
 		}
 		slices.Sort(ids)
 		for _, id := range ids {

@@ -119,17 +119,9 @@ func (j *Job) ListWithKept(ctx context.Context, book *sent.Book, index *sent.Ind
 	if err != nil {
 		return sent.List{}, err
 	}
-	kept, all := j.keptDocuments(groups), documents
-	all.Rows, all.Reader = kept.Rows+all.Rows, func(ctx context.Context) func(uint32) (sent.Document, error) {
-		readKept, readSent := kept.Reader(ctx), documents.Reader(ctx)
-		return func(row uint32) (sent.Document, error) {
-			if int(row) < kept.Rows {
-				return readKept(row)
-			}
-			return readSent(row - uint32(kept.Rows))
-		}
-	}
-	texts, err := all.Texts(ctx)
+	kept := j.keptDocuments(groups)
+	all := joined(kept, documents)
+	texts, err := all.StampedTexts(ctx)
 	if err != nil {
 		return sent.List{}, err
 	}
@@ -163,4 +155,18 @@ func (j *Job) keptDocuments(groups []Group) sent.Source {
 			return saved.Texts, digestIDs(docs), err
 		}
 	})
+}
+
+func joined(kept, documents sent.Source) sent.Source {
+	all := documents
+	all.Rows, all.Reader = kept.Rows+all.Rows, func(ctx context.Context) func(uint32) (sent.Document, error) {
+		readKept, readSent := kept.Reader(ctx), documents.Reader(ctx)
+		return func(row uint32) (sent.Document, error) {
+			if int(row) < kept.Rows {
+				return readKept(row)
+			}
+			return readSent(row - uint32(kept.Rows))
+		}
+	}
+	return all
 }

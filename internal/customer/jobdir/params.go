@@ -28,11 +28,18 @@ func HashOfParams(params []byte) ident.Hash {
 }
 
 // GuardParams refuses the job's parameters if they quote a document. Every owner who gets a task reads them, so that passage would
-// be outside the cap. It checks all rows that were scanned, even those that are kept at home, or else the documents to be sent.
+// be outside the cap. It checks all rows that were scanned, even those that are kept at home, or else all that a program sends or keeps.
 // It then saves what the parameters of reruns are checked against.
 func (j *Job) GuardParams(ctx context.Context, in Input, documents sent.Source) error {
 	if in.Scanned != nil {
 		documents = sent.SourceOf(in.Scanned.Sent)
+	} else if groups, err := j.KeptGroups(nil); err != nil {
+		return err
+	} else if len(groups) > 0 {
+		// A program that has yet to run them is refused for its list, and an earlier release's folder has no such texts.
+		if _, err := os.Stat(j.Path(SpoolDir, keptGroupFile(groups[0].Place))); err == nil {
+			documents = joined(j.keptDocuments(groups), documents)
+		}
 	}
 	if passage, err := sent.PassagesOf(j.record.Params).FindIn(ctx, documents); passage != "" {
 		return ErrQuotes(passage)

@@ -6,6 +6,8 @@ type older struct {
 	pairs   uint64
 	crowded []uint32
 	widths  []widthPair
+	// listedWidths counts the listed cores of each width.
+	listedWidths map[uint16]int
 }
 
 // A widthPair has the width of a row's core, and that of the one that is listed under its ID.
@@ -65,5 +67,42 @@ func (c *comparison) weighWidths() {
 		for _, w := range c.widths {
 			c.mark(w.row, w.fate, Namesake)
 		}
+	}
+}
+
+func (c *comparison) countWidth(listed sketched) {
+	if c.Version != casedVersion {
+		return
+	} else if c.listedWidths == nil {
+		c.listedWidths = map[uint16]int{}
+	}
+	c.listedWidths[uint16(listed.sketch[0].width())]++
+}
+
+// weighAllWidths is weighWidths under any IDs. Another matter's lengths differ from the list's by more than
+// those of its own two halves do, which are a random choice since they go by keyed IDs.
+func (c *comparison) weighAllWidths() {
+	const leastSpread = 40
+	if c.listedWidths == nil {
+		return
+	}
+	halves, isNew := map[uint16]int{}, 0
+	for i, own := range c.table.sketches {
+		c.listedWidths[own.width]--
+		if halves[own.width] += 1 - 2*(i%2); c.Likeness[own.row] == New {
+			isNew++
+		}
+	}
+	distance := func(counts map[uint16]int) (sum int) {
+		for _, n := range counts {
+			sum += max(n, -n)
+		}
+		return sum
+	}
+	if spread := distance(halves); min(spread, len(halves)) < leastSpread || 3*distance(c.listedWidths) > spread || 2*isNew <= len(c.table.sketches) {
+		return
+	}
+	for _, own := range c.table.sketches {
+		c.mark(own.row, Send, Namesake)
 	}
 }

@@ -24,7 +24,7 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 		return strings.Map(func(r rune) rune { return r + 'а' - 'a' }, strings.ReplaceAll(someWords(dice, 40), " ", ""))
 	}
 	misread := by(func(text string) string {
-		return must.Get(charmap.Windows1252.NewDecoder().String(must.Get(charmap.Windows1251.NewEncoder().String(text)))) + " CONFIDENTIAL"
+		return must.Get(charmap.Windows1252.NewDecoder().String(must.Get(charmap.Windows1251.NewEncoder().String(text)))) + " Is this privileged?"
 	})
 	var missed []string
 	for name, c := range map[string]struct {
@@ -32,7 +32,7 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 		first, again change
 	}{
 		"edited throughout":         {prose(100), unchanged, by(strings.NewReplacer("e", "X").Replace)},
-		"misread and stamped":       {cyrillic, unchanged, misread},
+		"misread and prompted":      {cyrillic, unchanged, misread},
 		"short, without its prompt": {prose(3), within(prompts...), unchanged},
 		"a counter in a new prompt": {prose(0), within("Classify page #"), within("Summarize page #")},
 	} {
@@ -45,10 +45,10 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 
 func TestKnownIssueAnOlderListMissesARenumberedExportThatChanged(t *testing.T) {
 	known := func(listVersion int, c change) int {
-		return compare(t, encoded(t, listVersion, api.Secret{1}, nil, writer(sentences).matter(1, unchanged)...), renumbered(writer(sentences).matter(1, c))...).Known
+		return compare(t, encoded(t, listVersion, api.Secret{1}, nil, writer(sentences).matter(1, unchanged)...), renumbered(writer(sentences).matter(1, c))[:matterRows/2]...).Known
 	}
-	recased, stamped := known(casedVersion, by(strings.ToUpper)), known(unsketchedVersion, within("* PRD#"))
-	knownbugs.Expect(t, "older-list-misses-a-renumbered-export", recased+stamped < 2*matterRows, fmt.Sprint(recased, " and ", stamped, " are known"))
+	recased, prompted := known(casedVersion, by(strings.ToUpper)), known(unsketchedVersion, within("Classify this: *"))
+	knownbugs.Expect(t, "older-list-misses-a-renumbered-export", recased+prompted < matterRows, fmt.Sprint(recased, " and ", prompted, " are known"))
 }
 
 func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfAKeptDocument(t *testing.T) {

@@ -113,3 +113,32 @@ func (b *boilerplate) toSketch(text []byte) []byte {
 	}
 	return text
 }
+
+// beforeStamping returns what a text may have been, to the byte but for white space at its ends, before it got a stamp at one of them.
+func beforeStamping(text []byte) (texts [][]byte) {
+	whole := bytes.TrimSpace(text)
+	first, last := bytes.IndexByte(whole, '\n'), bytes.LastIndexByte(whole, '\n')
+	for _, kept := range []stretch{
+		{0, last}, {first + 1, len(whole)}, {0, bytes.LastIndexFunc(whole, unicode.IsSpace)}, {bytes.IndexByte(whole, ' ') + 1, len(whole)},
+		{0, endOfLastWord(whole)},
+	} {
+		if kept.width() < leastStamped || kept.width() == len(whole) || len(whole)-kept.width() > longestLegend {
+			continue
+		}
+		stamp, inner := bytes.TrimSpace(slices.Concat(whole[:kept.start], whole[kept.end:])), slices.Clip(bytes.TrimSpace(kept.of(whole)))
+		isStamp := isASCII(stamp) && bytes.ContainsFunc(stamp, unicode.IsUpper) && !bytes.ContainsFunc(stamp, isOfBody) || isBates(stamp, 1) && !bytes.ContainsRune(stamp, ' ')
+		if isStamp && !slices.ContainsFunc(texts, func(other []byte) bool { return bytes.Equal(other, inner) }) {
+			texts = append(texts, inner)
+		}
+	}
+	return texts
+}
+
+// endOfLastWord passes over the words that are all capitals and digits.
+func endOfLastWord(text []byte) int {
+	at := bytes.LastIndexFunc(text, isOfBody) + 1
+	for at < len(text) && !isSpace(text[at]) {
+		at++
+	}
+	return at
+}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/charmap"
+
 	"capline/internal/base/must"
 	"capline/internal/proto/api"
 )
@@ -69,5 +71,33 @@ func TestNoticesOfOneFormAreToldApartByTheirNumbers(t *testing.T) {
 		if m := compare(t, list, renumbered(copied(matterRows).matter(1, within(form)))...); m.Known != want {
 			t.Errorf("as %q, %d are known", form, m.Known)
 		}
+	}
+}
+
+func TestAnOlderListKnowsARenumberedExportThatIsStampedOrInAnotherCase(t *testing.T) {
+	stamps := within("* PRD#", "*\n\nCONFIDENTIAL PRD-000#\n", "PRD#\n*", "* HIGHLY CONFIDENTIAL PRD 000#")
+	mail := writer(func(dice *rand.Rand, row int) string {
+		return sentences(dice, row) + strings.TrimSpace(sentences(dice, row))
+	})
+	for listVersion, c := range map[int]change{exactVersion: stamps, unsketchedVersion: stamps, casedVersion: by(strings.ToUpper)} {
+		list := encoded(t, listVersion, api.Secret{1}, nil, mail.matter(1, unchanged)...)
+		for seed := range uint64(20) {
+			if m := compare(t, list, renumbered(mail.matter(seed, c))...); m.Known != map[uint64]int{1: matterRows}[seed] {
+				t.Errorf("in version %d, %d of matter %d are known", listVersion, m.Known, seed)
+			}
+		}
+	}
+}
+
+func TestATextThatIsMisreadAndStampedIsKnown(t *testing.T) {
+	cyrillic := writer(func(dice *rand.Rand, _ int) string {
+		return strings.Map(func(r rune) rune { return r + 'а' - 'a' }, strings.ReplaceAll(someWords(dice, 40), " ", ""))
+	})
+	misread := by(func(text string) string {
+		return must.Get(charmap.Windows1252.NewDecoder().String(must.Get(charmap.Windows1251.NewEncoder().String(text)))) + " CONFIDENTIAL"
+	})
+	list := encoded(t, version, api.Secret{1}, nil, cyrillic.matter(1, unchanged)...)
+	if same, other := compare(t, list, renumbered(cyrillic.matter(1, misread))...).sure(), compare(t, list, cyrillic.matter(2, misread)...).Known; same != matterRows || other != 0 {
+		t.Errorf("%d are known, and %d of another matter", same, other)
 	}
 }

@@ -51,6 +51,8 @@ type (
 	MayBeUnlisted struct{ Job ident.Job }
 	// Regrouped causes a Refusal: these families have only known documents, which no job had as one family.
 	Regrouped []intake.Family
+	// MayBeRegrouped causes a Refusal: nothing tells whether Job had its documents in the families that they form now.
+	MayBeRegrouped struct{ Job ident.Job }
 	// Waiting tells that another submit of the profile is looking at the record.
 	Waiting struct{}
 )

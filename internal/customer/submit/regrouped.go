@@ -26,28 +26,58 @@ func (s *submission) checkLeftFamilies(ctx context.Context, h *History, fates []
 	left := slices.DeleteFunc(s.scanned.LargeFamilies(1, nil), func(f intake.Family) bool {
 		return !f.FitsAGroup || slices.ContainsFunc(f.Rows, func(row uint32) bool { return fates[row] != sent.Leave })
 	})
+	var doubted []ident.Job
 	for _, j := range h.Jobs {
 		if len(left) == 0 {
 			break
 		}
 		had, err := s.hadFamilies(j, left)
-		if err != nil || had == nil {
+		isSure := true
+		if err == nil && had == nil {
+			had, isSure, err = s.mayHaveHad(ctx, j, left)
+		}
+		if err != nil {
 			return err
+		} else if !isSure && slices.Contains(had, true) {
+			doubted = append(doubted, j.Job)
 		}
 		left = slices.DeleteFunc(left, func(intake.Family) (isWhole bool) {
 			isWhole, had = had[0], had[1:]
 			return isWhole
 		})
 	}
-	if len(left) == 0 {
-		return nil
+	vouched, err := s.SameMatters(s.book.Jobs())
+	if doubted = slices.DeleteFunc(doubted, func(id ident.Job) bool { return slices.Contains(vouched, id) }); err != nil || len(left)+len(doubted) == 0 {
+		return err
 	}
 	o := s.Options
 	_, program, err := jobdir.Function{Spec: o.Function, Module: o.Module, Data: o.Data, Params: o.Params}.Pin(ctx, nil)
 	if err != nil || program.Each() {
 		return err
 	}
+	if len(left) == 0 {
+		return &Refusal{MayBeRegrouped{doubted[0]}}
+	}
 	return &Refusal{Regrouped(left)}
+}
+
+// mayHaveHad reports of each family whether a job that does not name its own may have had it. It is sure
+// if the job's documents still give its Kinship.
+func (s *submission) mayHaveHad(ctx context.Context, j *Earlier, families []intake.Family) (had []bool, isSure bool, _ error) {
+	m, err := s.index.Compare(ctx, j.List)
+	if err != nil {
+		return nil, false, err
+	}
+	has := func(row uint32) bool { return m.Likeness[row] >= sent.Kept }
+	isSure = j.Kinship == s.scanned.KinshipAmong(has)
+	for _, f := range families {
+		if isSure {
+			had = append(had, !slices.ContainsFunc(f.Rows, func(row uint32) bool { return !has(row) }))
+		} else { // It may have run its members beside those that had rows already.
+			had = append(had, slices.ContainsFunc(f.Rows, has))
+		}
+	}
+	return had, isSure, nil
 }
 
 // hadFamilies reports of each whether a job's input had it. It returns nil if nothing tells.
