@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -101,7 +102,7 @@ func (k keepsake) killWhileUpgrading() {
 func (k keepsake) checkRestart() {
 	t, operator, customer := k.t, k.person("operator"), k.person("customer")
 	k.up(k.root)
-	k.checkAccountsAndEndedJob()
+	k.checkAccountsAndEndedJob(audit.Verified)
 	k.checkHalfway()
 	if k.release != "today.zip" {
 		k.checkOneBudget()
@@ -129,7 +130,7 @@ func (k keepsake) checkRestart() {
 	for _, w := range early {
 		k.same(w.name, workOf(w.status()))
 	}
-	k.checkAudit("halfway")
+	k.checkAudit("halfway", audit.Verified)
 
 	operator.ok("owners", "merge", early[0].name, early[1].name)
 	if status := ask[jobStatus](customer, "status", "halfway"); len(status.Overruns) != 1 {
@@ -154,14 +155,18 @@ func (k keepsake) checkRestore(firstRelease bool) {
 		must(k.t, os.Rename(k.path("servers", name), filepath.Join(servers, name)))
 	}
 	k.up(restored)
-	k.checkAccountsAndEndedJob()
+	verdict := audit.Verified
+	if slices.Contains([]string{"990861d.zip", "84cb0bb.zip", "ce0ed8b.zip"}, k.release) { // No register had their jobs, so nothing rules out a run after the backup.
+		verdict = audit.Partial
+	}
+	k.checkAccountsAndEndedJob(verdict)
 	k.checkHalfway()
 	if status := ask[jobStatus](k.person("customer"), "status", "halfway"); status.State != client.Cancelled {
 		k.t.Errorf("a restore left the running job %s", status.State)
 	}
 }
 
-func (k keepsake) checkAccountsAndEndedJob() {
+func (k keepsake) checkAccountsAndEndedJob(verdict audit.Verdict) {
 	k.same("owners", ownersOf(k.person("operator")))
 	customer := k.person("customer")
 	k.same("ended-labels", customer.ok("results", "ended"))
@@ -169,7 +174,7 @@ func (k keepsake) checkAccountsAndEndedJob() {
 	if was, is := decode[summaryReport](k.t, k.said("ended-summary")), ask[summaryReport](customer, "results", "ended", "--summary"); !reflect.DeepEqual(was, is) {
 		k.t.Errorf("the summary was %+v, and is now %+v", was, is)
 	}
-	k.checkAudit("ended")
+	k.checkAudit("ended", verdict)
 	if ask[jobStatus](customer, "status", "ended").Terms.Documents == 0 {
 		customer.exits(6, "earlier capline", "rerun", "ended")
 	}
@@ -187,8 +192,8 @@ func (k keepsake) checkHalfway() {
 }
 
 // checkAudit also demands that the transcript carry on from the checkpoint that the release signed.
-func (k keepsake) checkAudit(job string) {
-	if report := ask[auditReport](k.person("customer"), "audit", job); report.Verdict != audit.Verified || report.EarlierCheckpoints == 0 || !report.ResultsCompared {
+func (k keepsake) checkAudit(job string, verdict audit.Verdict) {
+	if report := ask[auditReport](k.person("customer"), "audit", job); report.Verdict != verdict || report.EarlierCheckpoints == 0 || !report.ResultsCompared {
 		k.t.Errorf("the audit of %q gives %+v", job, report)
 	}
 }

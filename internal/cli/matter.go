@@ -147,7 +147,7 @@ func (m *matterAudit) conclude(overCap bool) {
 	case overCap:
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has shown that A CAP WAS EXCEEDED."
 	case m.Verdict == audit.Partial:
-		m.Conclusion = "PARTIAL. The cluster followed every rule in the records that it has, but cannot rule out a forbidden reader."
+		m.Conclusion = "PARTIAL. The cluster followed every rule in the records that it has, but some are deleted or lost."
 	case m.Verdict == audit.Qualified:
 		m.Conclusion = "QUALIFIED. The cluster followed every rule, but a merge has left some results without an independent check."
 	}

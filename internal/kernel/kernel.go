@@ -105,9 +105,8 @@ func (k *Kernel) follow(update *feed.Update) {
 	for i, merge := range update.Merges {
 		if update.FirstMerge+i == len(k.roster.Merges()) {
 			k.roster.Merge(merge)
-			tags := update.MergeTags.Of(merge)
 			for _, j := range k.jobs {
-				j.applyMerge(tags)
+				j.applyMerge(update.MergeTags.In(merge, j.order.ID))
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func (j *Job) CatchUp(merges []roster.Merge, tags job.MergeTags) {
 	for _, merge := range merges {
 		if !j.shard.roster.Implies(merge) {
 			j.shard.roster.Merge(merge)
-			j.applyMerge(tags.Of(merge))
+			j.applyMerge(tags.In(merge, j.order.ID))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -22,6 +23,8 @@ import (
 type matter struct {
 	*rig
 	blobs string
+	// percent is the upload's cap.
+	percent float64
 	// owner has each enrollment's owner, as the list of its enrollments.
 	owner  map[ident.Enrollment][]ident.Enrollment
 	tagged map[ident.Enrollment]bool
@@ -32,7 +35,9 @@ type matterRun struct {
 	*client.Job
 	gave      map[ident.Enrollment][]uint32
 	forbidden map[ident.Enrollment]bool
-	deleted   bool
+	// tagged is as the run ended.
+	tagged  map[ident.Enrollment]bool
+	deleted bool
 }
 
 func newMatter(t *testing.T) *matter {
@@ -40,7 +45,7 @@ func newMatter(t *testing.T) *matter {
 		t.Skip("it runs jobs on a cluster")
 	}
 	r, blobs := newRigWithFolder(t)
-	return &matter{rig: r, blobs: blobs, owner: map[ident.Enrollment][]ident.Enrollment{}, tagged: map[ident.Enrollment]bool{}}
+	return &matter{rig: r, blobs: blobs, percent: 100, owner: map[ident.Enrollment][]ident.Enrollment{}, tagged: map[ident.Enrollment]bool{}}
 }
 
 func nameOf(e ident.Enrollment) string { return fmt.Sprint("owner-", e) }
@@ -74,12 +79,18 @@ func (m *matter) tag(e ident.Enrollment, has bool) {
 func (m *matter) run(readers job.Readers) *matterRun {
 	ctx, run := m.t.Context(), &matterRun{gave: map[ident.Enrollment][]uint32{}, forbidden: map[ident.Enrollment]bool{}}
 	if len(m.runs) == 0 {
-		run.Job = must.Get(client.NewJob(m.t.TempDir(), documents(30), client.JobOptions{Cap: client.Percent(100), NoCombine: true, Readers: readers}))
+		run.Job = must.Get(client.NewJob(m.t.TempDir(), documents(30), client.JobOptions{Cap: client.Percent(m.percent), NoCombine: true, Readers: readers}))
 		must.Get(m.customer.Submit(ctx, run.Job, documents(30), nil))
 	} else {
 		run.Job = must.Get(m.customer.Rerun(ctx, m.runs[0].Job, client.RerunOptions{Name: fmt.Sprint("run-", len(m.runs)), Readers: readers})).Job
 	}
-	m.await("an archive", func() bool { return m.status(run.Job).Archived })
+	m.await("an archive", func() bool {
+		status := m.status(run.Job)
+		if status.Hold == job.HoldOverrun && status.Stored == status.Terms.Groups {
+			must.Get(m.customer.Resume(ctx, run.ID(), status.Notice))
+		}
+		return status.Archived
+	})
 	for _, record := range must.Get(m.customer.Transcript(ctx, run.ID())).Records {
 		check(m.t, transcript.Read(record, func(event transcript.Event) error {
 			if event.Kind == transcript.Draw {
@@ -97,7 +108,7 @@ func (m *matter) run(readers job.Readers) *matterRun {
 			}
 		}
 	}
-	m.runs = append(m.runs, run)
+	m.runs, run.tagged = append(m.runs, run), maps.Clone(m.tagged)
 	return run
 }
 
@@ -125,7 +136,7 @@ func (m *matter) merge(a, b ident.Enrollment) {
 	for _, run := range m.runs {
 		terms := run.Terms().Readers
 		found := joins && slices.ContainsFunc(members, func(e ident.Enrollment) bool {
-			return terms.Exclude.Has(e) || terms.Require != "" && !m.tagged[e] || run.forbidden[e] && len(run.gave[e]) > 0
+			return terms.Exclude.Has(e) || terms.Require != "" && !m.tagged[e] && !run.tagged[e] || run.forbidden[e] && len(run.gave[e]) > 0
 		})
 		for _, e := range members {
 			m.owner[e], run.forbidden[e] = members, run.forbidden[e] || found
@@ -136,7 +147,7 @@ func (m *matter) merge(a, b ident.Enrollment) {
 		m.t.Errorf("the dry run has %d lines for %d runs", len(effects), len(m.kept()))
 	}
 	for _, effect := range effects {
-		if int(effect.Exposure) != len(all) || effect.Forbidden != (len(forbidden) > 0) {
+		if int(effect.Exposure) != len(all) || effect.Forbidden != (len(forbidden) > 0) || effect.Cap != m.runs[0].Terms().Cap {
 			m.t.Errorf("%v have read %d groups, %d of them wrongly, and the dry run says %+v", members, len(all), len(forbidden), effect)
 		}
 	}
@@ -149,11 +160,18 @@ func (m *matter) delete(run *matterRun) {
 
 // agrees holds each run's status and audit, and what each owner is said to have been given, to the account.
 func (m *matter) agrees(after string) {
-	ctx, want := m.t.Context(), map[ident.Enrollment][]uint32{}
+	type finding struct {
+		owner     ident.Enrollment
+		forbidden bool
+	}
+	ctx, want, largest := m.t.Context(), map[finding][]uint32{}, uint32(0)
 	for e, members := range m.owner {
 		all, forbidden := m.readBy(members)
 		if len(forbidden) > 0 {
-			want[members[0]] = forbidden
+			want[finding{members[0], true}] = forbidden
+		}
+		if largest = max(largest, uint32(len(all))); len(all) > int(m.runs[0].Terms().Cap) {
+			want[finding{members[0], false}] = all
 		}
 		if given := must.Get(m.customer.GivenTo(ctx, m.runs[0].ID(), nameOf(e))); !slices.Equal(given.Groups, all) {
 			m.t.Fatalf("after %s, %v have read %v, and are said to have been given %v", after, members, all, given.Groups)
@@ -161,19 +179,33 @@ func (m *matter) agrees(after string) {
 	}
 	for _, run := range m.kept() {
 		report, _, err := audit.Job(ctx, m.customer, audit.Known{Job: run.ID()})
-		if err != nil || report.Violation != nil || report.Verdict == audit.Verified && len(want) > 0 {
+		if err != nil || report.Violation != nil {
 			m.t.Fatalf("after %s, the audit gives %+v, %v", after, report, err)
 		}
-		_, audited := report.Exposure()
-		for source, overruns := range map[string][]job.Overrun{"status": m.status(run.Job).Overruns, "audit": audited} {
-			got := map[ident.Enrollment][]uint32{}
+		status := m.status(run.Job)
+		most, audited := report.Exposure()
+		if most != largest || status.LargestExposure != largest {
+			m.t.Fatalf("after %s, the largest exposure is %d, and the status says %d and the audit %d", after, largest, status.LargestExposure, most)
+		}
+		m.checkVerdict(after, report, len(want) > 0)
+		for source, overruns := range map[string][]job.Overrun{"status": status.Overruns, "audit": audited} {
+			got := map[finding][]uint32{}
 			for _, o := range overruns {
-				got[o.Owner] = append(got[o.Owner], o.Groups...)
+				of := finding{o.Owner, o.Forbidden}
+				got[of] = append(got[of], o.Groups...)
 			}
 			if fmt.Sprint(got) != fmt.Sprint(want) {
-				m.t.Fatalf("after %s, the %s of run %d has the forbidden readers %v, and not %v", after, source, slices.Index(m.runs, run), got, want)
+				m.t.Fatalf("after %s, the %s of run %d has the findings %v, and not %v", after, source, slices.Index(m.runs, run), got, want)
 			}
 		}
+	}
+}
+
+// checkVerdict allows `verified` only with no finding, and no deleted run that could hide one. `partial` needs a deleted run.
+func (m *matter) checkVerdict(after string, report *audit.Report, hasFinding bool) {
+	hidden := m.runs[len(m.runs)-1].deleted || slices.ContainsFunc(m.runs, func(run *matterRun) bool { return run.deleted && !run.Terms().Readers.IsZero() })
+	if report.Verdict == audit.Verified && (hasFinding || hidden) || report.Verdict == audit.Partial && !report.Incomplete && len(m.kept()) == len(m.runs) {
+		m.t.Fatalf("after %s, the audit gives %+v", after, report)
 	}
 }
 
@@ -181,36 +213,53 @@ var matters = flag.Uint64("matters", 1, "how many random histories of one upload
 
 func TestEveryReportAgreesWithTheKeysThatLeft(t *testing.T) {
 	for seed := range *matters {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m, chance := newMatter(t), rand.New(rand.NewPCG(seed, 53))
-			// The first three are left alone, so that every run can finish.
-			const steady, working, all = 3, 11, 15
-			for n := range all {
-				m.enroll(n < working)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { newMatter(t).wander(seed, 3) })
+		t.Run(fmt.Sprint(seed, " with overruns"), func(t *testing.T) {
+			m := newMatter(t)
+			m.percent = 50
+			// Six runs read each group twelve times, for which these have room even if no read is a repeat.
+			m.wander(seed, 26)
+			for e := range ident.Enrollment(7) { // Whatever chance has merged, these eight have read all.
+				m.merge(e+1, e+2)
 			}
-			anyone := func() ident.Enrollment { return ident.Enrollment(steady + 1 + chance.IntN(all-steady)) }
-			m.run(job.Readers{})
-			backup := m.backUp()
-			steps := slices.Concat(slices.Repeat([]string{"a rerun", "a merge", "a merge", "a tag", "a tag", "a deletion"}, 4), []string{"a backup"})
-			chance.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
-			for _, step := range slices.Concat([]string{"a rerun"}, steps, []string{"a restore", "a merge", "a deletion", "a merge"}) {
-				switch a, b, kept := anyone(), anyone(), m.kept(); {
-				case step == "a rerun":
-					m.run([]job.Readers{{Require: "nda"}, {Exclude: job.EnrollmentsOf(a)}}[chance.IntN(2)])
-				case step == "a merge" && a != b:
-					m.merge(a, b)
-				case step == "a tag":
-					m.tag(a, !m.tagged[a])
-				case step == "a deletion" && len(kept) > 1:
-					m.delete(kept[1+chance.IntN(len(kept)-1)])
-				case step == "a backup":
-					backup = m.backUp()
-				case step == "a restore":
-					m.restore(backup)
-				}
-				m.agrees(step)
+			if m.agrees("the last merges"); len(job.OverCap(m.status(m.runs[0].Job).Overruns)) == 0 {
+				t.Error("the history has no overrun")
 			}
 		})
+	}
+}
+
+// wander takes the matter through a random history. So many owners come after the first run and are left alone, so that every rerun can finish.
+func (m *matter) wander(seed uint64, steady int) {
+	const working, all = 8, 12
+	chance := rand.New(rand.NewPCG(seed, 53))
+	for n := range all {
+		m.enroll(n < working)
+	}
+	anyone := func() ident.Enrollment { return ident.Enrollment(1 + chance.IntN(all)) }
+	m.run(job.Readers{})
+	for range steady {
+		m.enroll(true)
+	}
+	backup := m.backUp()
+	steps := slices.Concat(slices.Repeat([]string{"a rerun", "a merge", "a merge", "a tag", "a tag", "a deletion"}, 4), []string{"a backup"})
+	chance.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
+	for _, step := range slices.Concat([]string{"a rerun"}, steps, []string{"a restore", "a merge", "a deletion", "a merge"}) {
+		switch a, b, kept := anyone(), anyone(), m.kept(); {
+		case step == "a rerun":
+			m.run([]job.Readers{{Require: "nda"}, {Exclude: job.EnrollmentsOf(a)}}[chance.IntN(2)])
+		case step == "a merge" && a != b:
+			m.merge(a, b)
+		case step == "a tag":
+			m.tag(a, !m.tagged[a])
+		case step == "a deletion" && len(kept) > 1:
+			m.delete(kept[1+chance.IntN(len(kept)-1)])
+		case step == "a backup":
+			backup = m.backUp()
+		case step == "a restore":
+			m.restore(backup)
+		}
+		m.agrees(step)
 	}
 }
 

@@ -38,7 +38,15 @@ func TestADryRunSaysWhichRecordsARestoreHasCutShort(t *testing.T) {
 	if len(effects) != 2 || slices.ContainsFunc(effects, func(e api.JobEffect) bool { return !e.Partial }) {
 		t.Fatalf("of a job that was cut short and one that was lost, the dry run says %+v", effects)
 	}
+	isPartial := func(doubtsReaders bool) {
+		report, _, err := audit.Job(t.Context(), m.customer, audit.Known{Job: cutShort.ID()})
+		if err != nil || report.Verdict != audit.Partial || report.ReadersIncomplete != doubtsReaders {
+			t.Errorf("where a forbidden reader may be missed: %t, the audit gives %+v, %v", doubtsReaders, report, err)
+		}
+	}
+	isPartial(false)
 	must.Get(m.operator.Merge(t.Context(), names...))
+	isPartial(true)
 	overruns := m.status(cutShort).Overruns
 	knownbugs.Expect(t, "restore-loses-a-forbidden-reader", len(overruns) == 0, fmt.Sprintf("an excluded owner got %d keys, and the status has %v", m.keysSeen(cutShort.ID()), overruns))
 }
@@ -48,26 +56,10 @@ func TestExposureIsIncompleteOnceTheRegisterOfRunsIsLost(t *testing.T) {
 	m.enroll(true)
 	m.enroll(true)
 	first := m.run(job.Readers{})
-	backup := m.backUp()
-	for _, p := range m.Ledgers {
-		p.Kill()
-	}
-	check(t, os.RemoveAll(filepath.Join(m.blobs, "register")))
-	m.restore(backup, "--register-lost")
+	m.loseRegister()
 	if !m.status(first.Job).ExposureIncomplete {
 		t.Error("the status gives a bound, though the documents may have been run again")
 	}
-}
-
-func TestATagThatIsRetiredAfterAJobMakesNoFinding(t *testing.T) {
-	m := newMatter(t)
-	readers := []ident.Enrollment{m.enroll(true), m.enroll(true)}
-	run := m.run(job.Readers{Require: "nda"})
-	m.tag(readers[0], false)
-	m.tag(readers[1], false)
-	must.Get(m.operator.Merge(t.Context(), nameOf(readers[0]), nameOf(readers[1])))
-	overruns := m.status(run.Job).Overruns
-	knownbugs.Expect(t, "retired-tag-makes-a-forbidden-reader", len(overruns) > 0, fmt.Sprintf("both had the tag throughout, and the status has %d forbidden readers", len(overruns)))
 }
 
 func TestARerunThatLeftNoHandoutStillAnswersForGroupsThatItGaveAgain(t *testing.T) {
@@ -91,10 +83,20 @@ func TestAnAuditVerifiesNothingOnceChargesAreLost(t *testing.T) {
 	m.loseFolder("archives", "charges", first.ID().String())
 	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
 	report, _, err := audit.Job(t.Context(), m.customer, audit.Known{Job: first.ID()})
-	if err != nil || !report.Incomplete || !report.ReadersIncomplete {
+	if err != nil || !report.Incomplete || !report.ReadersIncomplete || report.Verdict != audit.Partial {
 		t.Fatalf("the audit gives %+v, %v", report, err)
 	}
-	knownbugs.Expect(t, "audit-verifies-with-lost-charges", report.Verdict == audit.Verified, fmt.Sprintf("the verdict is %s", report.Verdict))
+}
+
+// loseRegister restores a fresh backup without it.
+func (m *matter) loseRegister() {
+	backup := m.backUp()
+	for _, p := range m.Ledgers {
+		p.Kill()
+	}
+	check(m.t, os.RemoveAll(filepath.Join(m.blobs, "register")))
+	m.restore(backup, "--register-lost")
+	clear(m.tagged)
 }
 
 func (m *matter) loseFolder(names ...string) {

@@ -36,6 +36,9 @@ func OverRuns(s api.JobStatus) (text string) {
 		text += "; one run's record is lost, so a forbidden reader of it may be missed"
 	} else if s.ExposureIncomplete {
 		text += "; part of the record is lost, so an owner may have read more, up to the cap, or past it if it has been merged since"
+		if s.ReadersIncomplete {
+			text += ", and a forbidden reader may be missed"
+		}
 	}
 	return text
 }

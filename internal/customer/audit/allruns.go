@@ -32,6 +32,7 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 	other, _, _, err := oneRun(ctx, cluster, Known{Job: all.CountedIn, Cluster: known.Cluster})
 	switch {
 	case client.CodeOf(err) == client.NotFound:
+		report.lacksRun = true
 	case err != nil:
 		return err
 	case other.Violation != nil:
@@ -40,6 +41,11 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 		return violation(Results, "job %v is shown as counting all runs of these documents, and does not count this one", other.Job)
 	default:
 		all.Audited, all.Recount, all.LargestExposure, all.Overruns = true, other.Recount, other.LargestExposure(), other.Overruns
+		// The last run's audit goes back only as far as a deleted one.
+		if other.mayMissReader() && !slices.Contains(other.Rerun.Audited, report.Job) {
+			report.lacksRun = true
+			report.Gaps = append(report.Gaps, "another run is missing, and only its own record shows whether it had a forbidden reader.")
+		}
 	}
 	all.Overruns = job.WithForbidden(append(job.OverCap(all.Overruns), job.Forbidden(report.Overruns)...), all.Overruns)
 	if report.AllRuns = all; len(all.Overruns) > 0 {
@@ -61,10 +67,9 @@ func (report *Report) takeForbidden(status client.JobStatus) {
 	}
 }
 
-// takeLoss verifies nothing where the cluster has no word to give for a run.
-// Lost charges look like a restore, after which the verdict is of what is left, and the report is Incomplete.
-func (report *Report) takeLoss(status client.JobStatus) {
-	if report.ReadersIncomplete = status.ReadersIncomplete; status.ChargesKept && report.Verdict == Verified {
+// demandWholeChain leaves the verdict Verified only if signed records rule out every finding.
+func (report *Report) demandWholeChain() {
+	if report.Verdict == Verified && (report.Incomplete || report.lacksRun) {
 		report.Verdict = Partial
 	}
 }
@@ -94,6 +99,11 @@ func (report *Report) countIn(earlier *Report) {
 // lacksCharges reports whether nothing at hand counts what the runs before a rerun gave out.
 func (report *Report) lacksCharges() bool {
 	return report.Rerun != nil && report.Stored == 0 && report.AllRuns == nil
+}
+
+// mayMissReader reports whether an earlier run is missing that could have had a forbidden reader.
+func (report *Report) mayMissReader() bool {
+	return report.Rerun != nil && report.Stored > 0 && !report.Rerun.Whole && !report.Terms.Readers.IsZero()
 }
 
 // input is the job that uploaded the documents.

@@ -46,8 +46,9 @@ type Checkpoint struct {
 // An error means that no conclusion was reached.
 func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
 	report, _, err := verify(ctx, bundle, known)
-	if err == nil && report.Verdict == Verified && len(report.Gaps) > 0 {
-		report.Verdict = Partial
+	if err == nil {
+		report.lacksRun = len(report.Gaps) > 0
+		report.demandWholeChain()
 	}
 	return report, err
 }
@@ -85,6 +86,7 @@ func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay,
 	}
 	sources.passOnDoubts()
 	report.Gaps = append(runs, report).gaps(sources)
+	report.lacksRun = report.mayMissReader() || report.Rerun != nil && report.Rerun.unchecked != (ident.Job{})
 	return report, replayed, nil
 }
 

@@ -56,7 +56,7 @@ func (runs chain) gaps(sources chain) (gaps []string) {
 		switch {
 		case last.Stored == 0:
 			add("this rerun had not taken over the earlier charges, so it does not name the run before it, and runs may be missing.")
-		case !rerun.Whole && !last.Terms.Readers.IsZero():
+		case last.mayMissReader():
 			add("an earlier run is missing, and only its own record shows whether it had a forbidden reader.")
 		}
 		if rerun.unchecked != (ident.Job{}) {

@@ -91,3 +91,18 @@ func TestRowsStayInDoubtWhenARunBetweenIsDeleted(t *testing.T) {
 	wantWords(t, c.pass(t, mended), audit.Qualified, "In doubt from an earlier run")
 	wantWords(t, verify(t, c.bundle(mended), audit.Known{}), audit.Partial, "had independent checks")
 }
+
+func TestAnAuditThatLacksADeletedRunIsPartial(t *testing.T) {
+	c, terms := &cluster{Rig: hostile.New(3)}, hostile.Terms(40, 40)
+	terms.Readers.Exclude = job.EnrollmentsOf(900)
+	first := c.Open(terms)
+	c.Finish(first)
+	trial := c.runAgain(first, terms)
+	last, saved := c.runAgain(trial, terms), c.bundle(trial)
+	wantWords(t, c.pass(t, last), audit.Verified)
+	c.deleted = append(c.deleted, trial.ID)
+	wantWords(t, c.pass(t, last), audit.Partial, "unsigned word")
+	if report, _, err := audit.Job(t.Context(), c, audit.Known{Job: last.ID, Runs: []*audit.Bundle{saved}}); err != nil || report.Verdict != audit.Verified {
+		t.Errorf("with the deleted run's bundle, the audit gives %+v, %v", report, err)
+	}
+}

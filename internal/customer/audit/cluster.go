@@ -108,7 +108,9 @@ func allRuns(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundl
 	if err == nil && report.Violation == nil {
 		report.takeForbidden(status)
 		report.takeDoubts(status)
-		report.takeLoss(status)
+		report.ReadersIncomplete = status.ReadersIncomplete
+		report.lacksRun = report.lacksRun || len(known.Runs) > 0 && len(report.Gaps) > 0 // A saved bundle lacks a merge.
+		report.demandWholeChain()
 	}
 	return report, bundle, err
 }

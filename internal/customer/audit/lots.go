@@ -33,6 +33,10 @@ type Lots struct {
 	// Passes counts the owners who were passed over, and Excessive lists the cards with more than FreePasses.
 	Passes    uint64   `json:"passes"`
 	Excessive []Passed `json:"excessive,omitempty"`
+	// LeftOut is the most holders of tickets who could have taken a card, and whom a list lacked that was long enough for the bound on placement.
+	// Lopsided counts the lots whose list so lacked most of them, and more than FreePasses.
+	LeftOut  int    `json:"left_out,omitempty"`
+	Lopsided uint64 `json:"lopsided,omitempty"`
 	// Unverified counts the further cards that were drawn under earlier rules, by a lot that is not on the record.
 	Unverified uint64 `json:"unverified,omitempty"`
 }
@@ -79,6 +83,9 @@ type lot struct {
 	// entrants is how many could have been named, and skipped how many owners earlier lots, or a list, have left out.
 	entrants, skipped int
 	listed, taken     bool
+	// leftOut and lopsided are as in Lots.
+	leftOut  int
+	lopsided bool
 	// passes is the most so far, and finding one more than the lot's place in Lots.Excessive, or zero.
 	passes, finding int
 }
@@ -155,7 +162,7 @@ func (r *replay) countTakers(among []reader, t *task) (n int) {
 }
 
 // drawLot names owners as the seed does. It passes over those whom the last lot named, and those with a ticket whom a list lacks,
-// unless the list is so long that no owner's chance passes the bound on placement.
+// unless the list is so long that no owner's chance passes the bound on placement. Those are counted apart, since every sample of a large fleet lacks many.
 func (r *replay) drawLot(event transcript.Event, t *task) error {
 	if t.extra == 0 || len(event.List) != 1 {
 		return violation(Procedure, "a lot was drawn for %v, which has no card to give", t)
@@ -169,8 +176,13 @@ func (r *replay) drawLot(event transcript.Event, t *task) error {
 	}
 	next.entrants = r.entrants(drum.Tickets(), t, leastRoom)
 	withinBound := int64(event.Number)*int64(r.terms.Groups) <= 2*int64(r.limit)*int64(next.entrants)
-	if next.listed && (!withinBound || next.entrants < job.LeastShortList) {
-		next.skipped += r.entrants(slices.DeleteFunc(slices.Clone(r.tickets.Tickets()), drum.Has), t, 0)
+	if next.listed {
+		unlisted := r.entrants(slices.DeleteFunc(slices.Clone(r.tickets.Tickets()), drum.Has), t, 0)
+		if !withinBound || next.entrants < job.LeastShortList {
+			next.skipped += unlisted
+		} else {
+			next.leftOut, next.lopsided = unlisted, unlisted > FreePasses && 2*unlisted > r.entrants(r.tickets.Tickets(), t, 0)
+		}
 	}
 	next.named = drum.Name(int(event.Number), func(who reader) bool { return r.mayTake(who, t, leastRoom) })
 	r.lots[t.id] = next
@@ -218,6 +230,9 @@ func (r *replay) take(e ident.Enrollment, owner reader, t *task) error {
 		l.taken, r.summary.Smallest = true, min(l.entrants, cmp.Or(r.summary.Smallest, l.entrants))
 		if r.summary.Drawn++; l.listed {
 			r.summary.Listed++
+		}
+		if r.summary.LeftOut = max(r.summary.LeftOut, l.leftOut); l.lopsided {
+			r.summary.Lopsided++
 		}
 	}
 	l.named, l.overtaken = slices.Delete(l.named, at, at+1), max(at, l.overtaken-1)

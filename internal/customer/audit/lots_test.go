@@ -8,7 +8,6 @@ import (
 	"capline/internal/customer/audit"
 	"capline/internal/kernel"
 	"capline/internal/lab/hostile"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
 )
 
@@ -155,6 +154,8 @@ func TestALongListThatLeavesOutEveryHolderOfATicketIsAFinding(t *testing.T) {
 	}
 	r.Decide(kernel.Commands{}.List(r.run.ID, strangers))
 	r.offer(r.draw(kernel.Lot{Names: 4, Listed: true})[0], kernel.Won)
-	lots := r.pass(t, r.run).Lots
-	knownbugs.Expect(t, "long-list-passes-over-owners-unseen", lots.Passes == 0, fmt.Sprintf("38 holders were left out, and the audit counts %d", lots.Passes))
+	report := r.pass(t, r.run)
+	if wantWords(t, report, audit.Verified, "Left off a list: in 1 of 1 lot", "at most 38"); report.Lots.LeftOut != 38 {
+		t.Errorf("38 holders were left out, and the audit has %+v", report.Lots)
+	}
 }

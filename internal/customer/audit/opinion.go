@@ -142,6 +142,11 @@ func (report *Report) findings() (findings []string) {
 			"as when owners come and go. But a placer that hid owners throughout would leave the same record, and had that many more to choose from.",
 			words.Number(len(usual)), words.Count(report.Lots.Drawn, "lot"), FreePasses, usual[0].Owners)
 	}
+	if lots := report.Lots; lots.Lopsided > 0 {
+		add("Left off a list: in %s of %s, the cluster's list lacked most of the owners who had worked on the job and could have taken the card, and at most %d. "+
+			"Each list was long enough to keep any one owner's chance within the bound, and a sample of a large fleet looks so. But a placer that hid those owners would leave the same record.",
+			words.Number(lots.Lopsided), words.Count(lots.Drawn, "lot"), lots.LeftOut)
+	}
 	if report.LiftedAfter != nil {
 		add("Margin lifted: an owner is normally given at most half the cap, in case two turn out to be one. After %s the cluster raised that, to at most %s, as the job's terms allow when owners are few.",
 			words.Count(*report.LiftedAfter, "draw"), words.Count(report.PeakLimit, "group"))

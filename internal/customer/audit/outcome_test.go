@@ -103,7 +103,7 @@ func TestOnlyTheClusterCanSayInABundleThatARestoreEndedItsJob(t *testing.T) {
 	}{
 		{bundle.Checkpoint, audit.Qualified, "EXCEEDED, unless a restore"},
 		{signedAs(signer, bundle.Records, false), audit.Qualified, "EXCEEDED."},
-		{signedAs(signer, bundle.Records, true), audit.Verified, "up to the whole cap"},
+		{signedAs(signer, bundle.Records, true), audit.Partial, "up to the whole cap"},
 		{signedAs(signer, nil, true), audit.Failed, "not signed"},
 		{signedAs(attest.NewSigner([32]byte{9, 9}), bundle.Records, true), audit.Failed, "not signed"},
 	} {

@@ -19,7 +19,7 @@ const (
 	// Qualified means that the ledger followed every rule, but a merge has since shown an owner
 	// to be over the cap or none of the job's readers, or a result to lack independent agreement.
 	Qualified Verdict = "qualified"
-	// Partial means that the records at hand show nothing amiss, but a finding could lie in bundles' Gaps, or in a run that the cluster has lost.
+	// Partial means that the records at hand show nothing amiss, but a finding could lie in their Gaps, or in a run that is deleted or lost.
 	Partial Verdict = "partial"
 	// Failed means that the record is not genuine, or shows a rule broken.
 	Failed Verdict = "failed"
@@ -57,6 +57,8 @@ type Report struct {
 	Gaps []string `json:"gaps,omitempty"`
 	// sawStatus tells that the job's status was at hand, and restored that it or the outcome says that a restore ended the job.
 	sawStatus, restored bool
+	// lacksRun tells that a run which counts has no signed and current record at hand.
+	lacksRun bool
 
 	// Recount is nil if the transcript could not be replayed to its end.
 	*Recount

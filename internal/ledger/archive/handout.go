@@ -68,7 +68,7 @@ func handoutIn(j *kernel.Job) *Handout {
 }
 
 // CatchUp applies those of the directory's merges that are news to it, as kernel.Job.CatchUp does.
-func (h *Handout) CatchUp(readers job.Readers, merges []roster.Merge, tags job.MergeTags) {
+func (h *Handout) CatchUp(run *job.Order, merges []roster.Merge, tags job.MergeTags) {
 	var owners roster.Roster
 	for _, merge := range h.Merges {
 		owners.Merge(merge)
@@ -79,7 +79,7 @@ func (h *Handout) CatchUp(readers job.Readers, merges []roster.Merge, tags job.M
 		}
 		owners.Merge(merge)
 		members := slices.Clone(owners.Members(merge[0]))
-		if found, is := readers.Judge(members, tags.Of(merge), h.Forbidden, h.Grants.To); is {
+		if found, is := run.Terms.Readers.Judge(members, tags.In(merge, run.ID), h.Forbidden, h.Grants.To); is {
 			h.Forbidden, _ = job.AddOverrun(h.Forbidden, found)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Store) serveMerges(ctx context.Context, from int) (list mergeList, err 
 		err = d.Barrier(ctx, func(state *directory.State) {
 			merges := state.RegisterMerges(0)
 			list.Merges = merges[max(0, min(from, len(merges))):]
-			closed, list.Tags = state.Closed(), state.TagsOfMerges(list.Merges)
+			closed, list.Tags = state.Closed(), state.TagsOfMerges(list.Merges, func(j *directory.Job) bool { return !j.Place.Gone() })
 		})
 	}
 	if err == nil && closed {

@@ -54,7 +54,7 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 		if all.inherited, err = c.inheritedDoubts(ctx, bound); err != nil {
 			return all, err
 		}
-		if all.forbidden, all.unsure, err = c.forbiddenInOtherRuns(ctx, bound, runs, merged); err != nil {
+		if all.forbidden, all.unsure, err = c.forbiddenInOtherRuns(ctx, bound, &own.Status, runs, merged); err != nil {
 			return all, err
 		}
 	}

@@ -24,7 +24,7 @@ func (c *caller) began(run *directory.Job) bool { return run.Bound != 0 && run.B
 
 // forbiddenInOtherRuns gathers what the other runs of a job's documents gave to owners who turned out to be none of their readers.
 // merged is the version of the last merge. unsure tells that a run whose own record is lost may have more.
-func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job, runs []directory.Job, merged uint64) (found []job.Overrun, unsure bool, _ error) {
+func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job, own *job.Status, runs []directory.Job, merged uint64) (found []job.Overrun, unsure bool, _ error) {
 	for at, run := range runs {
 		var answer finding
 		var inferred bool
@@ -45,11 +45,19 @@ func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job,
 		if err != nil && api.CodeOf(err) != api.Damaged {
 			return nil, false, unlessDeleted(err)
 		}
-		// A run that a restore lost has no charges either, and countAllRuns says so.
-		unsure = unsure || (err != nil || inferred && run.Place.Gone()) && mayPrecede(&run, merged)
+		cutShort := run.Place == directory.Lost || run.EndUnconfirmed || job.EndedByRestore(answer.Status.Reason) || run.Order.ID == bound.Order.ID && job.EndedByRestore(own.Reason)
+		unsure = unsure || (err != nil || inferred && run.Place.Gone()) && mayPrecede(&run, merged) || cutShort && c.hasShutOut(&run)
 		found = append(found, foundIn(run.Order.ID, job.Forbidden(answer.Status.Overruns))...)
 	}
 	return found, unsure, nil
+}
+
+// hasShutOut reports whether a merge has made an owner whose reads in a run would be a finding.
+func (c *caller) hasShutOut(run *directory.Job) (has bool) {
+	if readers := run.Order.Terms.Readers; !readers.IsZero() {
+		c.directory.Inspect(func(state *directory.State) { has = len(state.ShutOutSince(run, readers)) > 0 })
+	}
+	return has
 }
 
 // mayPrecede reports whether a run may have begun before the last merge, without which it has no forbidden reader.
@@ -103,9 +111,9 @@ func (c *caller) handoutOf(ctx context.Context, run *job.Order) (*archive.Handou
 	var tags job.MergeTags
 	c.directory.Inspect(func(state *directory.State) {
 		merges = state.RegisterMerges(0)
-		tags = state.TagsOfMerges(merges)
+		tags = state.TagsOfMerges(merges, func(j *directory.Job) bool { return j.Order.ID == run.ID })
 	})
-	h.CatchUp(run.Terms.Readers, merges, tags)
+	h.CatchUp(run, merges, tags)
 	return h, nil
 }
 

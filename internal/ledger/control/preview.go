@@ -15,14 +15,16 @@ import (
 type proposal struct {
 	members []ident.Enrollment
 	tags    job.Tags
+	// cleared has the jobs that ended while it had their tags.
+	cleared []ident.Job
 	// stands tells that they are one owner already.
 	stands bool
 }
 
 // tagsFor leaves nothing lacking if the merge would not be recorded, and so would find nothing new.
-func (p *proposal) tagsFor(readers job.Readers) job.Tags {
-	if p.stands {
-		return readers.Require
+func (p *proposal) tagsFor(run *job.Order) job.Tags {
+	if p.stands || slices.Contains(p.cleared, run.ID) {
+		return run.Terms.Readers.Require
 	}
 	return p.tags
 }
@@ -35,6 +37,7 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 	c.directory.Inspect(func(state *directory.State) {
 		p.members = state.Union(merge)
 		p.tags, p.stands = state.CommonTags(p.members), len(state.Union(merge[:1])) == len(p.members)
+		p.cleared = state.Cleared(p.members)
 		mayHaveRead := func(run directory.Job) bool { return state.MayHaveRead(&run, p.members) || mayBeCutShort(&run) }
 		for j := range c.visibleJobs(state) {
 			place[j.Order.ID] = len(place)
@@ -108,7 +111,7 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 func (c *caller) previewRun(ctx context.Context, run *directory.Job, p *proposal) (api.JobEffect, job.Status, error) {
 	var q query // A job that a restore lost has only a status.
 	if hasRecord(run) {
-		q = query{Preview: p.members, PreviewTags: p.tagsFor(run.Order.Terms.Readers)}
+		q = query{Preview: p.members, PreviewTags: p.tagsFor(&run.Order)}
 	}
 	_, found, err := c.ask(ctx, run.Order.ID, q)
 	if !hasRecord(run) {
@@ -134,6 +137,6 @@ func (c *caller) wouldBeForbidden(ctx context.Context, runs []directory.Job, at 
 	if err != nil {
 		return false, inferred, err
 	}
-	_, forbidden = readers.Judge(p.members, p.tagsFor(readers), h.Forbidden, h.Grants.To)
+	_, forbidden = readers.Judge(p.members, p.tagsFor(&runs[at].Order), h.Forbidden, h.Grants.To)
 	return forbidden, inferred, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
@@ -24,6 +25,25 @@ func tagsOf(list []string) (job.Tags, error) {
 	return tags, nil
 }
 
+// askEndsWithin is the longest that a shard which does not answer can put off the taking of a tag.
+const askEndsWithin = time.Second
+
+// endedRequiring lists the jobs that require any of some tags and have ended, which the directory hears only once they are archived.
+// One whose shard does not answer counts as running.
+func (c *caller) endedRequiring(ctx context.Context, tags job.Tags) []ident.Job {
+	var jobs []ident.Job
+	c.directory.Inspect(func(state *directory.State) { jobs = state.Requiring(tags) })
+	asking, cancel := context.WithTimeout(ctx, askEndsWithin)
+	defer cancel()
+	ended, _ := eachJob(ctx, jobs, func(_ context.Context, id ident.Job) ([]ident.Job, error) {
+		if _, found, err := c.ask(asking, id, query{}); err == nil && found.Status.State.Ended() {
+			return []ident.Job{id}, nil
+		}
+		return nil, nil
+	})
+	return slices.Concat(ended...)
+}
+
 func (c *caller) setTags(ctx context.Context, request api.TagsRequest) (reply api.TagsReply, _ error) {
 	give, errGive := tagsOf(request.Give)
 	take, errTake := tagsOf(request.Take)
@@ -32,7 +52,8 @@ func (c *caller) setTags(ctx context.Context, request api.TagsRequest) (reply ap
 	} else if give == take || give.Common(take) != "" {
 		return reply, api.Errorf(api.Invalid, "the call must give or take a tag, and cannot do both to one")
 	}
-	outcome, err := c.directory.Commit(ctx, directory.Command{Tags: &directory.SetTags{By: c.id, Seen: c.seen, Names: request.Names, Give: give, Take: take}}, nil)
+	command := directory.SetTags{By: c.id, Seen: c.seen, Names: request.Names, Give: give, Take: take, Dated: true, Ended: c.endedRequiring(ctx, take)}
+	outcome, err := c.directory.Commit(ctx, directory.Command{Tags: &command}, nil)
 	if err != nil {
 		return reply, err
 	}

@@ -40,7 +40,7 @@ func (s *Server) RegisterProblem() string {
 // RolledBackWords say what RolledBack means, and what to do.
 const RolledBackWords = "the cluster was rolled back, ledgers and blob store together: a machine has proved that they lack what they once confirmed, or one of their logs has. " +
 	"If you have their latest disks and store, put those back. Otherwise run `capline backup` with --config, stop the ledgers and run `capline restore`, " +
-	"which ends the running jobs. Then repeat the merges, suspensions, revocations and deletions that were lost, give all tags again, and tell customers"
+	"which ends the running jobs. Then give all tags again, and only after that repeat the merges, suspensions, revocations and deletions that were lost, and tell customers"
 
 // RolledBack reports whether this node's replica of the directory, if it has one, has that verdict.
 func (s *Server) RolledBack() bool {

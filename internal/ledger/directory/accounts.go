@@ -55,6 +55,8 @@ type Account struct {
 	// Tags are the enrollment's own, and Tagged is the last version that set them.
 	Tags   job.Tags
 	Tagged uint64
+	// Former has those that it had before, oldest first, and is never changed in place.
+	Former []FormerTags
 }
 
 type accountRef struct {

@@ -33,7 +33,7 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	}
 	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
 	update.Merges = s.Merges()[update.FirstMerge:]
-	update.Tags, update.MergeTags = s.byTags(retagged), s.TagsOfMerges(update.Merges)
+	update.Tags, update.MergeTags = s.byTags(retagged), s.TagsOfMerges(update.Merges, onShardsAt(from))
 	if s.Pressing <= from {
 		return update
 	}

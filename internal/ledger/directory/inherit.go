@@ -5,7 +5,6 @@ import (
 
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
 )
 
 // Inherit gives a restored directory facts from the cluster's earlier incarnations. It keeps whichever is newer, the fact
@@ -105,7 +104,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		case fact.Results != nil:
 			s.inheritResults(fact.Results)
 		default:
-			merges = append(merges, s.inheritMerge(fact.Merge, fact.MergeTags))
+			merges = append(merges, s.inheritMerge(fact))
 		}
 	}
 	if c.Last {
@@ -246,8 +245,8 @@ func (s *State) inheritQuota(fact *QuotaFact) {
 	}
 }
 
-func (s *State) inheritMerge(owners []ident.Hash, tags job.Tags) (merge roster.Merge) {
-	for _, first := range owners {
+func (s *State) inheritMerge(fact Fact) (merge roster.Merge) {
+	for _, first := range fact.Merge {
 		if e := s.enrollmentOf(first); e != 0 {
 			merge = append(merge, e)
 		}
@@ -255,7 +254,8 @@ func (s *State) inheritMerge(owners []ident.Hash, tags job.Tags) (merge roster.M
 	slices.Sort(merge)
 	if merge = slices.Compact(merge); len(merge) > 1 {
 		s.unite(merge)
-		s.MergeTags.Set(merge, tags) // The accounts may have others by now.
+		s.MergeTags.Set(merge, fact.MergeTags) // The accounts may have others by now.
+		s.setCleared(merge, fact.Cleared)
 	}
 	return merge
 }

@@ -40,7 +40,7 @@ func (s *State) inheritJob(fact *JobFact) {
 		if fact.Place == Deleted {
 			place = Deleted
 		}
-		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion()})
+		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion(), Ended: fact.Ended})
 	}
 	j.Unheard = j.Unheard && fact.Customer == (ident.Hash{}) // An archive that was found says nothing of later runs.
 	j.RunsForgotten, j.EndUnconfirmed = j.RunsForgotten || fact.RunsForgotten, j.EndUnconfirmed || fact.EndUnconfirmed
@@ -53,6 +53,7 @@ func (s *State) inheritJob(fact *JobFact) {
 	case j.Place.Gone():
 	case fact.Place.Gone():
 		j.Uploading = fact.Uploading
+		j.inheritEnd(fact)
 		s.move(j, Deleting, nil)
 	case fact.Archive == nil, !s.supersedes(fact.Archive, j):
 	case !s.Begun && fact.Archive.Merges > len(s.MergeLog): // as earlier releases' logs ran
@@ -60,6 +61,7 @@ func (s *State) inheritJob(fact *JobFact) {
 		if j.Archive == nil {
 			s.addResults(j, fact.Archive.Tally) // Only one that the register lacks has it.
 		}
+		j.inheritEnd(fact)
 		s.move(j, Archived, fact.Archive.kept())
 		j.EndInDoubt = false
 	}

@@ -44,6 +44,8 @@ type Job struct {
 	// Bound is the version that made the job, and Dropped the one at which it stopped being Live.
 	Bound   uint64 `json:"bound"`
 	Dropped uint64 `json:"dropped,omitempty"`
+	// Ended is a version by which it had stopped dealing, where Dropped does not tell that: see former_tags.go.
+	Ended uint64 `json:"ended,omitempty"`
 	// Noted is the last version that gave the register something to keep of it.
 	Noted uint64 `json:"noted,omitempty"`
 	// Copied is the Work of the job's copy in a backup, until the restored directory opens.

@@ -17,6 +17,8 @@ type MergeRecord struct {
 type Merge struct {
 	Seen  uint64   `json:"seen"`
 	Names []string `json:"names"`
+	// Dated has it count the tags that were held when each job ended. Earlier releases' commands lack it.
+	Dated bool `json:"dated,omitempty"`
 }
 
 // Resolve numbers the enrollments of a merge, in order.
@@ -38,6 +40,9 @@ func (s *State) merge(c *Merge) Outcome {
 		return Outcome{Err: err}
 	}
 	if s.unite(merge) {
+		if c.Dated {
+			s.setCleared(merge, s.Cleared(s.Union(merge)))
+		}
 		return Outcome{Version: s.Latest}
 	}
 	// They are one owner already, and that is in force once the last merge that formed it is.

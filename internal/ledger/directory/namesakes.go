@@ -78,9 +78,12 @@ func (s *State) yieldName(ref accountRef, holder uint32, withTags bool) {
 	switch ref.role {
 	case Owner:
 		if withTags && a.Tags != held.Tags {
-			s.putTags(ref.id, held.Tags, s.nextVersion())
+			a.retireTags(s.nextVersion(), s.lastEndWithTags)
+			s.putTags(ref.id, held.Tags, s.Latest)
 		}
-		s.unite(convert[ident.Enrollment]([]uint32{min(ref.id, holder), max(ref.id, holder)}))
+		if merge := convert[ident.Enrollment]([]uint32{min(ref.id, holder), max(ref.id, holder)}); s.unite(merge) && withTags {
+			s.setCleared(merge, s.Cleared(s.Union(merge)))
+		}
 	case Customer:
 		if quota := s.quotaRuling(holder); quota.Changed > s.quotaRuling(ref.id).Changed {
 			s.putQuota(ref.id, quota)

@@ -23,6 +23,9 @@ func (s *State) Portion(update *feed.Update, bytes int) {
 	merges := s.MergeLog[update.FirstMerge:]
 	for _, record := range merges {
 		changes = append(changes, change{record.Version, mergedBytes*len(record.Enrollments) + job.Readers{Require: update.MergeTags.Of(record.Enrollments)}.MostBytes()})
+		for _, j := range s.clearedBy(record.Enrollments, onShardsAt(update.From)) {
+			changes[len(changes)-1].bytes += job.Readers{Require: j.Order.Terms.Readers.Require}.MostBytes()
+		}
 	}
 	for i := range update.Open {
 		changes = append(changes, change{s.job(update.Open[i].ID).Bound, openedBytes + update.Open[i].Terms.Readers.MostBytes()})
@@ -38,7 +41,7 @@ func (s *State) Portion(update *feed.Update, bytes int) {
 	update.To = changes[last].version
 	if later := slices.IndexFunc(merges, func(record MergeRecord) bool { return record.Version > update.To }); later >= 0 {
 		update.Merges = update.Merges[:later]
-		update.MergeTags = s.TagsOfMerges(update.Merges)
+		update.MergeTags = s.TagsOfMerges(update.Merges, onShardsAt(update.From))
 	}
 	update.Open = slices.DeleteFunc(update.Open, func(order job.Order) bool { return s.job(order.ID).Bound > update.To })
 	update.Drop = slices.DeleteFunc(update.Drop, func(id ident.Job) bool { return s.job(id).Dropped > update.To })

@@ -7,7 +7,7 @@ import (
 )
 
 // A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
-// restore forgets none of it. Exactly one field is set, apart from MergeTags.
+// restore forgets none of it. Exactly one field is set, apart from those that go with Merge.
 //
 // A restore may give a lost name or a customer's number out again, so facts know an account only by the hash of its first token.
 type Fact struct {
@@ -22,8 +22,9 @@ type Fact struct {
 	Results Tally `json:"results,omitempty"`
 	// History is taken out by whoever reads the register: see HistoryFact.
 	History *History `json:"history,omitempty"`
-	// MergeTags goes with Merge: see job.MergeTags.
-	MergeTags job.Tags `json:"merge_tags,omitempty"`
+	// MergeTags and Cleared go with Merge: see job.MergeTags and State.Cleared.
+	MergeTags job.Tags    `json:"merge_tags,omitempty"`
+	Cleared   []ident.Job `json:"cleared,omitempty"`
 }
 
 // A QuotaFact is a customer's quota, or the default if Customer is zero.
@@ -41,6 +42,8 @@ type JobFact struct {
 	Archive  *Archive   `json:"archive,omitempty"`
 	// Uploading is the job's while it is Deleting, so that a restored cluster waits for its last packs too.
 	Uploading bool `json:"uploading,omitempty"`
+	// Ended is a version after which its record has no grant. Earlier releases' facts lack it.
+	Ended uint64 `json:"ended,omitempty"`
 	Provenance
 }
 
@@ -64,8 +67,9 @@ type AccountFact struct {
 	Absent bool   `json:"absent,omitempty"`
 	Joined uint64 `json:"joined,omitempty"`
 	// Tags are an owner's, as version Tagged set them.
-	Tags   job.Tags `json:"tags,omitempty"`
-	Tagged uint64   `json:"tagged,omitempty"`
+	Tags   job.Tags     `json:"tags,omitempty"`
+	Tagged uint64       `json:"tagged,omitempty"`
+	Former []FormerTags `json:"former,omitempty"`
 }
 
 // A MachineFact is a machine whose standing has been set. Others need none, because they enroll again by themselves.
@@ -103,7 +107,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 		for i, e := range enrollments {
 			merge[i] = s.account(Owner, uint32(e)).first()
 		}
-		facts = append(facts, Fact{Merge: merge, MergeTags: s.MergeTags.Of(enrollments)})
+		facts = append(facts, Fact{Merge: merge, MergeTags: s.MergeTags.Of(enrollments), Cleared: s.MergeCleared[job.MergeKey(enrollments)]})
 	}
 	for customer, ruling := range s.Quotas {
 		if ruling.Changed > since {
@@ -116,7 +120,7 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 	}
 	for j := range s.JobsAfter(since) {
 		if since == 0 || j.Noted > since {
-			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive, j.Uploading && j.Place == Deleting, s.provenance(j)}
+			fact := &JobFact{j.Order, s.account(Customer, j.Customer).first(), j.Name, j.Place, j.Archive, j.Uploading && j.Place == Deleting, j.end(), s.provenance(j)}
 			fact.Order.WrappedSecret = nil
 			facts = append(facts, Fact{Job: fact})
 		}
@@ -134,7 +138,7 @@ func (a *Account) fact(role Role, id uint32) Fact {
 	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited, Used: a.used()}
 	if role == Owner {
 		fact.Number, fact.Absent, fact.Joined = id, fact.Used && a.Presence == roster.Absent, a.Joined
-		fact.Tags, fact.Tagged = a.Tags, a.Tagged
+		fact.Tags, fact.Tagged, fact.Former = a.Tags, a.Tagged, a.Former
 	}
 	if a.Reissued > 0 {
 		fact.Token, fact.Reissued = a.Hash, a.Reissued

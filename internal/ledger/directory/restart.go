@@ -20,6 +20,9 @@ type Copy struct {
 func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []ident.Job) {
 	defer s.forgetTouches()
 	s.noteBrought()
+	for i := range s.Bindings {
+		s.noteEnd(&s.Bindings[i])
+	}
 	s.Placement, s.Inheriting, s.Begun, s.Rebuffed = l, true, false, false
 	s.noteListsLost(s.RolledBack)
 	s.WrittenOff.addVerdict(s.RolledBack)

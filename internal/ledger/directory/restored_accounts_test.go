@@ -25,13 +25,13 @@ func (s *saga) restoreWith(backup []byte, last Inherit) {
 }
 
 func (s *saga) tag(name string, tags job.Tags) {
-	s.do(Command{Tags: &SetTags{By: admin, Seen: s.Version(), Names: []string{name}, Give: tags}})
+	s.do(Command{Tags: &SetTags{By: admin, Seen: s.Version(), Names: []string{name}, Give: tags, Dated: true}})
 }
 
 // A new field must be given a value here, and so a rule in inheritAccount and in yieldName, or be listed with its reason.
 func TestEveryFieldOfAnAccountFollowsTheRulesOfARestore(t *testing.T) {
 	perLife := []string{"Made", "Joined", "Attended", "SinceMs", "Machines"} // Machines enroll again, and show that they are there.
-	ownOfANamesake := []string{"Name", "Named", "Invited", "Hash", "First", "Presence", "Tagged"}
+	ownOfANamesake := []string{"Name", "Named", "Invited", "Hash", "First", "Presence", "Tagged", "Former"}
 	s := newSaga(t, 0)
 	empty := s.backUp()
 	s.do(invitation(Owner, "carol"))
@@ -43,6 +43,10 @@ func TestEveryFieldOfAnAccountFollowsTheRulesOfARestore(t *testing.T) {
 	s.do(Command{Reissue: &Reissue{By: admin, Seen: s.Version(), Name: "carol", Hash: hashOf(3), Unused: true}})
 	s.do(Command{Enroll: &Enroll{Enrollment: 2, Key: hashOf(4)}})
 	s.tag("carol", "nda")
+	needsTag := binding(1, 10)
+	needsTag.Bind.Order.Terms.Readers.Require = "nda"
+	s.do(needsTag)
+	s.tag("carol", "eu")
 	s.do(setting(s.State, Suspended, Owner, "carol"))
 	s.save()
 	before := reflect.ValueOf(s.Account(Owner, 2))
@@ -54,7 +58,7 @@ func TestEveryFieldOfAnAccountFollowsTheRulesOfARestore(t *testing.T) {
 		case slices.Contains(perLife, name):
 		case was.IsZero():
 			t.Errorf("the test gives %s no value", name)
-		case !after.Field(i).Equal(was):
+		case !reflect.DeepEqual(after.Field(i).Interface(), was.Interface()):
 			t.Errorf("a restore makes %v of %s, which was %v", after.Field(i), name, was)
 		case !slices.Contains(ownOfANamesake, name) && !namesake.Field(i).Equal(was):
 			t.Errorf("the earlier namesake has %v for %s, and not %v", namesake.Field(i), name, was)

@@ -26,7 +26,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
 	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
 	frozen.Lists, frozen.Results = slices.Clone(s.Lists), slices.Clone(s.Results)
-	frozen.MergeTags = maps.Clone(s.MergeTags)
+	frozen.MergeTags, frozen.MergeCleared = maps.Clone(s.MergeTags), maps.Clone(s.MergeCleared)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])
 	}
@@ -64,6 +64,10 @@ func (s *State) write(w io.Writer) error {
 			}
 			data = codec.AppendBytes(codec.AppendUint(codec.AppendUint(data, a.Joined), a.Named), []byte(a.Invited))
 			data = codec.AppendBytes(codec.AppendUint(data, a.Tagged), []byte(a.Tags))
+			data = codec.AppendLen(data, len(a.Former))
+			for _, former := range a.Former {
+				data = codec.AppendUint(codec.AppendUint(codec.AppendBytes(data, []byte(former.Tags)), former.From), former.Until)
+			}
 		}
 	}
 	data = codec.AppendLen(data, len(s.machines))
@@ -137,6 +141,11 @@ func readAccount(r *codec.Reader, version uint8) Account {
 	}
 	if version >= 6 {
 		a.Tagged, a.Tags = codec.Uint[uint64](r), job.Tags(r.Bytes(job.MaxTags*MaxName))
+	}
+	if version >= 7 {
+		a.Former = readTable(r, func(r *codec.Reader) FormerTags {
+			return FormerTags{job.Tags(r.Bytes(job.MaxTags * MaxName)), codec.Uint[uint64](r), codec.Uint[uint64](r)}
+		})
 	}
 	if a.Standing > Revoked || a.Presence > roster.Reachable {
 		r.Fail()

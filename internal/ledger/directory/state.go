@@ -102,6 +102,8 @@ type header struct {
 	Bindings  []Job         `json:"jobs"`
 	// MergeTags are those of the MergeLog and of Retold.
 	MergeTags job.MergeTags `json:"merge_tags,omitempty"`
+	// MergeCleared has, by job.MergeKey, the jobs that were Cleared for each of them.
+	MergeCleared map[ident.Hash][]ident.Job `json:"merge_cleared,omitempty"`
 	// Unsaved jobs join the bindings when the register has them.
 	Unsaved []Job `json:"unsaved,omitempty"`
 	// Memory is what each ledger last said that it has.

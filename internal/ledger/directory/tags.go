@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/feed"
@@ -23,6 +24,10 @@ type SetTags struct {
 	Names []string `json:"names"`
 	Give  job.Tags `json:"give,omitempty"`
 	Take  job.Tags `json:"take,omitempty"`
+	// Dated keeps the tags that it replaces, for the jobs that have ended. Earlier releases' commands lack it.
+	// Ended has those of such jobs that their shards still hold.
+	Dated bool        `json:"dated,omitempty"`
+	Ended []ident.Job `json:"ended,omitempty"`
 }
 
 func (s *State) setTags(c *SetTags) Outcome {
@@ -49,10 +54,17 @@ func (s *State) setTags(c *SetTags) Outcome {
 		}
 	}
 	if len(changing) > 0 {
+		for _, id := range c.Ended {
+			s.noteEnd(s.job(id))
+		}
 		version = s.nextPressingVersion()
 		s.Barring = version
 	}
+	lastEnd := sync.OnceValue(s.lastEndWithTags)
 	for _, id := range changing {
+		if c.Dated {
+			s.account(Owner, id).retireTags(version, lastEnd)
+		}
 		s.putTags(id, revised(s.account(Owner, id)), version)
 	}
 	return Outcome{Version: version}
@@ -95,6 +107,7 @@ func (s *State) indexTags(e ident.Enrollment, tags job.Tags) {
 func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
 	if ref.role == Owner && fact.Tagged > s.account(Owner, ref.id).Tagged {
 		s.Latest = max(s.Latest, fact.Tagged)
+		s.account(Owner, ref.id).Former = fact.Former
 		s.putTags(ref.id, fact.Tags, fact.Tagged)
 	}
 }
@@ -105,8 +118,13 @@ func (s *State) dropTags() { s.dropTagsOfLives(math.MaxUint32) }
 // dropTagsOfLives takes those that were last set in a life up to the given one.
 func (s *State) dropTagsOfLives(upTo uint32) {
 	s.Barring = s.nextPressingVersion()
+	void, lastEnd := s.Barring, sync.OnceValue(s.lastEndWithTags)
+	if uint64(upTo)+1 < uint64(LifeOf(void)) { // The lives between ran without them.
+		void = uint64(upTo+1) << lifeShift
+	}
 	for i := range s.accounts[Owner] {
 		if a := &s.accounts[Owner][i]; a.Tags != "" && LifeOf(a.Tagged) <= upTo {
+			a.retireTags(void, lastEnd)
 			s.putTags(uint32(i+1), "", s.Barring)
 		}
 	}
@@ -140,16 +158,6 @@ func (s *State) byTags(enrollments []ident.Enrollment) (groups []feed.Tagged) {
 	return groups
 }
 
-// TagsOfMerges returns a copy of what some merges left their owners.
-func (s *State) TagsOfMerges(merges []roster.Merge) (tags job.MergeTags) {
-	for _, merge := range merges {
-		if own := s.MergeTags.Of(merge); own != "" {
-			tags.Set(merge, own)
-		}
-	}
-	return tags
-}
-
 // Tags lists, in order, those that some enrollment has.
 func (s *State) Tags() []string { return slices.Sorted(maps.Keys(s.byTag)) }
 
@@ -170,7 +178,8 @@ func (s *State) ShutOutSince(run *Job, readers job.Readers) map[ident.Enrollment
 	owners := map[ident.Enrollment]bool{}
 	for _, record := range s.MergeLog {
 		members := s.owners.Members(record.Enrollments[0])
-		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !s.MergeTags.Of(record.Enrollments).HasAll(readers.Require)
+		hadTags := s.MergeTags.Of(record.Enrollments).HasAll(readers.Require) || slices.Contains(s.MergeCleared[job.MergeKey(record.Enrollments)], run.Order.ID)
+		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !hadTags
 		if shutOut && (record.Version > run.Bound || run.Dropped == 0 && !s.Admits(readers, members)) {
 			owners[members[0]] = true
 		}

@@ -112,8 +112,10 @@ func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	for len(facts) > 0 {
 		n := 0
 		for weight := 0; n < len(facts) && weight < weightPerInherit; n++ {
-			if weight += max(1, len(facts[n].Merge)); facts[n].Job != nil {
+			if weight += max(1, len(facts[n].Merge)+len(facts[n].Cleared)); facts[n].Job != nil {
 				weight += weightOfJob
+			} else if account := facts[n].Account; account != nil {
+				weight += len(account.Former)
 			}
 		}
 		if err := h.take(ctx, directory.Inherit{Facts: facts[:n]}); err != nil {

@@ -79,7 +79,7 @@ func (k *Keeper) holdInquest(ctx context.Context, d *dirlog.Log) {
 		witnesses, old := h.take()
 		if old {
 			k.Logger.Error("a machine has shown that the cluster was restored on an old copy of its blob store, so no earlier upload runs again, and all tags are void: " +
-				"give the tags again, repeat the merges, suspensions, revocations and deletions that came after the copy, and tell customers")
+				"give the tags again, and only then repeat the merges, suspensions, revocations and deletions that came after the copy, and tell customers")
 			find(ctx, d, directory.Finding{Old: true})
 			return
 		}

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -182,8 +183,13 @@ func (s *Enrollments) UnmarshalJSON(data []byte) error {
 // A merge's findings go by these and not by today's tags, since an archive takes the merge anew at each reading.
 type MergeTags map[ident.Hash]Tags
 
-func mergeKey(merge []ident.Enrollment) ident.Hash {
+// MergeKey names a merge by its members, since a restore renumbers merges.
+func MergeKey(merge []ident.Enrollment) ident.Hash {
 	return sha256.Sum256(codec.AppendList(nil, merge))
+}
+
+func mergeKeyIn(merge []ident.Enrollment, run ident.Job) ident.Hash {
+	return sha256.Sum256(append(codec.AppendList(nil, merge), run[:]...))
 }
 
 // Of returns a merge's tags.
@@ -191,17 +197,32 @@ func (m MergeTags) Of(merge []ident.Enrollment) Tags {
 	if len(m) == 0 {
 		return ""
 	}
-	return m[mergeKey(merge)]
+	return m[MergeKey(merge)]
+}
+
+// In returns the tags by which one run judges a merge. They differ from the merge's if some were taken after the run had ended.
+func (m MergeTags) In(merge []ident.Enrollment, run ident.Job) Tags {
+	if len(m) == 0 {
+		return ""
+	}
+	return cmp.Or(m[mergeKeyIn(merge, run)], m.Of(merge))
 }
 
 // Set records a merge's tags.
-func (m *MergeTags) Set(merge []ident.Enrollment, tags Tags) {
+func (m *MergeTags) Set(merge []ident.Enrollment, tags Tags) { m.put(MergeKey(merge), tags) }
+
+// SetIn records those by which one run judges it.
+func (m *MergeTags) SetIn(merge []ident.Enrollment, run ident.Job, tags Tags) {
+	m.put(mergeKeyIn(merge, run), tags)
+}
+
+func (m *MergeTags) put(key ident.Hash, tags Tags) {
 	switch {
 	case tags == "":
-		delete(*m, mergeKey(merge))
+		delete(*m, key)
 	case *m == nil:
-		*m = MergeTags{mergeKey(merge): tags}
+		*m = MergeTags{key: tags}
 	default:
-		(*m)[mergeKey(merge)] = tags
+		(*m)[key] = tags
 	}
 }
