@@ -4,10 +4,10 @@
 
 **Cause.** A family's size was taken from this input alone.
 
-**Fix.** The new job's folder notes each kept family of which the input lacks earlier members, and its rows are `apart`. The earlier job's folder tells how many there were.
+**Fix.** Unless the function declares `each`, a batch is refused if it lacks earlier members of such a family. The earlier job's folder tells how many there were.
 
-**Test.** `TestNewMembersOfAKeptFamilyAreInDoubtWithoutTheRestOfIt`.
+**Test.** `TestNewMembersOfAKeptFamilyAreNotRunWithoutTheRestOfIt`.
 
-**Cost.** `finish` cannot mend those rows, since its input lacks the rest. `try` on the whole family gives them.
+**First try.** Marking the rows `apart`. `finish` could never mend them, since the job's input lacks the rest, and the script of `family-kept-for-long-records-is-sent-by-next-batch` failed on the exit code.
 
 **Still open,** as `colleagues-part-of-a-kept-family-looks-sound`: lists have no families' sizes, so with no folder one earlier member passes for all.

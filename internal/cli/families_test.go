@@ -113,16 +113,18 @@ func TestASplitFamilysRowsAreInDoubtUntilFinishRunsItWhole(t *testing.T) {
 	}
 }
 
-func TestNewMembersOfAKeptFamilyAreInDoubtWithoutTheRestOfIt(t *testing.T) {
+func TestNewMembersOfAKeptFamilyAreNotRunWithoutTheRestOfIt(t *testing.T) {
 	t.Parallel()
 	firm, module := newIdleCustomer(t), familyModule(t)
-	for batch, c := range []struct{ old, added, code int }{{50, 0, exitOK}, {50, 3, exitOK}, {0, 3, exitIncomplete}, {0, 1, exitIncomplete}, {49, 2, exitIncomplete}} {
+	for batch, c := range []struct{ old, added, code int }{{50, 0, exitOK}, {50, 3, exitOK}, {0, 3, exitHeld}, {0, 1, exitHeld}, {49, 2, exitHeld}} {
 		input := exportOf(t, 110, func(row int) (string, string) {
 			note := map[bool]int{true: row, false: 1000*batch + row}[row < c.old]
 			return map[bool]string{true: "BOARD"}[row < c.old+c.added], fmt.Sprint("note ", note)
 		})
 		content := strings.ReplaceAll(string(must.Get(os.ReadFile(input))), `"id":"D`, fmt.Sprintf(`"id":"B%d-`, batch))
-		id := firm.submit(append(keepingLarge, fileNamed(t, "in.jsonl", content), "--function", module)...).ID.String()
-		firm.run(c.code, "results", id, "--partial")
+		said := firm.run(c.code, append([]string{"submit", fileNamed(t, "in.jsonl", content), "--function", module}, keepingLarge...)...)
+		if c.code == exitHeld && !strings.Contains(said, "this input lacks members") {
+			t.Error(said)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/results"
 	"capline/internal/customer/submit"
+	"capline/internal/inference/shipped"
 )
 
 // sharedFamilies is the only answer to --joined-families that suits groups which were made without asking.
@@ -150,6 +151,9 @@ func (f rerunFlags) optionsFor(job *jobdir.Job) (options submit.RerunOptions, er
 		return options, err
 	}
 	options.Function, options.Module, options.Data, options.Params = changesOf(named), named.Module, named.Data, named.Params
+	if f.run.model != "" {
+		options.FormerModules = shipped.Former
+	}
 	if switched := f.builtIn || f.given("cost"); switched || !f.run.namesModule() && job.Terms().Function.IsBuiltIn() {
 		if err := f.run.checkBuiltIn(); err != nil {
 			return options, err

@@ -53,9 +53,6 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 			return err
 		}
 		if len(kept.Groups) > 0 {
-			var before KeptIDs
-			_ = j.LoadValue(&before, KeptFile) // A damaged file is replaced.
-			kept.Partial = before.Partial
 			if err := j.SaveValue(kept, KeptFile); err != nil {
 				return err
 			}

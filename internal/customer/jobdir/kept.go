@@ -45,8 +45,6 @@ type KeptIDs struct {
 	Groups [][]string `json:"groups"`
 	// Beside is as in a Group, by a group's place among these.
 	Beside map[int][]int `json:"beside,omitempty"`
-	// Partial has one ID from each family of which an earlier job kept members that this input lacks.
-	Partial []string `json:"partial,omitempty"`
 	// Texts is for a job with no roll.
 	Texts KeptTexts `json:"texts,omitempty"`
 }
@@ -130,18 +128,6 @@ func (j *Job) KeptGroups(local LocalResults) (groups []Group, _ error) {
 		groups = append(groups, Group{Place: j.record.Terms.Groups + uint32(i), IDs: ids, Kept: true, Beside: kept.Beside[i]})
 	}
 	return groups, nil
-}
-
-// NotePartial records the Partial of the job's KeptIDs.
-func (j *Job) NotePartial(ids []string) error {
-	return j.locked(func() error {
-		var kept KeptIDs
-		if err := j.LoadValue(&kept, KeptFile); err != nil || kept.Groups == nil || slices.Equal(kept.Partial, ids) {
-			return err
-		}
-		kept.Partial = ids
-		return j.SaveValue(kept, KeptFile)
-	})
 }
 
 // KeptTexts has the digest of the texts of each group that a program keeps, by the digest of its IDs.

@@ -183,18 +183,3 @@ func (j *Job) CheckedOrigin(withFamilies bool) (Origin, error) {
 	}
 	return o, err
 }
-
-// Kinship is CheckedOrigin, in which a family that is known to have members outside the input counts one more.
-func (j *Job) Kinship() (Origin, error) {
-	o, err := j.CheckedOrigin(true)
-	var kept KeptIDs
-	if err == nil && o.Families != nil {
-		err = j.Input().LoadValue(&kept, KeptFile)
-	}
-	for _, id := range kept.Partial {
-		if family, isNamed := o.familyOf(id); isNamed {
-			o.sizes[family] = max(1, o.sizes[family]) + 1
-		}
-	}
-	return o, err
-}

@@ -16,7 +16,7 @@ func kinOf(j *jobdir.Job) kin {
 		if j.HasNoFamilies() {
 			return jobdir.Origin{Families: map[uint64]string{}}, nil
 		}
-		return j.Kinship()
+		return j.CheckedOrigin(true)
 	})
 }
 

@@ -3,6 +3,8 @@ package submit
 import (
 	"context"
 	"slices"
+
+	"capline/internal/customer/jobdir"
 )
 
 // underFormerModule lets a command that is repeated after an upgrade find its job, and carry the upload on, with the module that the job began with.
@@ -35,4 +37,17 @@ func (s *submission) underFormerModule(ctx context.Context, d Decided) (Decided,
 		}
 	}
 	return d, nil
+}
+
+// findFormerRerun likewise finds the run that the same call made under an earlier release.
+func (e *Engine) findFormerRerun(ctx context.Context, of *jobdir.Job, record jobdir.Record, options RerunOptions) (Rerun, error) {
+	for _, module := range options.FormerModules {
+		if err := record.Terms.Function.Module.UnmarshalText([]byte(module)); err != nil {
+			return Rerun{}, err
+		}
+		if found, err := e.findRerun(ctx, of, record, options.noCombineAfter(of)); err != nil || found.Existing {
+			return found, err
+		}
+	}
+	return Rerun{}, nil
 }

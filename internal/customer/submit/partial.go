@@ -1,14 +1,19 @@
 package submit
 
 import (
+	"context"
 	"slices"
 
 	"capline/internal/customer/intake"
+	"capline/internal/customer/jobdir"
+	"capline/internal/customer/sent"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
 
-// notePartial tells the new job's folder of the families that an earlier job kept, and of which this input has only a part.
-func (s *submission) notePartial(withheld map[ident.Job]keeping) error {
+// checkKeptFamilies refuses to label new members of a family that an earlier job kept without the rest of it, if the function
+// would have seen them together. Such rows could never be mended, since the job's input lacks the others.
+func (s *submission) checkKeptFamilies(ctx context.Context, withheld map[ident.Job]keeping, fates []sent.Fate) error {
 	var partial []string
 	var copies []uint32
 	for _, k := range withheld { // A batch lists only the members that it added.
@@ -22,7 +27,7 @@ func (s *submission) notePartial(withheld map[ident.Job]keeping) error {
 		sizes, wasKept := s.keptFamiliesOf(job)
 		isMember := setOfRows(k.members)
 		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
-			if !slices.ContainsFunc(rows, func(row uint32) bool { return isMember[row] }) {
+			if !slices.ContainsFunc(rows, func(row uint32) bool { return isMember[row] && fates[row] != sent.Leave }) {
 				return nil
 			}
 			// With no folder, it is known only that the family had some member.
@@ -42,7 +47,16 @@ func (s *submission) notePartial(withheld map[ident.Job]keeping) error {
 			return err
 		}
 	}
-	return s.outcome.Job.NotePartial(slices.Compact(slices.Sorted(slices.Values(partial))))
+	if partial = slices.Compact(slices.Sorted(slices.Values(partial))); len(partial) == 0 {
+		return nil
+	}
+	o := s.Options
+	_, program, err := jobdir.Function{Spec: o.Function, Module: o.Module, Data: o.Data, Params: o.Params}.Pin(ctx, nil)
+	if err != nil || program.Each() {
+		return err
+	}
+	return api.Errorf(api.Refused, "nothing was sent: an earlier job kept the family of document %q, and this input lacks members that the function must see with it. Such families: %d. "+
+		"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family of the same name, pass --other-matter with that job", partial[0], len(partial))
 }
 
 // keptFamiliesOf counts a job's kept documents by their families' names, and has the digests of their IDs. Both are empty without its folder.

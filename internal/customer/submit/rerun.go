@@ -25,6 +25,8 @@ type RerunOptions struct {
 	// nothing but a Cost is the built-in classifier.
 	Function *spec.Spec
 	Module   []byte
+	// FormerModules are as in a Request.
+	FormerModules []string
 	// Data is what the module reads. With no Module it takes the place of the job's data, for the job's module.
 	Data function.DataFile
 	// Params are the module's parameters. As with Data, another Module does not get the job's.
@@ -80,6 +82,9 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 		return rerun, err
 	}
 	defer unlock()
+	if rerun, err = e.findFormerRerun(ctx, j, record, options); err != nil || rerun.Existing {
+		return rerun, err
+	}
 	if rerun, err = e.findRerun(ctx, j, record, options.noCombineAfter(j)); err != nil || rerun.Existing {
 		return rerun, err
 	}

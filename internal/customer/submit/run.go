@@ -184,10 +184,10 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	} else if j != nil {
 		return s.completeUnlisted(ctx, j, d.History)
 	}
-	if err := s.adopt(ctx); err != nil {
+	if err := s.checkKeptFamilies(ctx, d.withheld, fates); err != nil {
 		return err
 	}
-	if err := s.notePartial(d.withheld); err != nil {
+	if err := s.adopt(ctx); err != nil {
 		return err
 	}
 	secret = append(secret, s.arranged.secret...)
