@@ -15,6 +15,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/knownbugs"
 )
 
 // A cue acts when a command first says something, and holds the command up meanwhile.
@@ -129,7 +130,9 @@ func TestAKeptFamilyStaysKept(t *testing.T) {
 		},
 		"for its long records": func(t *testing.T, firm idleCustomer) {
 			terms := slices.Concat(keepingLarge, []string{"--function", familyModule(t), "--result-bytes", "1048576"})
-			first, next := firm.submit(append(terms, batchOf(t, 0, 300, "BOARD", 70))...), firm.submit(append(terms, batchOf(t, 1000, 100, "BOARD", 4))...)
+			first, more := firm.submit(append(terms, batchOf(t, 0, 300, "BOARD", 70))...), batchOf(t, 1000, 100, "BOARD", 4)
+			firm.refuses("this input lacks members", append(terms, more)...)
+			next := firm.submit(append(keepingLarge, more)...) // The built-in classifier needs no other member.
 			if first.Local != 70 || next.Local != 4 {
 				t.Errorf("%d and %d were kept", first.Local, next.Local)
 			}
@@ -385,4 +388,12 @@ func TestRegroupedDocumentsOfAnOlderJobAreNotLeftOutUnasked(t *testing.T) {
 	colleague.refuses("--same-matter "+id[:10], append(args, batchOf(t, 0, 150, "F", 3))...)
 	colleague.submit(append(args, batchOf(t, 0, 150, "F", 2))...)
 	colleague.submit(append(args, batchOf(t, 0, 200, "F", 3), "--same-matter", id)...)
+}
+
+func TestKnownAKeptFamilysNewMembersAreSentIfTheirColumnIsNotRead(t *testing.T) {
+	t.Parallel()
+	firm := newIdleCustomer(t)
+	firm.submit(append(keepingLarge, batchOf(t, 0, 100, "BOARD", 50))...)
+	job := firm.submit(batchOf(t, 1000, 100, "BOARD", 3), "--cap", "40%", "--no-families")
+	knownbugs.Expect(t, "kept-familys-members-go-if-unnamed", job.Local < 3, fmt.Sprint(job.Local, " of 3 were kept"))
 }

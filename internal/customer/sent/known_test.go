@@ -32,6 +32,7 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 		first, again change
 	}{
 		"edited throughout":         {prose(100), unchanged, by(strings.NewReplacer("e", "X").Replace)},
+		"cut short":                 {prose(100), unchanged, by(func(text string) string { return text[:len(text)/2] })},
 		"misread and prompted":      {cyrillic, unchanged, misread},
 		"short, without its prompt": {prose(3), within(prompts...), unchanged},
 		"a counter in a new prompt": {prose(0), within("Classify page #"), within("Summarize page #")},
