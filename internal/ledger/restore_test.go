@@ -169,6 +169,7 @@ func checkRestoreWithoutTheRegister(t *testing.T, laterIsLost bool) {
 	check(t, os.RemoveAll(r.inStore("register")))
 	if laterIsLost {
 		check(t, os.RemoveAll(r.inStore("archives", later.ID().String())))
+		check(t, os.RemoveAll(r.inStore("archives", "manifests", later.ID().String()))) // by which it would be taken back too
 	}
 
 	r.restore(backup, "--register-lost")
