@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/base/words"
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
@@ -158,12 +159,7 @@ func compareJobs(t *testing.T, old *job.Job, j *kernel.Job) {
 	} else if was.Hold == job.HoldOwners {
 		was.State, was.Hold, was.Reason = job.Running, "", is.Reason // the policy finds that out anew
 	}
-	if was.Hold == job.HoldOverrun || was.Hold == job.HoldDisputed { // The release named only the first finding, and had no singular.
-		first, _, _ := strings.Cut(strings.Replace(was.Reason, " 1 accepted results", " 1 accepted result", 1), ";")
-		if strings.HasPrefix(is.Reason, first+";") || len(was.Overruns) > 1 && strings.HasPrefix(is.Reason, first+", and that ") {
-			was.Reason = is.Reason
-		}
-	}
+	was.Reason = withEveryFinding(was, is.Terms.Cap)
 	if strings.Contains(was.Reason, "tasks were given up:") {
 		was.Reason, is.Reason = strings.Split(was.Reason, ":")[0], strings.Split(is.Reason, ":")[0] // the causes have new words
 	}
@@ -179,6 +175,26 @@ func compareJobs(t *testing.T, old *job.Job, j *kernel.Job) {
 	if records := old.Transcript(); len(j.Transcript()) < len(records) || !slices.EqualFunc(records, j.Transcript()[:len(records)], bytes.Equal) {
 		t.Fatal("the transcript does not carry on from the records that may have been signed")
 	}
+}
+
+// withEveryFinding is the release's reason in today's words. The release named only the first finding, and had no singular.
+func withEveryFinding(was job.Status, most uint32) string {
+	if was.Hold != job.HoldOverrun {
+		return strings.Replace(was.Reason, "did not confirm 1 accepted results", "did not confirm 1 accepted result", 1)
+	}
+	shown, advice, _ := strings.Cut(was.Reason, ";")
+	open := slices.DeleteFunc(slices.Clone(was.Overruns), func(o job.Overrun) bool { return o.Acknowledged })
+	for _, o := range open[1:min(len(open), 3)] {
+		shown += fmt.Sprintf(", and that one owner has read %d groups, which is over the cap of %d", len(o.Groups), most)
+		advice = strings.Replace(advice, "that owner", "those owners", 1)
+	}
+	if len(open) > 3 {
+		shown += ", and that there is more, which the status lists"
+	}
+	if len(was.Disputed) > 0 {
+		advice += ", and with " + words.Count(len(was.Disputed), "result") + " marked as disputed"
+	}
+	return shown + ";" + advice
 }
 
 // resultsOf gives them in the release's form.
