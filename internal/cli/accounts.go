@@ -150,9 +150,19 @@ func (a *app) listMachines(ctx context.Context, owner string) error {
 		}
 		p.row("NUMBER", "OWNER", "STANDING", "ONLINE", "VERSION")
 		for _, m := range machines {
-			p.row(m.ID, m.Owner, m.Standing, map[bool]string{true: "yes", false: "no"}[m.Online], versionText(m))
+			p.row(m.ID, m.Owner, m.Standing, onlineText(m), versionText(m))
 		}
 	})
+}
+
+func onlineText(m api.Machine) string {
+	switch {
+	case m.Online:
+		return "yes"
+	case m.Unheard:
+		return "unknown"
+	}
+	return "no"
 }
 
 func versionText(m api.Machine) string {

@@ -23,7 +23,7 @@ func (n *node) health() layout.NodeHealth {
 		Protocol: replica.Protocol, Outdated: n.control.Presence.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Archives.Unreadable(),
 	}
 	health.RolledBack = n.control.RolledBack()
-	health.PlacerStores = n.attendance.StoreProblems()
+	health.PlacerStores, health.ZoneOfPlacer = n.attendance.StoreProblems(), n.attendance.ZonesByAddress()
 	health.Copies, health.Stalled = n.escrow.Shortfall(), n.host.Stalled()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
 	health.PlacerZones, health.SignedOff = n.attendance.Zones(), n.attendance.SignedOff()

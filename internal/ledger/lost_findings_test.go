@@ -160,3 +160,26 @@ func TestOtherRunsAdmitThatAMiddleRunsArchiveIsLost(t *testing.T) {
 	}
 	m.saysIncomplete(reader, rival)
 }
+
+func TestAJobWhoseArchiveAnOldStoreLacksCanBeFinished(t *testing.T) {
+	m := newMatter(t)
+	m.enroll(true)
+	m.enroll(true)
+	backup := m.backUp()
+	run := m.run(job.Readers{})
+	for _, p := range m.Ledgers {
+		p.Kill()
+	}
+	m.loseFolder("archives", run.ID().String())
+	m.restore(backup)
+	var groups [][]client.Document
+	for docs, err := range documents(30).All {
+		check(t, err)
+		groups = append(groups, docs)
+	}
+	_, err := m.customer.Finish(t.Context(), run.Job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }})
+	if client.CodeOf(err) != api.Damaged {
+		check(t, err)
+	}
+	knownbugs.Expect(t, "finish-needs-a-lost-archive", err != nil, fmt.Sprint(err))
+}

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"capline/client"
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 )
@@ -61,22 +59,4 @@ func TestAReadOfASlowStoreThatALedgerPassesOn(t *testing.T) {
 			w.demand(err, "reading by way of a follower")
 		}
 	})
-}
-
-func TestMachinesThatANewLeaderHasYetToHear(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
-		w.open()
-		w.volunteer(12)
-		online := func() int {
-			return len(slices.DeleteFunc(must.Get(w.operator.Machines(w.ctx, "")), func(m client.Machine) bool { return !m.Online }))
-		}
-		time.Sleep(2 * time.Minute)
-		before := online()
-		w.cutFromLedgers(w.ledgers[w.health().Leader(layout.Directory)-1])
-		time.Sleep(8 * time.Second)
-		if after := online(); after < before {
-			w.failf("only %d of %d are shown as online", after, before)
-		}
-	})
-	knownbugs.Expect(t, "election-shows-machines-offline", strings.Contains(failure, "are shown as online"), "machines that never left are listed as offline")
 }

@@ -26,14 +26,27 @@ func (r *Room) AllowData(d *dirlog.Log, id ident.Job, data Data) (err error) {
 	return err
 }
 
-func (r *Room) allowData(isBound func(ident.Job) bool, id ident.Job, data Data) error {
+// RecallData counts what an earlier leader allowed.
+func (r *Room) RecallData(id ident.Job, data Data) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	data = r.withEarlier(id, data)
+	r.uploading[id] = data
+}
+
+func (r *Room) withEarlier(id ident.Job, data Data) Data {
 	if r.uploading == nil {
 		r.uploading = map[ident.Job]Data{}
 	}
-	maps.DeleteFunc(r.uploading, func(other ident.Job, _ Data) bool { return isBound(other) })
 	if earlier := r.uploading[id]; earlier.Bytes > 0 && earlier != data { // A placer takes only one, and it may be either.
 		data = Data{id.String(), max(earlier.Bytes, data.Bytes)}
 	}
+	return data
+}
+
+func (r *Room) allowData(isBound func(ident.Job) bool, id ident.Job, data Data) error {
+	maps.DeleteFunc(r.uploading, func(other ident.Job, _ Data) bool { return isBound(other) })
+	data = r.withEarlier(id, data)
 	files, sum := map[Data]bool{data: true}, data.Bytes
 	for _, jobs := range r.ticketed {
 		if !jobs[id] {

@@ -131,6 +131,7 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 				ID: id, Owner: state.Account(directory.Owner, owner).Name, Standing: apiStandings[all[i].Standing],
 				Online: all[i].Standing == directory.Active && sightings.Online(id), Outdated: sightings.Outdated(id), Version: sightings.Version(id),
 			}
+			machine.Unheard = sightings.Unsure() && all[i].Standing == directory.Active && !machine.Online && !machine.Outdated
 			list.Machines = append(list.Machines, machine)
 		}
 	})
@@ -160,6 +161,7 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 				summary.MachinesOnline++
 			}
 		}
+		summary.Listening = sightings.Unsure() && summary.MachinesOnline < summary.Machines
 		for _, record := range state.MergeRecords() {
 			if summary.Merges++; !dirlog.Acknowledged(state, record.Version) {
 				summary.MergesPending++

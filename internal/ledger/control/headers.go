@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"path"
@@ -149,8 +150,12 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	if invalid != nil {
 		return false, api.Errorf(api.Unauthorized, "%v", invalid)
 	}
+	// The name goes into a blob's, so it is not left to the placer.
+	data := capacity.Data{Name: fmt.Sprintf("%x", sha256.Sum256([]byte(path.Base(upload.Key)))), Bytes: upload.Bytes / sha256.Size * spec.DataPartBytes}
 	if isIndex(upload.Key) {
-		data := capacity.Data{Name: path.Base(upload.Key), Bytes: upload.Bytes / sha256.Size * spec.DataPartBytes}
+		if err := s.sweeper.Recall(ctx, d); err != nil {
+			return false, err
+		}
 		if err := s.Room.AllowData(d, claim.Job, data); err != nil {
 			return false, err
 		}
@@ -167,6 +172,8 @@ func (s *Server) serveLeave(ctx context.Context, upload ticket.Upload) (open boo
 	})
 	if err == nil && open && mends {
 		err = s.removeIfDamaged(ctx, upload.Key, claim.Manifest)
+	} else if err == nil && open && isIndex(upload.Key) {
+		err = s.sweeper.NoteData(ctx, claim.Job, data)
 	}
 	return open, err
 }

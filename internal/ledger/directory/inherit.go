@@ -122,6 +122,9 @@ func (s *State) inherit(c *Inherit) Outcome {
 			s.dropTags()
 			s.WrittenOff.add(WrittenOff{Tags: s.Life})
 		}
+		if s.Rehearsal && c.Reach != nil {
+			s.forgetRealFleet()
+		}
 		if s.Waived {
 			s.LastWaived = s.Latest
 		}

@@ -3,6 +3,7 @@ package directory
 import (
 	"fmt"
 
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 )
 
@@ -12,11 +13,21 @@ func (s *State) Rehearse(operator ident.Hash) {
 	s.addAccount(Operator, Account{Name: fmt.Sprintf("rehearsal-%.8s", operator), Hash: operator, Made: s.nextVersion()})
 }
 
+// forgetRealFleet keeps a rehearsal's jobs from waiting for owners whose machines can never reach it.
+func (s *State) forgetRealFleet() {
+	for i := range s.accounts[Owner] {
+		s.attend(ident.Enrollment(i+1), roster.Absent, 0)
+	}
+}
+
 // CheckAuditable refuses the proof and the checkpoint of a real job that only a rehearsal has ended. The job may still be running
-// under that seed, and the real cluster's key would sign an end that it never had.
+// under that seed, and the real cluster's key would sign an end that it never had. Nor may it sign a merge that only a rehearsal made.
 func (s *State) CheckAuditable(j *Job) error {
 	if s.IsReal(j) && (j.Place == Live || j.Dropped > s.Inherited) {
 		return errorf(ErrRefused, "this cluster only rehearses a restore, and job %s may still be running in the real one: audit it there", j.Order.ID)
+	}
+	if s.IsReal(j) && s.LastMerging() > s.Inherited {
+		return errorf(ErrRefused, "this cluster only rehearses a restore, and has made a merge that the real record of job %s lacks: audit it there", j.Order.ID)
 	}
 	return nil
 }

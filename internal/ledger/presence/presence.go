@@ -298,6 +298,11 @@ func (t *Tracker) Run(ctx context.Context, d *dirlog.Log) {
 	}
 	t.heard.Store(p)
 	defer t.heard.CompareAndSwap(p, nil)
+	telling, stop := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() { t.tell(telling, p) })
+	defer wg.Wait()
+	defer stop()
 	for sleep.For(ctx, scanEvery) {
 		date, err := t.Clock.Agreed(ctx)
 		if err != nil {

@@ -4,18 +4,23 @@ package presence
 
 import (
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/dirlog"
+	"capline/internal/ledger/mesh"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
 )
 
-// A Tracker is one ledger's knowledge of the fleet. It knows nothing unless the ledger leads the directory.
+// A Tracker is one ledger's knowledge of the fleet. It hears no machine unless the ledger leads the directory.
 type Tracker struct {
+	Node      layout.NodeID
+	Mesh      *mesh.Mesh
 	Directory *dirlog.Host
 	Clock     *clock.Clock
 	// Witness, if set, takes the watermarks that a heartbeat shows, and returns those fields of its reply.
@@ -25,11 +30,14 @@ type Tracker struct {
 	tagged  atomic.Pointer[map[job.Tags]Census]
 	unfit   sharedPasses[memoryNeed, Unfit]
 	cores   sharedPasses[callNeed, []float64]
+
+	mu   sync.Mutex
+	told map[layout.NodeID]hearsay
 }
 
 // New returns a Tracker that has heard nothing.
-func New(directory *dirlog.Host, clock *clock.Clock) *Tracker {
-	return &Tracker{Directory: directory, Clock: clock}
+func New(node layout.NodeID, m *mesh.Mesh, directory *dirlog.Host, clock *clock.Clock) *Tracker {
+	return &Tracker{Node: node, Mesh: m, Directory: directory, Clock: clock, told: map[layout.NodeID]hearsay{}}
 }
 
 // NoteEnrolled counts a machine's first enrollment as a heartbeat.

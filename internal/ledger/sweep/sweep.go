@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/ledger/archive"
@@ -44,10 +46,15 @@ type Sweeper struct {
 	deleted chan struct{}
 	// keying has, under its context, the job of each submit that may yet bind a key that it has stored.
 	keying sync.Map
+	// recalled ends with the tenure in which Recall last succeeded, and recalling guards it.
+	recalled  <-chan struct{}
+	recalling *semaphore.Weighted
 }
 
 // New returns a Sweeper that is not running.
-func New(config Config) *Sweeper { return &Sweeper{Config: config, deleted: make(chan struct{}, 1)} }
+func New(config Config) *Sweeper {
+	return &Sweeper{Config: config, deleted: make(chan struct{}, 1), recalling: semaphore.NewWeighted(1)}
+}
 
 // Run sweeps for one tenure as the directory's leader, which ctx ends.
 func (s *Sweeper) Run(ctx context.Context, d *dirlog.Log) {

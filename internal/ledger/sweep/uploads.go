@@ -42,17 +42,16 @@ func seeHour(ctx context.Context, d *dirlog.Log, now time.Time) (calendar direct
 
 // NoteUpload comes before a customer is given a ticket for a job.
 func (s *Sweeper) NoteUpload(ctx context.Context, d *dirlog.Log, customer uint32, id ident.Job, now time.Time) error {
+	if err := s.Recall(ctx, d); err != nil {
+		return err
+	}
 	if err := s.Room.AllowTicket(d, customer, id); err != nil {
 		return err
 	}
 	if _, err := seeHour(ctx, d, now); err != nil {
 		return err
 	}
-	key := fmt.Sprintf("%s%s/%d/%d", uploadNotes(s.Vault.Incarnation()), id, customer, hourOf(now))
-	if err := s.Blobs.Put(ctx, key, strings.NewReader(""), 0); err != nil {
-		return fmt.Errorf("the blob store takes no uploads: %w", err)
-	}
-	return nil
+	return s.putNote(ctx, id, fmt.Sprintf("%d/%d", customer, hourOf(now)))
 }
 
 // An uploadNote says who was last given a ticket for a job, and in which hour, by the date.
@@ -108,6 +107,9 @@ func (s *Sweeper) sweepUploads(ctx context.Context, d *dirlog.Log) {
 }
 
 func (s *Sweeper) sweepUploadsOnce(ctx context.Context, d *dirlog.Log) error {
+	if err := s.Recall(ctx, d); err != nil { // Here it has no call's time limit.
+		return err
+	}
 	now, err := s.Clock.Agreed(ctx)
 	if err != nil {
 		return err
@@ -120,7 +122,6 @@ func (s *Sweeper) sweepUploadsOnce(ctx context.Context, d *dirlog.Log) error {
 		var j directory.Job
 		var bound bool
 		d.Inspect(func(state *directory.State) { j, bound = state.Job(id) })
-		_ = s.Room.AllowTicket(d, note.customer, id) // A new leader learns here of the tickets that others gave.
 		age, givenUp := note.age(now), false
 		if !bound || j.Place == directory.Live { // Otherwise nothing waits, and an idle cluster writes nothing.
 			if givenUp, err = note.isGivenUp(ctx, d, now); err != nil {

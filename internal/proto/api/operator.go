@@ -208,8 +208,9 @@ type Machine struct {
 	ID       ident.Machine `json:"id"`
 	Owner    string        `json:"owner"`
 	Standing Standing      `json:"standing"`
-	// Online tells that the directory's present leader has heard from it within lost_after.
-	Online bool `json:"online"`
+	// Online tells that the directory has heard from it within lost_after. Unheard tells that it has not listened for long enough to say.
+	Online  bool `json:"online"`
+	Unheard bool `json:"unheard,omitempty"`
 	// Version is what its worker has told that leader, if anything. An Outdated worker is of an earlier release, and is turned away.
 	Version  string `json:"version,omitempty"`
 	Outdated bool   `json:"outdated,omitempty"`
@@ -315,4 +316,6 @@ type FleetSummary struct {
 	Customers        int `json:"customers"`
 	Merges           int `json:"merges"`
 	MergesPending    int `json:"merges_pending"`
+	// Listening tells that more machines may be online, and yet to be heard.
+	Listening bool `json:"listening,omitempty"`
 }

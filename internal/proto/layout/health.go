@@ -59,7 +59,9 @@ type NodeHealth struct {
 	Reach []string `json:"reach,omitempty"`
 	// PlacerZones has their zones, with an empty one for those that have none.
 	PlacerZones []string `json:"placer_zones,omitempty"`
-	// Unvisited has those of them that no customer or machine has reached since they started.
+	// ZoneOfPlacer has the zone that each placer of the Attendance last named, if any.
+	ZoneOfPlacer map[netip.AddrPort]string `json:"zone_of_placer,omitempty"`
+	// Unvisited has those of the Reach that no customer or machine has reached since they started.
 	Unvisited []string `json:"unvisited,omitempty"`
 }
 

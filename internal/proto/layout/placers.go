@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -12,24 +13,27 @@ type Placer struct {
 	Addr netip.AddrPort `json:"addr"`
 	// Ledgers are those that it has a link to now. With none it is down.
 	Ledgers []NodeID `json:"ledgers"`
+	Zone    string   `json:"zone,omitempty"`
 }
 
 // Placers lists every placer that a ledger which answered knows of, in the order of their addresses.
 func (h Health) Placers() []Placer {
-	links := map[netip.AddrPort][]NodeID{}
+	links, zones := map[netip.AddrPort][]NodeID{}, map[netip.AddrPort]string{}
 	for _, node := range h.Nodes {
 		for addr, present := range node.Attendance {
 			if links[addr] == nil {
 				links[addr] = []NodeID{}
 			}
 			if present {
-				links[addr] = append(links[addr], node.ID)
+				links[addr], zones[addr] = append(links[addr], node.ID), node.ZoneOfPlacer[addr]
+			} else if len(links[addr]) == 0 {
+				zones[addr] = cmp.Or(zones[addr], node.ZoneOfPlacer[addr])
 			}
 		}
 	}
 	placers := []Placer{}
 	for _, addr := range slices.SortedFunc(maps.Keys(links), netip.AddrPort.Compare) {
-		placers = append(placers, Placer{addr, links[addr]})
+		placers = append(placers, Placer{addr, links[addr], zones[addr]})
 	}
 	return placers
 }

@@ -41,6 +41,8 @@ type Attendance struct {
 	// unvisited tells, of each in reach, whether it has yet to see a customer or a machine.
 	unvisited map[string]bool
 	zones     map[string]string
+	// zoneAt is zones by address, and outlasts a placer's link.
+	zoneAt map[netip.AddrPort]string
 	// left has those that have signed off, by name, since their last calls may still arrive.
 	left map[netip.AddrPort]string
 	// storeless has what each placer last said was wrong with its blob store.
@@ -52,7 +54,7 @@ type Attendance struct {
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
 	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{},
-		zones: map[string]string{}, left: map[netip.AddrPort]string{}, storeless: map[netip.AddrPort]string{}}
+		zones: map[string]string{}, zoneAt: map[netip.AddrPort]string{}, left: map[netip.AddrPort]string{}, storeless: map[netip.AddrPort]string{}}
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -75,14 +77,16 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	delete(a.left, placer)
+	zone, _ := layout.ParseZone(r.URL.Query().Get("zone")) // What is no zone's name counts as none.
 	if _, known := a.reach[name]; len(name) <= maxName && (known || len(a.reach) < mostPlacers) {
 		a.reach[name], a.unvisited[name] = due, r.URL.Query().Has("unvisited")
-		a.zones[name], _ = layout.ParseZone(r.URL.Query().Get("zone")) // What is no zone's name counts as none.
+		a.zones[name] = zone
 	}
 	a.noteUpload(placer, r.URL.Query())
 	_, known := a.due[placer]
 	listed := known || len(a.due) < mostPlacers
 	if listed {
+		a.zoneAt[placer] = zone
 		a.due[placer], a.storeless[placer] = due, fmt.Sprintf("%.*s", longestCause, r.URL.Query().Get("store"))
 	}
 	a.mu.Unlock()
@@ -132,6 +136,15 @@ func (a *Attendance) Zones() []string {
 	return slices.Compact(slices.Sorted(maps.Values(a.zones)))
 }
 
+// ZonesByAddress has the zone of each placer on the list that has named one.
+func (a *Attendance) ZonesByAddress() map[netip.AddrPort]string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	zones := maps.Clone(a.zoneAt)
+	maps.DeleteFunc(zones, func(_ netip.AddrPort, zone string) bool { return zone == "" })
+	return zones
+}
+
 // Reach names the placers that are here.
 func (a *Attendance) Reach() []string {
 	a.mu.Lock()
@@ -175,6 +188,7 @@ func (a *Attendance) Forget(placer netip.AddrPort) {
 	a.mu.Lock()
 	delete(a.due, placer)
 	delete(a.storeless, placer)
+	delete(a.zoneAt, placer)
 	a.mu.Unlock()
 	a.saveList()
 }
