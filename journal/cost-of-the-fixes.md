@@ -12,3 +12,17 @@
 
 The drill failed for its reads alone, in the runs in bold. The cause has not been traced, nor that of the placers' memory. The changes to waits, retries and placers' queues are the first to look at.
 That is the known issue `real-fleet-spends-more-reads`.
+
+## After the fixes to flow
+
+The same comparison, three times each:
+
+| | `d2c744cf` | `c84e5ac0` |
+|---|---|---|
+| seconds | 222, 228, 226 | 222, 224, 227 |
+| reads a group in the worst job | **4.042, 4.068, 4.070** | 4.015, 4.016, 4.012 |
+| the servers' CPU, s | 400, 396, 421 | 371, 353, 385 |
+| a ledger's peak memory, MiB | 1,067, 1,035, 1,051 | 1,003, 1,006, 1,024 |
+| a placer's own, MiB | 201, 195, 205 | 190, 209, 243 |
+
+So the placers' memory is [mended, and the reads are not](bug-real-fleet-spends-more-reads.md).
