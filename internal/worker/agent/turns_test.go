@@ -30,6 +30,9 @@ func TestWhileAModuleCompilesAgainABidHoldsNothingAheadAndPutsJobsOffWithoutBlam
 		wasm := functiontest.Tiny{Text: `{"abi": 1}` + strings.Repeat(" ", n)}.Assemble()
 		tasks = append(tasks, &runner.Task{Job: ident.Job{byte(n + 1)}, Function: function.ModuleSpec(wasm)})
 		must.Get(loader.Load(t.Context(), tasks[n].Function, func(context.Context) ([]byte, error) { return wasm, nil }))
+		// A run reaches the loader without the loop's lock, and its module then no longer counts as dropped.
+		// The loader refuses an unknown format before that, so the bid is the same however far the runs have come.
+		tasks[n].Function.Format = 99
 	}
 	a.loop.Lock()
 	defer a.loop.Unlock()
