@@ -80,14 +80,14 @@ func exitCode(err error) int {
 	return exitFailed
 }
 
-// report prints an error and returns its exit code.
+// report prints an error and returns its exit code. Errors quote arguments, and a token may be given in the place of any.
 func (a *app) report(err error) int {
-	code := exitCode(err)
+	code, text := exitCode(err), terminal.PrintableLines(api.HideTokens(err.Error()))
 	if a.json {
 		// Nothing is left to do if standard error is closed.
-		_ = json.NewEncoder(a.stderr).Encode(map[string]any{"error": terminal.PrintableLines(err.Error()), "exit_code": code})
+		_ = json.NewEncoder(a.stderr).Encode(map[string]any{"error": text, "exit_code": code})
 	} else {
-		_, _ = fmt.Fprintln(a.stderr, "capline:", terminal.PrintableLines(err.Error()))
+		_, _ = fmt.Fprintln(a.stderr, "capline:", text)
 	}
 	return code
 }

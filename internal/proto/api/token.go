@@ -11,6 +11,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -107,6 +108,13 @@ func (t Token) Encode() string {
 
 // String keeps the secret out of logs and errors.
 func (t Token) String() string { return "[" + string(t.Role) + " token]" }
+
+// encodedToken asks for the length of a secret, so that it spares the names of files such as capline-owner-ann.txt.
+// A parser that fails may quote a token without its start.
+var encodedToken = regexp.MustCompile(`(?:` + tokenPrefix + `|(")-)(owner|customer|operator|placer)-[\w-]{40,}`)
+
+// HideTokens writes each token in a text as String would.
+func HideTokens(text string) string { return encodedToken.ReplaceAllString(text, "$1[$2 token]") }
 
 // ParseToken reads what Encode wrote, even if mail wrapped it or an editor put a byte order mark before it.
 func ParseToken(text string) (Token, error) {
