@@ -123,3 +123,10 @@ func TestABadStartSaysWhatToDoAndDoesNotSpoilTheFolder(t *testing.T) {
 		t.Errorf("the worker is %+v", status)
 	}
 }
+
+func TestADrainOfAPausedWorkerSaysWhatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	w := newCluster(t).addWorkers("owner", 1)[0]
+	w.ok("worker", "pause")
+	w.exits(0, "capline worker resume", "worker", "drain")
+}

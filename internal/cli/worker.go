@@ -119,12 +119,26 @@ func (a *app) orderCommand(dir *string, order volunteer.Order, short string) *co
 			if order == volunteer.Drain || order == volunteer.Leave {
 				defer time.AfterFunc(2*time.Second, func() { a.notef("Waiting for the worker and the cluster.") }).Stop()
 			}
-			status, err := volunteer.Tell(cmd.Context(), dir, order)
+			status, err := volunteer.TellNoting(cmd.Context(), dir, order, func(status volunteer.Status) {
+				if order == volunteer.Drain {
+					a.noteHalt(status)
+				}
+			})
 			if err != nil {
 				return err
 			}
 			return a.emit(status, func(p *page) { printWorker(p, status) })
 		},
+	}
+}
+
+// noteHalt says why a drain may not end by itself.
+func (a *app) noteHalt(status volunteer.Status) {
+	if status.Paused {
+		a.notef("The worker is paused, so any work in hand waits until you run `capline worker resume`.")
+	}
+	if status.Resting != "" {
+		a.notef("The worker rests, so any work in hand waits until that ends: %s.", status.Resting)
 	}
 }
 

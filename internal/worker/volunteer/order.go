@@ -34,8 +34,14 @@ const Left agent.State = "left"
 
 // Tell gives an order to the worker of a folder. After Drain and Leave it returns once the worker has stopped.
 func Tell(ctx context.Context, dir string, order Order) (Status, error) {
+	return TellNoting(ctx, dir, order, func(Status) {})
+}
+
+// TellNoting is Tell, and calls waiting with the worker's answer before it waits for the worker to stop.
+func TellNoting(ctx context.Context, dir string, order Order, waiting func(Status)) (Status, error) {
 	f, status, err := reach(ctx, dir, order)
 	if err == nil && f == nil && (order == Drain || order == Leave) {
+		waiting(status)
 		f, err = openFolder(ctx, dir, math.MaxInt64/2)
 	}
 	if f == nil {
