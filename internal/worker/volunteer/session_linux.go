@@ -34,22 +34,30 @@ func lowerSession() (restore func() error, _ error) {
 	if _, err := fmt.Sscanf(string(text), "/autogroup-%d nice %d", &group, &before); err != nil || before >= sessionNiceness {
 		return restore, err
 	}
-	if owns, err := ownsSession(); !owns {
+	if owns, err := ownsSession(os.Getpid()); !owns {
 		return restore, err
+	}
+	stopKeeper, unkept := startKeeper(before)
+	if unkept != nil {
+		unkept = fmt.Errorf("it is lowered, but would stay so if the worker were killed: %w", unkept)
 	}
 	if err := setSessionNiceness(sessionNiceness); err != nil {
+		stopKeeper()
 		return restore, err
 	}
-	return func() error { return setSessionNiceness(before) }, nil
+	return func() error {
+		stopKeeper()
+		return setSessionNiceness(before)
+	}, unkept
 }
 
 // ownsSession reports whether the worker leads its session, or is the command that a terminal's shell is waiting for.
-func ownsSession() (bool, error) {
-	self, err := procfs.Self()
+func ownsSession(worker int) (bool, error) {
+	process, err := procfs.NewProc(worker)
 	if err != nil {
 		return false, err
 	}
-	stat, err := self.Stat()
+	stat, err := process.Stat()
 	return err == nil && (stat.Session == stat.PID || stat.TPGID == stat.PID), err
 }
 

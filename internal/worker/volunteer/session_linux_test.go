@@ -7,8 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"capline/internal/lab/knownbugs"
 )
 
 func TestAWorkerLowersOnlyItsOwnSessionAndRestoresIt(t *testing.T) {
@@ -37,7 +35,7 @@ func TestAWorkerLowersOnlyItsOwnSessionAndRestoresIt(t *testing.T) {
 func TestAKilledWorkersSessionGetsItsPriorityBack(t *testing.T) {
 	if os.Getenv("AS_WORKER") != "" {
 		// The other program tells its session's priority once the worker's death has closed its input.
-		other := exec.CommandContext(t.Context(), "sh", "-c", "read _; cat "+autogroup)
+		other := exec.CommandContext(t.Context(), "sh", "-c", `read _; for i in $(seq 200); do grep -q "nice 15" $0 || break; sleep 0.1; done; cat $0`, autogroup)
 		other.Stdout = os.Stdout
 		_, pipeErr := other.StdinPipe()
 		if _, err := lowerSession(); pipeErr != nil || err != nil || other.Start() != nil {
@@ -45,8 +43,12 @@ func TestAKilledWorkersSessionGetsItsPriorityBack(t *testing.T) {
 		}
 		t.Fatal(syscall.Kill(os.Getpid(), syscall.SIGKILL), other.Wait())
 	}
+	if _, err := os.Stat(autogroup); err != nil {
+		t.Skip("this kernel does not group sessions")
+	}
 	session := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+t.Name())
 	session.Env, session.SysProcAttr = append(os.Environ(), "AS_WORKER=1"), &syscall.SysProcAttr{Setsid: true}
-	got, _ := session.Output()
-	knownbugs.Expect(t, "killed-worker-leaves-its-session-nice", strings.Contains(string(got), "nice 15"), "the session's other program has "+string(got))
+	if got, _ := session.Output(); !strings.HasSuffix(string(got), "nice 0\n") {
+		t.Errorf("the session's other program has %q", got)
+	}
 }
