@@ -24,5 +24,5 @@ func TestACustomerWhomTheRegisterLostHasItsAccountAgain(t *testing.T) {
 	token := e.ok("customers", "reissue", "Smith LLP")
 	loggedIn(t, token).exits(6, "lacks the key", "submit", input, "--cap", "100%")
 	ann.ok("login", token)
-	loggedIn(t, ann.ok("login", "--share")).exits(6, "already sent", "submit", input, "--cap", "100%")
+	loggedIn(t, ann.ok("login", "--share")).exits(6, "already has all of these documents", "submit", input, "--cap", "100%")
 }
