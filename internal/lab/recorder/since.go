@@ -50,7 +50,7 @@ func (r *run) since() {
 	news, err := r.c.Since(bg, r.job, m.cursor, func(l client.Label) error {
 		m.rows = append(m.rows, number[l.Group])
 		if g, d := placeOf(l); l.Label != r.docs.want(g, d, l) {
-			doubt = append(doubt, []any{r.id, number[l.Group], l.State, true})
+			doubt = append(doubt, []any{short(l.Run), number[l.Group], l.State, true})
 		}
 		return nil
 	})

@@ -59,10 +59,14 @@ def check_labels(h: History, shown: Shown) -> None:
         s = h.status_before(e)
         if s and s["state"] == "finished":
             h.check("every row", e["rows"] == 3 * s["terms"]["groups"] and not e["states"].get("pending"), e, e["rows"], e["states"])
+    league = {e["o"] for e in h.of["invited"] if e["league"]}
     for e in h.of["labels"] + h.of["since"]:
         for j, group, state, wrong in e["doubt"]:
-            if wrong and state == "accepted" and 2 * group in shown[j]:
-                liars = h.independent(j, 2 * group, shown[j][2 * group][0], e["asked" if "asked" in e else "t0"], e["t"])
+            if wrong and state == "accepted":
+                asked = e["asked" if "asked" in e else "t0"]
+                liars = len({h.surely(k["o"], asked) for k in h.held.get((j, 2 * group), ()) if k["o"] in league})
+                if 2 * group in shown[j]:
+                    liars = min(liars, h.independent(j, 2 * group, shown[j][2 * group][0], asked, e["t"]))
                 h.check("a wrong label needs independent liars", liars >= h.quorum(j), e, j, group)
 
 
@@ -132,6 +136,12 @@ def check_runs(h: History) -> None:
             h.check("a rerun's documents stay", h.delete_asked.get(j, NEVER) < h.deleted[needed], h.jobs[j], needed)
 
 
+def may_lack_readers(h: History, audit: Event) -> bool:
+    """Whether a restore may have cut short a run that says who may read, so that nobody can tell what a merge means for it."""
+    runs = (job for job in h.jobs.values() if job["in"] == h.jobs[audit["j"]]["in"] and "readers" in job["terms"])
+    return any(h.may_forget(job["j"], job["t0"], audit["t"]) for job in runs)
+
+
 def check_audits(h: History) -> None:
     for e in h.of["audit"]:
         report, rolled_back = e["report"] or {}, h.may_be_rolled_back(e)
@@ -141,7 +151,8 @@ def check_audits(h: History) -> None:
         rewound |= any(m["t0"] < r["t"] and s["t0"] < m["t"] for s, r in forks for m in h.of["merge"])
         cut_short = (rewound or h.may_forget(e["j"], 0, e["t"])) and "checkpoint" in json.dumps(report.get("violation"))
         passed = e["rc"] in (0, 4, 5, 8) or cut_short or rolled_back and "was rolled back" in e["err"]
-        h.check("the audit passes", passed, e, e["rc"], report.get("violation"), e["err"])
+        unsure = e["rc"] == 7 and report.get("verdict") == "partial" and report.get("readers_incomplete") and may_lack_readers(h, e)
+        h.check("the audit passes", passed or unsure, e, e["rc"], report.get("violation"), e["err"])
         if e["rc"] == 0 and not report.get("exposure_incomplete"):
             h.check("the audit shows an overrun", h.largest_exposure(h.jobs[e["j"]]["in"], e["t0"]) <= h.cap(e["j"]), e)
         if e["rc"] == 4:
@@ -170,6 +181,15 @@ def check_errors(h: History) -> None:
             h.check("no hard error", not hard or deleted or explains_refusal(h, e) or may_be_unknown(h, e), e, e.get("via"), code, e["err"])
     for e in h.of["bad"]:
         h.check(e["p"], False, e, e["what"])
+
+
+def check_stops(h: History) -> None:
+    """Submits that race may all be stopped. One that begins later is not, until the store goes back again."""
+    stops = [e for e in h.of["error"] if "restored on an old copy" in e["err"] and e.get("via") == "submit"]
+    for before, e in itertools.permutations(stops, 2):
+        if h.jobs[before["j"]]["c"] == h.jobs[e["j"]]["c"]:
+            again = any(before["t0"] < r["t"] < e["t"] for r in h.of["rewound"])
+            h.check("an old store stops a customer once", e["t0"] < before["t"] or again, e, before["t"] / SECOND)
 
 
 def check_deletions(h: History) -> None:
@@ -218,4 +238,6 @@ def check_slowness(h: History) -> None:
         h.check("only a ledger that stalled is called slow", any(e["t0"] - 62 * SECOND < s["t"] and s["t0"] < e["t"] for s in stalls), e, e["ledger"])
 
 
-CHECKS = [check_memory, check_slowness, check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_deletions, check_outages]
+CHECKS = [
+    check_memory, check_slowness, check_results, check_cursors, check_course, check_runs, check_audits, check_errors, check_stops, check_deletions, check_outages,
+]

@@ -139,7 +139,8 @@ def key_after_untagging(h: History) -> list[Event]:
 
 @breaks("a change of tags lasts")
 def lost_tags(h: History) -> None:
-    for account in h.of["owners"][-1]["list"]:
+    """The last list may have come after a restore that took all tags."""
+    for account in (a for e in h.of["owners"] for a in e["list"]):
         account.pop("tags", None)
 
 
@@ -176,6 +177,20 @@ def lenient_audits(h: History) -> None:
 @breaks("forbidden readers are real")
 def false_forbidden_reader(h: History) -> None:
     h.of["status"][0]["s"]["overruns"] = [{"owner": 0, "enrollments": [], "groups": [0], "forbidden": True}]
+
+
+@breaks("forbidden readers are real")
+def retired_tag_makes_a_finding(h: History) -> list[Event]:
+    e, t = [e for e in h.of["status"] if e["s"]["state"] == "finished" and required(h, e["j"])][-1], h.of["end"][0]["t"]
+    names, job = ["planted", "other"], {"j": "planted", "in": "planted", "completes": "planted"}
+    tags = [{"k": "tags", "names": names, "tag": tag} for tag in required(h, e["j"])]
+    finding = {"owner": -1, "enrollments": [-1, -2], "groups": [0], "forbidden": True}
+    course = [
+        *(h.of["invited"][0] | {"o": name, "e": -n} for n, name in enumerate(names, 1)), *(tag | {"has": True} for tag in tags),
+        h.jobs[e["j"]] | job, e | job, *(tag | {"has": False} for tag in tags),
+        {"k": "merging", "names": names}, e | job | {"s": e["s"] | {"overruns": [finding]}},
+    ]
+    return [just_after(t + 3 * i, step) for i, step in enumerate(course)]
 
 
 @breaks("doubt is shown")
@@ -244,6 +259,22 @@ def latest_store_called_old(h: History) -> list[Event]:
     return [just_after(0, {"k": "error", "j": h.keys[0]["j"], "via": "submit", "code": "refused", "err": "restored on an old copy"})]
 
 
+@breaks("an old store stops a customer once")
+def stopped_twice(h: History) -> list[Event]:
+    return [just_after(t, stop) for stop in latest_store_called_old(h) or [] for t in (0, 3)]
+
+
+@breaks("the audit passes")
+def readers_lost_without_a_restore(h: History) -> list[Event]:
+    return [just_after(0, h.of["audit"][0], rc=7, report={"verdict": "partial", "readers_incomplete": True})]
+
+
+@breaks("a wrong label needs independent liars")
+def wrong_label_of_an_unread_result(h: History) -> None:
+    e = h.of["since"][0]
+    e["doubt"].append([e["j"], -1, "accepted", True])
+
+
 @breaks("no hard error")
 def invited_owner_is_unknown(h: History) -> list[Event]:
     return [just_after(h.of["end"][0]["t"], {"k": "readers", "code": "invalid", "err": f'no owner has the name or number "{h.of["invited"][0]["o"]}"'})]
@@ -279,7 +310,8 @@ def revoked_job_runs(h: History) -> None:
 
 @breaks("the limit's share of an upload")
 def share(h: History) -> list[Event]:
-    e = [e for e in h.of["status"] if 0 < e["s"]["stored"] < e["s"]["terms"]["groups"] and e["s"]["state"] == "running"][0]
+    uploads = (e for j, some in h.followed() if h.jobs[j]["in"] == j for e in some)
+    e = [e for e in uploads if e["s"]["stored"] < e["s"]["terms"]["groups"] and not e["s"].get("exposure_incomplete")][0]
     most = max(x["s"]["limit"] for x in h.statuses[e["j"]]) * e["s"]["stored"] // e["s"]["terms"]["groups"]
     return keys_like(just_after(e["t0"] - 3, h.keys[0], j=e["j"]), range(most + 1))
 
@@ -350,9 +382,11 @@ def minute_ends_the_muster(h: History) -> list[Event]:
 
 @breaks("a shard with witnesses deals nothing")
 def muster_ends_early(h: History) -> list[Event]:
+    """The honest come at once, and each has had a key in the lost time."""
     rewind, wait = head_starts(h)[0]
-    job = [j for j, shard in rewind.shard.items() if rewind.must_notice(shard) and h.statuses[j][0]["t"] < rewind.rewound["t"]][0]
-    return [just_after(wait["t"], h.keys[0], j=job, task=-2)]
+    rewound, key = rewind.rewound, h.keys[0] | {"task": -2}
+    wait.update(just_after(rewound["t"], wait))
+    return [just_after(wait["t"], key), *(just_after(rewind.parted, key, **machine) for machine in rewound["honest"])]
 
 
 @breaks("no key after the verdict")

@@ -5,7 +5,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import NEVER, SECOND, Event, History, Names, succeeded
+from history import NEVER, SECOND, Event, History, Names, has_ended, succeeded
 
 
 def follows_proof(h: History, restore: Event) -> bool:
@@ -98,6 +98,20 @@ def check_voided(h: History) -> None:
             h.check("an old store's tags are void", not kept, e, kept)
 
 
+def end_of(h: History, job: str) -> tuple[float, float]:
+    """The times between which a job ended."""
+    running = (e["t0"] for e in h.statuses.get(job, ()) if not has_ended(e))
+    since = max(running, default=h.jobs[job]["t0"])
+    return since, min((e["t"] for e in h.statuses.get(job, ()) if has_ended(e) and e["t"] > since), default=NEVER)
+
+
+def surely_untagged(h: History, tags: Tags, job: str, members: Names, merge: Event) -> bool:
+    """An enrollment counts with the tags that it has at the merge, and those that it had when the job ended."""
+    since, until = end_of(h, job)
+    spans = [(merge["t0"], merge["t"])] + [(since, min(until, merge["t"]))] * (since < merge["t"])
+    return any(all(True not in tags.possible(name, tag, *span) for span in spans) for name in members for tag in required(h, job))
+
+
 def forbidden_readers(h: History) -> Iterator[tuple[Event, str, Names, set[int]]]:
     """Each merge that surely left an owner outside a run's terms, with the groups that the run had given it."""
     tags, keys = Tags(h), h.by("key", "j")
@@ -106,7 +120,7 @@ def forbidden_readers(h: History) -> Iterator[tuple[Event, str, Names, set[int]]
             continue  # They may have been one already.
         members = h.surely(merge["names"][0], merge["t"] + 1)
         for j in h.jobs:
-            if excludes(h, j, members) or tags.surely_lack(members, required(h, j), merge["t0"], merge["t"]):
+            if excludes(h, j, members) or surely_untagged(h, tags, j, members, merge):
                 if groups := {g for k in keys[j] if k["o"] in members and k["t"] < merge["t0"] for g in k["g"]}:
                     yield merge, j, members, groups
 
@@ -126,6 +140,12 @@ def check_reports(h: History) -> None:
                 h.check("a forbidden reader is shown", shown, e, run, sorted(members))
 
 
+def retired(h: History, tags: Tags, job: str, name: str, tag: str, merged: float, by: float) -> bool:
+    """Whether an enrollment surely had a tag when a job ended, before a merge. A restore may forget former tags."""
+    since, until = end_of(h, job)
+    return until < merged and not h.restored(since, by) and False not in tags.possible(name, tag, since, until)
+
+
 def check_reported(h: History) -> None:
     tags, runs = Tags(h), h.by("job", "in")
     for j, some in h.followed():
@@ -133,7 +153,8 @@ def check_reported(h: History) -> None:
         for e, o in ((e, o) for e in some for o in e["s"].get("overruns", ()) if o.get("forbidden")):
             members = frozenset(name for name, n in h.number.items() if n in o["enrollments"])
             since = min((m["t0"] for m in h.of["merging"] if members & set(m["names"])), default=NEVER)
-            untagged = any(False in tags.possible(name, tag, since, e["t"]) for run in own for tag in required(h, run) for name in members)
+            lacking = [(run, name, tag) for run in own for tag in required(h, run) for name in members if False in tags.possible(name, tag, since, e["t"])]
+            untagged = any(not retired(h, tags, *one, since, e["t"]) for one in lacking)
             h.check("forbidden readers are real", untagged or any(excludes(h, run, members) for run in own), e, o["enrollments"])
 
 
