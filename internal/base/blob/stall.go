@@ -78,11 +78,14 @@ func (w *stallWatch) RoundTrip(r *http.Request) (*http.Response, error) {
 		defer cancel(nil)
 		return nil, orStalled(ctx, err)
 	}
-	headway.Note(ctx)
 	body := &awaitedBody{ReadCloser: answer.Body, ctx: ctx, cancel: cancel}
 	if isAssembly(r) { // A store may send its status first, and then work on in silence.
 		body.unseen, body.learn = unseen, learn
 	}
+	if answer.StatusCode == http.StatusTooManyRequests || answer.StatusCode >= http.StatusInternalServerError {
+		ctx = headway.Apart(ctx) // Or a store that refuses every try would keep its callers waiting.
+	}
+	headway.Note(ctx)
 	answer.Body = headway.Reader(ctx, body)
 	return answer, nil
 }

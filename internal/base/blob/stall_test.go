@@ -128,3 +128,24 @@ func TestAStoreThatSendsItsStatusFirstStillHasTimeToJoinTheParts(t *testing.T) {
 		})
 	}
 }
+
+// A refuser answers every request with its status.
+type refuser int
+
+func (r refuser) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: int(r), Body: io.NopCloser(strings.NewReader("<Error/>"))}, nil
+}
+
+func TestAnAnswerThatAsksForAnotherTryIsNoHeadway(t *testing.T) {
+	for status, want := range map[refuser]bool{200: true, 404: true, 429: false, 500: false, 503: false} {
+		moved := false
+		request, _ := http.NewRequestWithContext(headway.Listen(t.Context(), func() { moved = true }), http.MethodGet, "/", nil)
+		answer, err := (&stallWatch{next: status}).RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err = io.ReadAll(answer.Body); errors.Join(err, answer.Body.Close()) != nil || moved != want {
+			t.Errorf("status %d: headway is %t, with the error %v", status, moved, err)
+		}
+	}
+}

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
@@ -51,6 +53,8 @@ type archiveCache struct {
 type cachedArchive struct {
 	loaded chan struct{}
 	err    error
+	// moves counts the load's headway.
+	moves atomic.Uint64
 
 	// The cache's lock guards these four. size is zero until the archive has room.
 	size     int64
@@ -106,10 +110,8 @@ func stillLoading(archive *directory.Archive, cause error) error {
 // visit reads an entry that was opened, and releases it.
 func (c *archiveCache) visit(ctx context.Context, entry *cachedArchive, archive *directory.Archive, list mergeList, read func(*kernel.Job)) error {
 	defer c.release(entry)
-	select {
-	case <-ctx.Done():
-		return stillLoading(archive, ctx.Err())
-	case <-entry.loaded:
+	if err := entry.await(ctx); err != nil {
+		return stillLoading(archive, err)
 	}
 	if entry.err != nil {
 		return entry.err
@@ -130,6 +132,23 @@ func (c *archiveCache) visit(ctx context.Context, entry *cachedArchive, archive 
 	}
 	read(entry.job)
 	return nil
+}
+
+// await waits for the load, whose headway is that of all who wait.
+func (e *cachedArchive) await(ctx context.Context) error {
+	for seen := e.moves.Load(); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-e.loaded:
+			return nil
+		case <-time.After(rpc.RetryPause):
+		}
+		if moves := e.moves.Load(); moves > seen {
+			seen = moves
+			headway.Note(ctx)
+		}
+	}
 }
 
 // lacksAny does not go by their number, since the job may have a merge that a restore has lost.
@@ -165,7 +184,7 @@ func (c *archiveCache) fill(entry *cachedArchive, archive *directory.Archive) {
 	ctx, cancel := context.WithTimeout(context.Background(), roomWithin)
 	defer cancel()
 	if entry.err = c.reserve(ctx, entry, LoadedSize(archive)); entry.err == nil {
-		entry.job, entry.err = c.load(context.Background(), archive)
+		entry.job, entry.err = c.load(headway.Listen(context.Background(), func() { entry.moves.Add(1) }), archive)
 	}
 	if entry.err != nil {
 		c.mu.Lock()

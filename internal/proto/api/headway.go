@@ -15,9 +15,18 @@ const (
 	headwayBytes = 64 << 10
 	// A call is taken to leave at usualUplink bytes a second. A placer that says that it is still arriving is believed down to slowestUplink.
 	usualUplink, slowestUplink = 32 << 10, 4 << 10
-	// A placer that says that the store is still giving a page of results is believed for longestRead. No headway keeps a call going beyond longestCall.
+	// A placer that says that the store is still giving what a call needs is believed for longestRead. No headway keeps a call going beyond longestCall.
 	longestRead, longestCall = 30 * time.Minute, time.Hour
 )
+
+// WaitsForStore reports whether a call changes nothing, and may need a blob of any size, such as a job's archive.
+func (c Call) WaitsForStore() bool {
+	switch c.Method {
+	case Status.Name, Exposures.Name, GivenTo.Name, Results.Name, Settled.Name, Segments.Name, Transcript.Name, Records.Name, PlanRerun.Name, ReadPack.Name:
+		return true
+	}
+	return false
+}
 
 // timeToSend is allowed for, since the system's buffers may take a whole call at once and hide its headway.
 func timeToSend(call []byte) time.Duration {
