@@ -27,19 +27,19 @@ LISTS = (list, tuple, Set, deque, ValuesView, np.ndarray, pd.api.extensions.Exte
 # Values may hold each other, so they are unfolded only so deep, and each in only so many lists.
 DEEPEST = 8
 MOST_COPIES = 4
-# Dicts with more keys than this among them, such as counts of words, have a column only for a key that one row in so many has.
+# Dicts with more keys than this among them, such as counts of words, have a column only for a key that one row in so many has, or that a flag names.
 MOST_MEMBERS = 256
 RAREST_MEMBER = 20
 CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
 
-def as_array(column: Any) -> Any:
+def as_array(column: Any, named: frozenset[str] = frozenset()) -> Any:
     """Arrow's guesses are trusted only for a column of one type. Otherwise it takes numbers for times, and cuts NumPy's strings at a NUL."""
     if isinstance(column, pa.Array | pa.ChunkedArray) or hasattr(column, "to_arrow") or has_one_type(column):
         with suppress(*CONVERSION_ERRORS):
             return writable(column)
     with suppress(*CONVERSION_ERRORS):
-        return from_cells(items_of(column))
+        return from_cells(items_of(column), named=named)
     return unspelt([True] * len(column))
 
 
@@ -79,18 +79,18 @@ def kinds_of(cells: Any) -> set[type]:
     return set(map(type, cells)) - {NoneType}
 
 
-def from_cells(cells: list[Any], depth: int = 0, above: frozenset[int] = frozenset()) -> Any:
-    """above has the identities of the values within which these cells lie."""
+def from_cells(cells: list[Any], depth: int = 0, above: frozenset[int] = frozenset(), named: frozenset[str] = frozenset()) -> Any:
+    """above has the identities of the values within which these cells lie, and named the members of theirs that flags name."""
     kinds = kinds_of(cells)
     if kinds not in ({str}, {int}, {float}):  # Arrow knows what is missing among those.
         cells = [None if is_missing(cell) else cell for cell in cells]
     has_nested = any(map(is_nested, kinds))
     if str in kinds and (has_nested or float in kinds):  # fillna("") leaves empty strings in the gaps.
         cells = [None if isinstance(cell, str) and not cell else cell for cell in cells]
-    return from_nested(cells, depth, above) if has_nested else from_scalars(cells)
+    return from_nested(cells, depth, above, named) if has_nested else from_scalars(cells)
 
 
-def from_nested(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
+def from_nested(cells: list[Any], depth: int, above: frozenset[int], named: frozenset[str]) -> Any:
     kinds, filled = kinds_of(cells), [cell for cell in cells if cell is not None]
     if depth == DEEPEST or (kinds == {np.ndarray} and all(cell.ndim != 1 for cell in filled)):
         return unspelt([cell is not None for cell in cells])
@@ -103,7 +103,7 @@ def from_nested(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
     here = {id(cell) for cell in filled if type(cell) in nested and not isinstance(cell, tuple)}  # Python shares equal tuples.
     depth = depth + 1 if above.isdisjoint(here) else DEEPEST
     if all(issubclass(kind, Mapping) for kind in kinds):
-        return from_dicts(cells, depth, above | here)
+        return from_dicts(cells, depth, above | here, named)
     return from_lists(cells, depth, above | here)
 
 
@@ -113,10 +113,14 @@ def are_keys(tuples: list[tuple[Any, ...]]) -> bool:
     return all(issubclass(kind, SPELT) for kind in kinds) and not any(all(issubclass(kind, like) for kind in kinds) for like in SPELT)
 
 
-def spelt_key(key: tuple[Any, ...]) -> str | None:
-    """Equal keys get one text, though their numbers differ in type."""
-    items = [None if is_missing(item) else item.item() if isinstance(item, np.generic) else item for item in key]
-    return repr(tuple(map(whole, items))) if items else None
+def spelt_key(key: tuple[Any, ...]) -> object:
+    """Equal keys get one text, though their numbers differ in type. One with a gap gets none, since it may or may not stand for no key."""
+    filled = [item for item in key if not is_missing(item) and not (isinstance(item, str) and not item.strip())]
+    if not filled:
+        return None
+    if len(filled) < len(key) or not all(map(has_text, key)):
+        return key
+    return repr(tuple(whole(item.item() if isinstance(item, np.generic) else item) for item in key))
 
 
 def from_scalars(cells: list[Any]) -> Any:
@@ -151,11 +155,11 @@ def bytes_of(cell: object) -> bytes:
     return cell if isinstance(cell, bytes) else str(whole(cell)).encode(errors="surrogatepass")
 
 
-def from_dicts(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
+def from_dicts(cells: list[Any], depth: int, above: frozenset[int], named: frozenset[str]) -> Any:
     uses = Counter(key for cell in cells for key in cell or ())
-    keys = [key for key in uses if len(uses) <= MOST_MEMBERS or uses[key] * RAREST_MEMBER >= len(cells)]
+    keys = [key for key in uses if len(uses) <= MOST_MEMBERS or uses[key] * RAREST_MEMBER >= len(cells) or heading(key) in named or within(key, named)]
     names = [heading(key) for key in keys]
-    members = [from_cells([cell.get(key) if cell else None for cell in cells], depth, above) for key in keys]
+    members = [from_cells([cell.get(key) if cell else None for cell in cells], depth, above, within(key, named)) for key in keys]
     if rare := uses.keys() - keys:
         entries = [[(key, value) for key, value in (cell or {}).items() if key in rare] for cell in cells]
         ends = pa.array(list(accumulate(map(len, entries), initial=0)), pa.int32())
@@ -165,6 +169,12 @@ def from_dicts(cells: list[Any], depth: int, above: frozenset[int]) -> Any:
     if not members:
         return pa.nulls(len(cells))
     return pa.StructArray.from_arrays(members, names, mask=pa.array([cell is None for cell in cells]))
+
+
+def within(key: object, named: frozenset[str]) -> frozenset[str]:
+    """The rest of each dotted name that leads through a key."""
+    prefix = heading(key) + "."
+    return frozenset(name.removeprefix(prefix) for name in named if name.startswith(prefix))
 
 
 def from_lists(cells: list[Any], depth: int, above: frozenset[int]) -> Any:

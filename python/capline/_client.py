@@ -47,17 +47,17 @@ class Client:
         flags |= dict(cap=cap, name=name, exclude=exclude, require=require, only_new=only_new)
         flags |= dict(id_column=id_column, text_column=text_column, family_column=family_column)
         with self._call() as call:
-            return self._start(call, "submit", call.path_of_documents(documents), flags | self._function(call, model, task, params))
+            return self._start(call, "submit", call.path_of_documents(documents, flags), flags | self._function(call, model, task, params))
 
     def plan(self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, **flags: Flag) -> Report:
         """What a submit would need. It raises Held if the fleet is too small."""
         with self._call() as call:
-            return call.report("plan", [call.path_of_documents(documents)], flags | self._function(call, model, task, params))
+            return call.report("plan", [call.path_of_documents(documents, flags)], flags | self._function(call, model, task, params))
 
     def run_locally(self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, **flags: Flag) -> pa.Table:
         """`capline try`: the rows that a job would give, with no cluster."""
         with self._call() as call:
-            return call.table("try", [call.path_of_documents(documents)], flags | self._function(call, model, task, params))
+            return call.table("try", [call.path_of_documents(documents, flags)], flags | self._function(call, model, task, params))
 
     def job(self, name: str) -> Job:
         """Opens a job by its name, its ID or the start of that."""
@@ -165,7 +165,7 @@ class Job:
     def finish(self, documents: object, *, model: FilePath | None = None, task: Task | None = None, params: Params = None, **flags: Flag) -> pa.Table:
         """Runs on this machine what the job lacks, and returns all rows. It takes the documents that were submitted."""
         with self.client._call() as call:
-            return call.table("finish", [self.id, call.path_of_documents(documents)], flags | self.client._function(call, model, task, params))
+            return call.table("finish", [self.id, call.path_of_documents(documents, flags)], flags | self.client._function(call, model, task, params))
 
     def resume(self, **flags: Flag) -> None:
         """Lets a held job go on."""

@@ -13,13 +13,13 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 
-def write_frame(frame: object, file: IO[bytes]) -> None:
+def write_frame(frame: object, file: IO[bytes], named: frozenset[str] = frozenset()) -> None:
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    from ._cells import as_array, heading, retyped
+    from ._cells import as_array, heading, retyped, within
 
-    columns = [(heading(name), as_array(column)) for name, column in columns_of(frame)]
+    columns = [(heading(name), as_array(column, within(name, named))) for name, column in columns_of(frame)]
     note = {"capline.retyped": json.dumps(list(retyped(columns)))}  # Only the program knows which column is the ID.
     table = pa.Table.from_arrays([array for _, array in columns], names=[name for name, _ in columns], metadata=note)
     pq.write_table(table, file, compression="none", use_dictionary=False, write_statistics=False)

@@ -80,11 +80,11 @@ class Call(ExitStack):
         self.inherited: list[int] = []
         self.cursor: str | None = None
 
-    def path_of_documents(self, documents: object) -> str:
+    def path_of_documents(self, documents: object, flags: Mapping[str, Flag]) -> str:
         if isinstance(documents, str | os.PathLike):
             return os.path.expanduser(documents)
         file = self.stdin = self.enter_context(tempfile.TemporaryFile())
-        write_frame(documents, file)
+        write_frame(documents, file, frozenset(value for value in flags.values() if isinstance(value, str)))
         file.flush()
         os.lseek(file.fileno(), 0, os.SEEK_SET)
         return "-"

@@ -164,3 +164,24 @@ def test_a_tuple_of_unlike_values_names_a_family():
     keys = [("ann", 71), ("ann", np.int64(71)), ("ann", 71.0), ("ann", 72), None]
     rows = quiet.run_locally(documents("keyed", 5) | {"family": keys}, with_="family")
     assert rows["family"].to_pylist()[:4] == ["('ann', 71)"] * 3 + ["('ann', 72)"]
+
+
+def test_a_tuple_of_gaps_names_no_family():
+    keys = [("ann", 71)] * 2 + [(None, None), (None, np.nan), (pd.NA, pd.NaT), ("", np.nan)] * 2
+    rows = quiet.run_locally(documents("loose", 10) | {"family": keys}, with_="family")
+    assert not any(rows["family"].to_pylist()[2:])
+
+
+@pytest.mark.parametrize("key", [("ann", np.nan), ("", 7), ("ann", 2.0**53), ("ann", np.float32(2**24))])
+def test_a_tuple_that_may_join_strangers_is_refused(key):
+    keys = [("ann", 71), key, key]
+    with pytest.raises(capline.BadInput, match="family"):
+        quiet.run_locally(documents("doubt", 3) | {"family": keys})
+    assert len(quiet.run_locally(documents("unused", 3) | {"place": keys})) == 3
+
+
+@pytest.mark.parametrize("name", ["meta.family", "meta.case.family"])
+def test_a_flag_names_a_key_that_few_rows_have(name):
+    meta = [{f"header-{n}": ["x"]} | ({"family": "F", "case": {"family": "F"}} if n < 2 else {}) for n in range(300)]
+    rows = quiet.run_locally(documents("rare", 300) | {"meta": meta}, family_column=name, with_="family")
+    assert rows["family"].to_pylist().count("F") == 2
