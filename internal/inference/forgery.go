@@ -12,6 +12,26 @@ import (
 // plainCue ends the question in the converter's template for a model that knows no turns. Ordinary texts have it.
 const plainCue = "\nAnswer:"
 
+// systemMarks returns the bracketed words that name the system. A template's prose may touch them, and have brackets that are no marks.
+func systemMarks(text string) (marks []string) {
+	for {
+		start := strings.IndexAny(text, "<[")
+		if start < 0 {
+			return marks
+		}
+		name := strings.TrimLeft(text[start:], "<[")
+		length := strings.IndexAny(name, "<[]>"+spaces)
+		if length < 0 {
+			return marks
+		}
+		rest := strings.TrimLeft(name[length:], "]>")
+		if rest != name[length:] && strings.Contains(strings.ToLower(name[:length]), "sys") {
+			marks = append(marks, text[start:len(text)-len(rest)])
+		}
+		text = rest
+	}
+}
+
 // openMarks returns the marks that a document could hold.
 func (p *prompter) openMarks() (marks []string) {
 	c := p.Chat
@@ -29,6 +49,9 @@ func (p *prompter) openMarks() (marks []string) {
 				marks = append(marks, word)
 			}
 		}
+	}
+	for _, around := range []string{c.BeforeSystem, c.AfterSystem} {
+		marks = append(marks, systemMarks(p.Tokenizer.WithoutSpecial(around))...)
 	}
 	// With no brackets, as in " ASSISTANT:", only the whole of it ends the user's turn.
 	if cue := strings.TrimRight(c.BeforeAnswer, spaces); len(strings.Trim(cue, spaces)) > len("A:") && cue != plainCue && p.Tokenizer.WithoutSpecial(cue) == cue {
