@@ -6,7 +6,7 @@
 
 **Cause.** The core kept a prefix that few sampled texts shared, and a mail that a reply quotes has no run of its own.
 
-**Fix.** Sketches of version 5 leave out Bates numbers, which are known by shape and place. A text that over a quarter of an input has keeps its number, or every later batch of one form letter would count as sent.
+**Fix.** Sketches of version 5 leave out Bates numbers, which are known by shape and place. A text that over a quarter of an input has keeps its number, or every later batch of one form letter would count as sent. That [hid other texts](bug-same-bates-numbers-now-hide-a-sent-text.md), so the text without its numbers is now a further form instead.
 
 **Test.** `TestAnExportIsKnownWhateverItsBatesNumbers`, `TestNoticesOfOneFormAreToldApartByTheirNumbers`.
 

@@ -6,34 +6,46 @@ import (
 	"slices"
 )
 
-// Holders returns the rows that have the text of one of some others, with that other. It goes by the rule that a later batch is held to.
+// Holders returns the rows that have the text of one of some others, with that other. It goes by the rule that a later batch is held to,
+// both with and without Bates numbers.
 func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uint32, error) {
-	found, rowOf, err := s.seekOwn(ctx, originals)
 	holders := map[uint32]uint32{}
-	for _, f := range found.weigh(len(originals), s.Rows, func(uint32) bool { return true }) {
-		holders[f.row] = rowOf[f.text]
+	for _, dropsStamps := range []bool{false, true} {
+		found, rowOf, err := s.seekOwn(ctx, originals, dropsStamps)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range found.weigh(len(originals), s.Rows, func(uint32) bool { return true }) {
+			holders[f.row] = rowOf[f.text]
+		}
 	}
-	return holders, err
+	return holders, nil
 }
 
 // Restamped returns the rows that are one of some others, but for a short stamp.
 func (s Source) Restamped(ctx context.Context, originals []uint32) (rows []uint32, _ error) {
-	found, _, err := s.seekOwn(ctx, originals)
-	for _, f := range found.all {
-		if f.clue == bareClue {
-			rows = append(rows, f.row)
+	for _, dropsStamps := range []bool{false, true} {
+		found, _, err := s.seekOwn(ctx, originals, dropsStamps)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range found.all {
+			if f.clue == bareClue {
+				rows = append(rows, f.row)
+			}
 		}
 	}
-	return rows, err
+	slices.Sort(rows)
+	return slices.Compact(rows), nil
 }
 
 // seekOwn seeks some rows' texts in all the other rows.
-func (s Source) seekOwn(ctx context.Context, originals []uint32) (found *findings, rowOf map[piece]uint32, _ error) {
+func (s Source) seekOwn(ctx context.Context, originals []uint32, dropsStamps bool) (found *findings, rowOf map[piece]uint32, _ error) {
 	k, found, rowOf := kind{version: version}, &findings{exact: new(rowSet)}, map[piece]uint32{}
 	if len(originals) == 0 {
 		return found, nil, nil
 	}
-	common, err := sampleBoilerplate(ctx, s, k)
+	common, err := sampleBoilerplate(ctx, s, k, dropsStamps)
 	if err != nil {
 		return found, nil, err
 	}

@@ -31,11 +31,12 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 		writer
 		first, again change
 	}{
-		"edited throughout":         {prose(100), unchanged, by(strings.NewReplacer("e", "X").Replace)},
-		"cut short":                 {prose(100), unchanged, by(func(text string) string { return text[:len(text)/2] })},
-		"misread and prompted":      {cyrillic, unchanged, misread},
-		"short, without its prompt": {prose(3), within(prompts...), unchanged},
-		"a counter in a new prompt": {prose(0), within("Classify page #"), within("Summarize page #")},
+		"edited throughout":              {prose(100), unchanged, by(strings.NewReplacer("e", "X").Replace)},
+		"copies, restamped on each page": {copied(4), onEachPage("\nACME%07d\n"), onEachPage("\nPROD%07d\n")},
+		"cut short":                      {prose(100), unchanged, by(func(text string) string { return text[:len(text)/2] })},
+		"misread and prompted":           {cyrillic, unchanged, misread},
+		"short, without its prompt":      {prose(3), within(prompts...), unchanged},
+		"a counter in a new prompt":      {prose(0), within("Classify page #"), within("Summarize page #")},
 	} {
 		if m := compare(t, encoded(t, version, api.Secret{1}, nil, c.matter(1, c.first)...), renumbered(c.matter(1, c.again))...); m.Known < matterRows {
 			missed = append(missed, fmt.Sprint(name, ": ", m.Known, " known"))

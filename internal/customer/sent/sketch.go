@@ -117,16 +117,17 @@ type boilerplate struct {
 	phrases map[piece]bool
 	// rowDigits is how many it takes to count the input's rows.
 	rowDigits int
-	// dropsStamps is set for today's lists. forms are as in sampleForms.
+	// dropsStamps is never set for a list: what passes for a stamp depends on a layout that the next export may not have.
+	// forms are as in sampleForms.
 	dropsStamps bool
 	forms       []uint64
 }
 
-func sampleBoilerplate(ctx context.Context, s Source, k kind) (_ *boilerplate, err error) {
+func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) (_ *boilerplate, err error) {
 	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 128 << 10, 8
 	base, l := k.roller(), k.letters()
 	b, read, seen := &boilerplate{base: base, rowDigits: len(strconv.Itoa(s.Rows))}, s.Reader(ctx), map[piece]bool{}
-	if b.dropsStamps = l.isCaseless; b.dropsStamps {
+	if b.dropsStamps = dropsStamps; dropsStamps {
 		if b.forms, err = sampleForms(ctx, s); err != nil {
 			return nil, err
 		}

@@ -86,6 +86,26 @@ func bodyOf(text []byte) []byte {
 	return body
 }
 
+// formsOfRare turns a marker's bodies into forms, in place. It leaves out those that several different texts have,
+// since these may be notices that only their numbers tell apart.
+func formsOfRare(bodies []fingerprint) []fingerprint {
+	slices.SortFunc(bodies, fingerprint.compare)
+	forms := bodies[:0]
+	for len(bodies) > 0 {
+		n, sharers := 1, 1
+		for ; n < len(bodies) && bodies[n].text == bodies[0].text; n++ {
+			if bodies[n].id != bodies[n-1].id {
+				sharers++
+			}
+		}
+		for i := 0; i < n && sharers <= mostSharers; i++ {
+			forms = append(forms, fingerprint{text: bodies[i].text, row: bodies[i].row})
+		}
+		bodies = bodies[n:]
+	}
+	return forms
+}
+
 // sampleForms returns the unstamped texts that over a quarter of an input has. Their numbers are all that such documents have of their own.
 func sampleForms(ctx context.Context, s Source) (forms []uint64, _ error) {
 	const most = 32

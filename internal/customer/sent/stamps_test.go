@@ -42,17 +42,19 @@ func TestStampedCopiesWithinAnUploadAreOneText(t *testing.T) {
 	}
 }
 
+// threads has mails, and a reply that quotes each.
+func threads(_ *rand.Rand, row int) string {
+	return strings.Repeat(copied(1)(nil, 1000+row)+"\n> ", row%2) + copied(2)(nil, row)
+}
+
 func TestAnExportIsKnownWhateverItsBatesNumbers(t *testing.T) {
-	threads := writer(func(_ *rand.Rand, row int) string {
-		return strings.Repeat(copied(1)(nil, 1000+row)+"\n> ", row%2) + copied(2)(nil, row)
-	})
 	for i, c := range [][2]change{
 		{within("*\nSMITH000#", "*\nJONES000#", "*\nLEE000#", "*\nKAY000#", "*\nWOLF000#", "*\nDOE000#", "*\nPAK000#"), within("*\nPROD5000#")},
 		{onEachPage("\nACME%07d\n"), onEachPage("\fprod-%09d\n")},
 		{unchanged, onEachPage("\nACME%07d\n")},
 	} {
-		list := encoded(t, version, api.Secret{1}, nil, threads.matter(1, c[0])...)
-		if same, other := compare(t, list, renumbered(threads.matter(1, c[1]))...).sure(), compare(t, list, prose(150).matter(2, c[0])...).Known; same != matterRows || other != 0 {
+		list := encoded(t, version, api.Secret{1}, nil, writer(threads).matter(1, c[0])...)
+		if same, other := compare(t, list, renumbered(writer(threads).matter(1, c[1]))...).sure(), compare(t, list, prose(150).matter(2, c[0])...).Known; same != matterRows || other != 0 {
 			t.Errorf("under change %d, %d are known, and %d of another matter", i, same, other)
 		}
 	}
@@ -99,5 +101,25 @@ func TestATextThatIsMisreadAndStampedIsKnown(t *testing.T) {
 	list := encoded(t, version, api.Secret{1}, nil, cyrillic.matter(1, unchanged)...)
 	if same, other := compare(t, list, renumbered(cyrillic.matter(1, misread))...).sure(), compare(t, list, cyrillic.matter(2, misread)...).Known; same != matterRows || other != 0 {
 		t.Errorf("%d are known, and %d of another matter", same, other)
+	}
+}
+
+func TestATextWithTheSameBatesNumbersIsKnownInAnyLayout(t *testing.T) {
+	paged := onEachPage("\nACME-%07d\n")
+	list := encoded(t, version, api.Secret{1}, nil, writer(threads).matter(1, paged)...)
+	for i, layout := range []*strings.Replacer{strings.NewReplacer("\n", " "), strings.NewReplacer("-", " "), strings.NewReplacer("\n", `\n`)} {
+		again := writer(threads).matter(1, func(row int, text string) string { return "Classify: " + layout.Replace(paged(row, text)) })
+		if known := compare(t, list, renumbered(again)...).sure(); known != matterRows {
+			t.Errorf("in layout %d, %d are known", i, known)
+		}
+	}
+}
+
+func TestNoticesOfManyFormsAreToldApartByTheirAccountLines(t *testing.T) {
+	notices := writer(func(dice *rand.Rand, row int) string {
+		return fmt.Sprintf("%s\nINV-%08d\n%s", copied(10)(nil, row), dice.IntN(1e8), copied(10)(nil, 1000+row))
+	})
+	if m := compare(t, encoded(t, version, api.Secret{1}, nil, notices.matter(1, unchanged)...), renumbered(notices.matter(2, unchanged))...); m.Known != 0 {
+		t.Errorf("%d new notices are known", m.Known)
 	}
 }
