@@ -286,7 +286,12 @@ func TestASubmitWhoseListIsLostWithItsCopiesSaysSoAndCanBeRepeated(t *testing.T)
 func TestARefusedSubmitLeavesTheSpareManifestThatAnotherCallMayOpenTheJobWith(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
-		w.demand(w.operator.SetQuota(w.ctx, client.QuotaRequest{Stored: new(int64(1))}), "setting a quota")
+		var isLowered atomic.Bool
+		w.bucket.approached = func(_ *host, a access) { // An earlier quota would refuse the job before it had a spare.
+			if a.writes && strings.HasPrefix(a.key, "archives/manifests/") && !isLowered.Swap(true) {
+				w.demand(w.operator.SetQuota(w.ctx, client.QuotaRequest{Stored: new(int64(1))}), "setting a quota")
+			}
+		}
 		j, err := w.submit(w.ctx, w.customer)
 		isSpare := func(key string) bool { return strings.HasPrefix(key, "archives/manifests/"+j.ID().String()) }
 		if client.CodeOf(err) != client.Refused || !slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), isSpare) {
