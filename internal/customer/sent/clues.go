@@ -156,9 +156,11 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 	return slices.DeleteFunc(counted, func(one find) bool { return one.clue < formClue })
 }
 
+// longestThread is how many rows may have a text that is no boilerplate.
+const longestThread = 32
+
 // isBoilerplate takes all finds of one text. A mail too is in several rows, in each custodian's copy and in each reply.
 func isBoilerplate(finds []find, bearers, rows int) bool {
-	const longestThread = 32
 	main := 0
 	for _, one := range finds {
 		if one.clue >= mainClue {

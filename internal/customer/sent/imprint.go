@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -74,35 +75,80 @@ func appendImprint(dst, document, text []byte) []byte {
 
 // FindInImprint is Find for all documents of an imprint. It may take a quotation that is a block short of a passage for one.
 func (p Passages) FindInImprint(imprint io.Reader) (found string, _ error) {
-	err := p.eachQuotation(imprint, maps.Clone(p.tiny), func(quotation string, _ int) { found = cmp.Or(found, quotation) })
+	err := p.eachQuotation(imprint, p.tiny, func(q quotation) { found = cmp.Or(found, q.text) })
 	return found, err
 }
 
-// FindRareInImprint is for another upload's. It passes over tiny documents, and over what many have, since they may have had this very prompt in their texts.
-func (p Passages) FindRareInImprint(imprint io.Reader) (found string, _ error) {
-	const mostHolders = 4
-	hits, blocks := 0, map[int]bool{}
-	err := p.eachQuotation(imprint, map[uint64]string{}, func(quotation string, left int) {
-		found, hits, blocks[left/blockBytes] = cmp.Or(found, quotation), hits+1, true
-	})
-	if hits > mostHolders*len(blocks) {
-		return "", err
+// FindInOther is for another upload, whose list may be nil. withImprint runs a search on its imprint, if that is at hand.
+// It passes over tiny documents, and over what many have, since they may have had this very prompt in their texts.
+func (p Passages) FindInOther(list *List, withImprint func(search func(io.Reader) (string, error)) string) string {
+	var prompts []string
+	longestKept := 0
+	if list != nil {
+		var found string
+		if found, prompts, _ = p.findInList(*list); found != "" { // A damaged list is that upload's trouble.
+			return found
+		}
+		longestKept = min(list.Kept, longestThread, (list.Documents+list.Kept)/4)
 	}
-	return found, err
+	return withImprint(func(imprint io.Reader) (string, error) { return p.findRare(imprint, prompts, longestKept) })
 }
 
-// eachQuotation adds to quotations, and visits each that the imprint has, with the length of the parameters from there on.
-func (p Passages) eachQuotation(imprint io.Reader, quotations map[uint64]string, visit func(quotation string, left int)) error {
+// findRare returns a quotation that is none of some prompts, and that only a few documents have, or those of one thread.
+// Each place is judged by itself, so that a common footer excuses nothing beside it.
+func (p Passages) findRare(imprint io.Reader, prompts []string, thread int) (string, error) {
+	const few = 4
+	for i, prompt := range prompts {
+		prompts[i] = string(appendAlphanumerics(nil, []byte(prompt)))
+	}
+	hits, quotations := map[int]int{}, map[int]string{}
+	err := p.eachQuotation(imprint, nil, func(q quotation) {
+		if !q.isWhole || !slices.Contains(prompts, q.text) {
+			hits[q.place], quotations[q.place] = hits[q.place]+1, q.text
+		}
+	})
+	for _, place := range slices.Sorted(maps.Keys(hits)) {
+		// A document that has a passage hits it once in each block's length. A prompt's last block may be filled by chance.
+		holders, sum := hits[place-blockBytes], 0
+		for at := place - blockBytes + 1; at < place+blockBytes; at++ {
+			if sum += hits[at]; at > place {
+				sum -= hits[at-blockBytes]
+			}
+			holders = max(holders, sum)
+		}
+		// Only some of a short passage's holders hit it at all, so it takes a second hit to show that there are no more.
+		if holders <= few || holders <= thread && hits[place+blockBytes] > 0 {
+			return quotations[place], err
+		}
+	}
+	return "", err
+}
+
+// A quotation is a whole document, or else the parameters from where a passage starts. Places in different readings lie far apart.
+type quotation struct {
+	text    string
+	place   int
+	isWhole bool
+}
+
+// eachQuotation visits each that the imprint has, as often as it has it.
+func (p Passages) eachQuotation(imprint io.Reader, tiny map[uint64]string, visit func(quotation)) error {
+	quotations, starts, place := map[uint64]quotation{}, map[uint16][]quotation{}, 0
+	for hash, text := range tiny {
+		quotations[hash] = quotation{text: text, isWhole: true}
+	}
 	for _, text := range p.texts {
-		for rest := text; len(rest) >= ShortestQuoted; rest = rest[1:] {
+		for rest := text; len(rest) >= ShortestQuoted; rest, place = rest[1:], place+1 {
 			var row uint64
 			for block := range min(blocksInRow, len(rest)/blockBytes) {
 				row = row<<16 | uint64(uint16(xxh3.HashString(rest[block*blockBytes:][:blockBytes])))
 			}
-			if len(rest) >= blocksInRow*blockBytes {
-				quotations[row] = rest
+			q := quotation{text: rest, place: place}
+			if starts[startOf(rest)] = append(starts[startOf(rest)], q); len(rest) >= blocksInRow*blockBytes {
+				quotations[row] = q
 			}
 		}
+		place += PassageBytes
 	}
 	in, row := bufio.NewReaderSize(imprint, 1<<16), uint64(0)
 	for {
@@ -113,12 +159,12 @@ func (p Passages) eachQuotation(imprint io.Reader, quotations map[uint64]string,
 			return err
 		}
 		row = row<<16 | uint64(binary.BigEndian.Uint16(hash))
-		if quotation, found := quotations[row]; found {
-			visit(quotation, len(quotation))
+		if q, found := quotations[row]; found {
+			visit(q)
 		}
-		for _, rest := range p.starts[uint16(row>>48)] {
-			if width := int(byte(row >> 40)); ShortestQuoted <= width && width <= len(rest) && shortImprint(rest[:width]) == row {
-				visit(rest[:width], len(rest))
+		for _, q := range starts[uint16(row>>48)] {
+			if width := int(byte(row >> 40)); ShortestQuoted <= width && width <= len(q.text) && shortImprint(q.text[:width]) == row {
+				visit(quotation{q.text[:width], q.place, true})
 			}
 		}
 		_, _ = in.Discard(len(hash)) // They are in the buffer.

@@ -63,3 +63,9 @@ func TestKnownIssueCopiesWithWordedStampsAreNotCounted(t *testing.T) {
 	texts := slices.Compact(must.Get(indexOf(copied(matterRows).matter(1, within("*\nPage # of the production"))...).source.StampedTexts(t.Context())))
 	knownbugs.Expect(t, "stamped-copies-are-spread-uncounted", len(texts) > 1, fmt.Sprint("one letter counts as ", len(texts), " texts"))
 }
+
+func TestKnownIssueParametersMayQuoteAMuchQuotedMailOfAnotherUpload(t *testing.T) {
+	mail := someWords(rand.New(rand.NewPCG(0, 9)), 100)
+	sent, kept := quotesOther(t, Send, inFirst(6, mail))(mail), quotesOther(t, Keep, inFirst(40, mail))(mail)
+	knownbugs.Expect(t, "parameters-may-quote-a-much-quoted-mail", !sent || !kept, fmt.Sprint("found a sent one: ", sent, ", and a kept one: ", kept))
+}

@@ -2,6 +2,7 @@ package sent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -169,7 +170,13 @@ func (p Passages) FindIn(ctx context.Context, documents Source) (found string, _
 }
 
 // FindInList is for documents that no imprint at hand has. It finds a document's core, or both of its runs, so most of it must be quoted.
-func (p Passages) FindInList(list List) (found string, _ error) {
+func (p Passages) FindInList(list List) (string, error) {
+	found, prompts, err := p.findInList(list)
+	return cmp.Or(found, cmp.Or(prompts...)), err
+}
+
+// findInList sets apart the sent documents that had nothing but their export's prompt.
+func (p Passages) findInList(list List) (found string, prompts []string, _ error) {
 	base, l := list.kind().roller(), list.kind().letters()
 	text := bytes.Join(p.readings, []byte("\n"))
 	if bare := unstamped(text); l.isCaseless && len(bare) != len(text) {
@@ -204,11 +211,15 @@ func (p Passages) FindInList(list List) (found string, _ error) {
 		listed := decodeSketched(record)
 		switch k := listed.sketch; {
 		case k[0].width() < ShortestQuoted, k[1].width() != runBytes && !anchors[listed.anchor&anchorHash], k[1].width() == runBytes && find(k[1]) == "":
+		case s.fate == Send && k.isOnlyPrompt():
+			if prompt := find(k[0]); prompt != "" && !slices.Contains(prompts, prompt) {
+				prompts = append(prompts, prompt)
+			}
 		case k[1].width() == runBytes && k[2].width() == runBytes:
 			found = find(k[2])
 		default:
 			found = find(k[0])
 		}
 	})
-	return found, err
+	return found, prompts, err
 }

@@ -2,7 +2,9 @@ package sent
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -53,8 +55,53 @@ func TestAnotherUploadsDocumentIsFoundAndItsPromptIsNot(t *testing.T) {
 		list := must.Get(saved(t, encoded(t, version, api.Secret{1}, nil, docs...)))
 		for params, want := range map[string]bool{prompt: false, "Like " + string(prose(100).matter(1, unchanged)[3].Bytes): true} {
 			p := PassagesOf([]byte(params))
-			if a, b := must.Get(p.FindRareInImprint(bytes.NewReader(imprint.Bytes()))), must.Get(p.FindInList(list)); (a != "") != want || (b != "") != want {
+			if a, b := must.Get(p.findRare(bytes.NewReader(imprint.Bytes()), nil, 0)), must.Get(p.FindInList(list)); (a != "") != want || (b != "") != want {
 				t.Errorf("in %.20q, found %.20q and %.20q", params, a, b)
+			}
+		}
+	}
+}
+
+// quotesOther returns what tells whether parameters quote an upload, which has one fate for all its documents.
+func quotesOther(t *testing.T, fate Fate, c change) func(params string) bool {
+	docs := prose(100).matter(1, c)
+	var imprint bytes.Buffer
+	must.Get(0, indexOf(docs...).source.WriteImprint(t.Context(), &imprint))
+	list := must.Get(saved(t, encoded(t, version, api.Secret{1}, slices.Repeat([]Fate{fate}, len(docs)), docs...)))
+	return func(params string) bool {
+		return PassagesOf([]byte(params)).FindInOther(&list, func(search func(io.Reader) (string, error)) string {
+			return must.Get(search(bytes.NewReader(imprint.Bytes())))
+		}) != ""
+	}
+}
+
+// inFirst adds a passage to so many rows.
+func inFirst(rows int, passage string) change {
+	return func(row int, text string) string {
+		if row < rows {
+			return text + "\n> " + passage
+		}
+		return text
+	}
+}
+
+func TestNeitherRepliesNorAFooterExcuseAQuotationOfAnotherUpload(t *testing.T) {
+	passage := someWords(rand.New(rand.NewPCG(0, 9)), 100)
+	if !quotesOther(t, Keep, inFirst(20, passage))(passage[50:400]) {
+		t.Error("a kept mail passes, since replies quote it")
+	}
+	quotes, part := quotesOther(t, Keep, inFirst(100, passage)), string(prose(100).matter(1, unchanged)[150].Bytes[:300])
+	if quotes(passage) || !quotes(part+passage) || !quotes(`["`+part+`", "`+passage+`"]`) {
+		t.Error("a footer is refused, or excuses a quotation")
+	}
+}
+
+func TestAnEmptyTextOfAnotherUploadDoesNotBarItsPrompt(t *testing.T) {
+	for _, words := range []int{10, 20, 35, 100} {
+		prompt := someWords(rand.New(rand.NewPCG(0, 9)), words)
+		for _, form := range []string{prompt + "\n*", "*\n" + prompt} {
+			if quotesOther(t, Send, func(row int, text string) string { return within(form)(row, strings.Repeat(text, min(1, row%101))) })(prompt) {
+				t.Errorf("%d words are refused as in %.10q", words, form)
 			}
 		}
 	}

@@ -19,6 +19,9 @@ import (
 // A text with too little of its own for two runs ends in a hint, which is any last piece narrower than a phrase.
 type sketch [3]piece
 
+// isOnlyPrompt reports whether all of the text is what many of its input start or end with. Such a sketch ends in its core again.
+func (s sketch) isOnlyPrompt() bool { return s[0].width() >= ShortestQuoted && s[2] == s[0] }
+
 // A piece is 48 bits of a stretch's hash above 16 of its width, or zero for none.
 type piece uint64
 
@@ -37,7 +40,9 @@ const (
 	mostSharers = 2
 	// leastChanged is how many changed texts it takes to tell what became of their whole export.
 	leastChanged = 8
-	widthMask    = math.MaxUint16
+	// mostModels is how many texts show what an input's documents start and end with.
+	mostModels = 8
+	widthMask  = math.MaxUint16
 )
 
 // A roller is the odd base of a polynomial hash, which moves along a text at two multiplications a byte.
@@ -88,6 +93,9 @@ func (base roller) finds(s sketch, in *letters) (found sign) {
 		}
 		return sureSign
 	}
+	if s.isOnlyPrompt() {
+		s[2] = 0
+	}
 	for _, p := range s[1:] {
 		if !base.has(in.text, p) && (in.isASCII || !base.has(appendASCII(nil, in.text), p)) {
 			continue
@@ -124,7 +132,7 @@ type boilerplate struct {
 }
 
 func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) (_ *boilerplate, err error) {
-	const mostDocuments, mostBytes, endBytes, models = 1024, 1 << 20, 128 << 10, 8
+	const mostDocuments, mostBytes, endBytes = 1024, 1 << 20, 128 << 10
 	base, l := k.roller(), k.letters()
 	b, read, seen := &boilerplate{base: base, rowDigits: len(strconv.Itoa(s.Rows))}, s.Reader(ctx), map[piece]bool{}
 	if b.dropsStamps = dropsStamps; dropsStamps {
@@ -150,17 +158,17 @@ func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) 
 			}
 		}
 		room := min(mostDocuments-taken, (mostBytes-len(all))/(len(all)/taken+1))
-		row += max(1, (s.Rows-row)/max(1, room, models-taken))
+		row += max(1, (s.Rows-row)/max(1, room, mostModels-taken))
 	}
 	b.phrases = map[piece]bool{}
 	for _, phrase := range sharedBy(2, all) {
 		b.phrases[phrase|phraseBytes] = true
 	}
-	if n := len(b.models); n > models {
-		for i := range models {
-			b.models[i] = b.models[i*n/models]
+	if n := len(b.models); n > mostModels {
+		for i := range mostModels {
+			b.models[i] = b.models[i*n/mostModels]
 		}
-		b.models = slices.Clone(b.models[:models])
+		b.models = slices.Clone(b.models[:mostModels])
 	}
 	return b, nil
 }
@@ -333,6 +341,9 @@ func (k *sketcher) of(l *letters, id, row uint32) sketched {
 	}
 	if last := &s.sketch[len(s.sketch)-1]; *last == 0 {
 		*last = k.base.pieceOf(k.hint(own))
+	}
+	if l.isCaseless && own == nil && len(k.models) == mostModels && core.width() >= ShortestQuoted {
+		s.sketch[2] = s.sketch[0]
 	}
 	return s
 }

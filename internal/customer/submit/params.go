@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 
@@ -63,13 +64,16 @@ func checkParamsAgainstOthers(book *sent.Book, input *jobdir.Job, params []byte,
 		if id == input.ID() || slices.Contains(input.Record().OtherMatters, id) {
 			continue
 		}
-		var passage string
-		if other, err := jobdir.OpenUnder(filepath.Dir(input.Dir()), id); err == nil {
-			passage, _, _ = other.FindInImprint(passages.FindRareInImprint)
+		var listed *sent.List
+		if list, found, _ := book.Find(id); found {
+			listed = &list
 		}
-		if list, found, _ := book.Find(id); found && passage == "" {
-			passage, _ = passages.FindInList(list)
-		}
+		passage := passages.FindInOther(listed, func(search func(io.Reader) (string, error)) (found string) {
+			if other, err := jobdir.OpenUnder(filepath.Dir(input.Dir()), id); err == nil {
+				found, _, _ = other.FindInImprint(search)
+			}
+			return found
+		})
 		if passage != "" {
 			return fmt.Errorf("%w. The document is one of job %s%s", jobdir.ErrQuotes(passage), words.ShortID(id), wayOut)
 		}
