@@ -14,6 +14,7 @@ import (
 	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/backup"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
@@ -79,6 +80,34 @@ func TestAShardThatFallsShortEndsOnlyItsOwnJobs(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAShardThatFallsShortKeepsItsTags(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.addKeepers("owner", 3)
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: []string{"owner0", "owner1", "owner2"}, Give: []string{theTag}}))
+		time.Sleep(5 * time.Second)
+		old, first := w.takeImage(), w.finish(w.customer)
+		w.awaitEnd(first)
+		short := must.Get(w.customer.Status(w.ctx, first.ID())).Shard
+		restart := killAll(w.ledgers)
+		if restored := w.reinstall(w.salvageShort(short, old), backup.Options{}); !slices.Contains(restored.Short, short) {
+			w.failf("the restore gives %+v", restored)
+		}
+		restart()
+		w.awaitWhole()
+		for shard := layout.Directory; shard != short; {
+			input := client.InputOf([][]client.Document{{{ID: "only", Bytes: fmt.Append(nil, api.NewSecret().Hash())}}})
+			j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true, Readers: client.Readers{Require: theTag}}))
+			must.Get(w.customer.Submit(w.ctx, j, input, nil))
+			time.Sleep(time.Minute)
+			status := must.Get(w.customer.Status(w.ctx, j.ID()))
+			if shard = status.Shard; status.State != client.Finished {
+				w.failf("a job that requires the tag is %s: %s", status.State, status.Reason)
+			}
+		}
+	})
 }
 
 func TestASalvageWhoseDirectoryFallsShort(t *testing.T) {

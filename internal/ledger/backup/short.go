@@ -48,12 +48,14 @@ func (r *restorer) cutShort() (lost []ident.Job, err error) {
 		lost = append(lost, r.directory.CutShort(group, func(id ident.Job) bool { return k.Job(id) != nil })...)
 		update := r.directory.Update(group, k.Version())
 		update.Epoch = r.directory.EpochOf(update.To)
+		entry := kernel.NewEntry(nil) // CancelAll would forget the tags, and a directory that goes on does not give them anew.
 		for _, j := range k.Jobs() {
-			if id := j.Order().ID; !j.Ended() && !slices.Contains(update.Drop, id) {
+			id := j.Order().ID
+			if entry = entry.Cancel(id, r.reason()); !j.Ended() && !slices.Contains(update.Drop, id) {
 				r.ended = append(r.ended, id)
 			}
 		}
-		k.Apply(kernel.NewEntry(nil).CancelAll(r.reason()), false)
+		k.Apply(entry, false)
 		k.Apply(append(kernel.NewEntry(nil), scribe.News(k, update)...), false)
 		if err := r.keep(group, k.Snapshot()); err != nil {
 			return nil, err
