@@ -74,6 +74,42 @@ func TestAMachineThatSleptThroughAKnownLossCondemnsNoLaterRestore(t *testing.T) 
 	})
 }
 
+func TestAJobThatTurnsUpAfterItsLossWasWrittenOffIsNotRunAgain(t *testing.T) {
+	for backup, name := range []string{"only the register has it", "the backup has it too"} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(w *world) {
+				w.open()
+				fleet := w.addKeepers("owner", 5)
+				w.backUp()
+				monday, upload := w.takeImage(), w.finish(w.customer)
+				w.awaitEnd(upload)
+				w.backUp()
+				tuesday := w.storeNow()
+				w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
+				back := fleet.kill()
+				w.putBack(monday)()
+				w.restoreFrom(0)
+				back()
+				later := w.finishAfterTheStop()
+				w.changeStore(func(blobs map[string][]byte) {
+					for key, found := range tuesday {
+						if blobs[key] == nil && !strings.HasPrefix(key, "clusters/") && !strings.Contains(key, "marks/") {
+							blobs[key] = found
+						}
+					}
+				})
+				w.restoreFrom(backup)
+				time.Sleep(time.Minute)
+				if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{Name: "again"}); client.CodeOf(err) != client.Refused {
+					w.failf("a rerun gives %v", err)
+				}
+				_, err := w.customer.Rerun(w.ctx, later, client.RerunOptions{})
+				w.demand(err, "running a later upload again")
+			})
+		})
+	}
+}
+
 func TestAnOldDoubtHoldsOnlyTheUploadsFromBeforeIt(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()

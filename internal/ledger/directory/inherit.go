@@ -96,7 +96,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		case fact.Quota != nil:
 			s.inheritQuota(fact.Quota)
 		case fact.Job != nil:
-			s.inheritJob(fact.Job)
+			s.inheritJob(fact.Job, fact.Written)
 		case fact.List != nil:
 			s.inheritList(fact.List)
 		case fact.Placers != nil:
@@ -115,6 +115,7 @@ func (s *State) inherit(c *Inherit) Outcome {
 		if s.WrittenOff.Tags > 0 { // The backup may have tags that were not there to take then. A later life's were given after it.
 			s.dropTagsOfLives(s.WrittenOff.Tags - 1)
 		}
+		s.writeOffRuns()
 		if s.Begun {
 			s.reconcile(c.Reach != nil)
 		}

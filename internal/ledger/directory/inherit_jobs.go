@@ -29,7 +29,7 @@ func (a *Archive) work() uint64 {
 func (j *Job) MayHaveLaterArchive() bool { return j.Place == Lost || j.Copied > 0 && !j.Place.Gone() }
 
 // inheritJob makes a job that the backup lacks Lost, and then keeps its deletion, or else its latest archive.
-func (s *State) inheritJob(fact *JobFact) {
+func (s *State) inheritJob(fact *JobFact, written uint64) {
 	j := s.job(fact.Order.ID)
 	if j == nil {
 		customer := s.byHash[fact.Customer]
@@ -42,6 +42,7 @@ func (s *State) inheritJob(fact *JobFact) {
 		}
 		j = s.addJob(Job{Order: fact.Order, Customer: customer.id, Name: fact.Name, Shard: s.readerOf(fact.Order.ID), Place: place, Bound: s.nextVersion(), Ended: fact.Ended})
 	}
+	j.existedAt(written)
 	j.Unheard = j.Unheard && fact.Customer == (ident.Hash{}) // An archive that was found says nothing of later runs.
 	j.RunsForgotten, j.EndUnconfirmed = j.RunsForgotten || fact.RunsForgotten, j.EndUnconfirmed || fact.EndUnconfirmed
 	j.ReadsForgotten = j.ReadsForgotten || fact.ReadsForgotten

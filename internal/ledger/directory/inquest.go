@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 
 	"capline/internal/ledger/muster"
@@ -42,6 +43,23 @@ func (w *WrittenOff) add(other WrittenOff) {
 func (w *WrittenOff) addVerdict(version uint64) {
 	if next := LifeOf(version) + 1; version > 0 {
 		w.add(WrittenOff{next, next})
+	}
+}
+
+// existedAt takes a version, or zero if none is known.
+func (j *Job) existedAt(version uint64) {
+	j.Earliest = min(cmp.Or(j.Earliest, version), cmp.Or(version, j.Earliest))
+}
+
+// writeOffRuns ends a reading of the register. A loss marked only the jobs that were known then,
+// and another backup or copy of the store can bring more of that time, for which no watermark will be heard.
+func (s *State) writeOffRuns() {
+	for i := range s.Bindings {
+		j := &s.Bindings[i]
+		if LifeOf(j.Earliest) < s.WrittenOff.Runs {
+			j.RunsForgotten, j.ReadsForgotten = true, true
+		}
+		j.Earliest = 0
 	}
 }
 

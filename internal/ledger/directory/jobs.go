@@ -52,6 +52,8 @@ type Job struct {
 	Copied uint64 `json:"copied,omitempty"`
 	// Unheard is set, until a restored directory opens, for a job of its backup that the register has not mentioned.
 	Unheard bool `json:"unheard,omitempty"`
+	// Earliest is, until then too, a version of the first life that is known to have had the job.
+	Earliest uint64 `json:"earliest,omitempty"`
 	// EndInDoubt is set, until a restored directory opens or finds its archive, if a salvage cannot tell that its end was committed.
 	EndInDoubt bool `json:"end_in_doubt,omitempty"`
 	// Uploading is set if the job was deleted while packs of it may have been on their way to the blob store.

@@ -7,7 +7,7 @@ import (
 )
 
 // A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
-// restore forgets none of it. Exactly one field is set, apart from those that go with Merge.
+// restore forgets none of it. Exactly one field is set, apart from those that go with Merge or Job.
 //
 // A restore may give a lost name or a customer's number out again, so facts know an account only by the hash of its first token.
 type Fact struct {
@@ -22,6 +22,8 @@ type Fact struct {
 	Results Tally `json:"results,omitempty"`
 	// History is taken out by whoever reads the register: see HistoryFact.
 	History *History `json:"history,omitempty"`
+	// Written goes with Job. It is the last version of the fact's piece, which whoever reads the register adds.
+	Written uint64 `json:"written,omitempty"`
 	// MergeTags and Cleared go with Merge: see job.MergeTags and State.Cleared.
 	MergeTags job.Tags    `json:"merge_tags,omitempty"`
 	Cleared   []ident.Job `json:"cleared,omitempty"`

@@ -52,6 +52,7 @@ func (s *State) Restart(l layout.Layout, copies map[ident.Shard]Copy) (lost []id
 	s.Unsaved = nil
 	for i := range s.Bindings {
 		j := &s.Bindings[i]
+		j.existedAt(j.Bound)
 		if j.Shard != 0 && len(l.Members(j.Shard)) == 0 { // A restore by release c84e5ac0 could drop a shard.
 			s.rehome(j)
 		}

@@ -159,7 +159,10 @@ func (r *Register) Earlier(ctx context.Context, expected directory.Expected) ite
 			if err == nil && s.returned && (i == 0 || spans[i-1].incarnation != s.incarnation) {
 				stale, err = r.staleRulings(ctx, spans, s.incarnation)
 			}
-			for _, fact := range facts {
+			for at, fact := range facts {
+				if fact.Job != nil {
+					facts[at].Written = s.to
+				}
 				if fact.ForgetTagsBefore(tagsEnded); s.returned {
 					fact.Postdate(expected.Life, stale)
 				} else if spans[0].returned {
