@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -98,8 +99,18 @@ func listOf(value jsontext.Value) (list []byte) {
 		within, members := d.StackIndex(d.StackDepth())
 		if token.Kind() == '"' && (within == '[' || members%2 == 0) || token.Kind() == '0' && within == '[' {
 			list = append(append(list, token.String()...), ';')
+		} else if token.Kind() == '"' && d.StackDepth() == 1 {
+			// A struct has every row's keys, with null under those of the others.
+			if key := token.String(); mayBeAnID(key) && d.PeekKind() != 'n' {
+				list = append(append(list, key...), ';')
+			}
 		}
 	}
+}
+
+// mayBeAnID tells a key that names an attachment from a word, and from a place in a list.
+func mayBeAnID(key string) bool {
+	return strings.ContainsAny(key, "0123456789.") && !isNumber([]byte(key))
 }
 
 // otherFamilies is what the scan has seen of such columns.

@@ -28,6 +28,12 @@ func TestAFamilyColumnMustAgreeWithListsOfAttachments(t *testing.T) {
 		"an array":            {files: lines(`"attachments":["A2"]`), refusal: parted},
 		"within an object":    {files: lines(`"meta":{"attachments":["A2"]}`), refusal: parted},
 		"objects":             {files: lines(`"attachments":[{"id":"A2","text":"d"}]`), refusal: parted},
+		"keyed by ID":         {files: lines(`"attachments":{"A2":{"size":7}}`), refusal: parted},
+		"names keyed by ID":   {files: lines(`"meta":{"attachments":{"A2":"a.pdf"}}`), refusal: parted},
+		"other rows' keys":    {files: lines(`"attachments":{"A1":null}`), want: asLines},
+		"keyed by place":      {files: lines(`"attachments":{"7":"a.pdf"}`), want: asLines},
+		"texts keyed by ID":   {files: lines(`"attachments":{"A9":"Please see the advice."}`), refusal: "would get no label"},
+		"long names by ID":    {files: lines(`"attachments":{"A9":"Minutes of the board.docx"}`), want: asLines},
 		"objects' sizes":      {files: lines(`"attachments":[{"A2":"x","size":7}]`), want: asLines},
 	})
 	if in := scan(t, inputOf(t, table("AttachmentIDs", "ATT-2")), eachAlone); !slices.Equal(in.Unasked, []string{"AttachmentIDs"}) {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,8 @@ func speaksOfAttachments(text []byte) bool {
 	return slices.ContainsFunc([]string{"ttach", "hildren", "TTACH", "HILDREN"}, func(word string) bool { return bytes.Contains(text, []byte(word)) })
 }
 
+var endsAsAFilesName = regexp.MustCompile(`^.{1,255}\.\w{2,5}$`)
+
 // nestedIn returns the IDs of the attachments with texts under a line's key. That of one with no ID is empty.
 func (p *jsonParser) nestedIn(key string) [][]byte {
 	value, isAttached := p.object[key], speaksOfAttachments([]byte(key))
@@ -20,23 +23,26 @@ func (p *jsonParser) nestedIn(key string) [][]byte {
 		return nil
 	}
 	p.decoder.Reset(bytes.NewBuffer(value), lenient)
-	return p.nested(nil, isAttached)
+	return p.nested(nil, isAttached, isAttached)
 }
 
 // nested reads the next object or array. The line has been decoded once, so nothing fails.
-func (p *jsonParser) nested(ids [][]byte, isAttached bool) [][]byte {
+// isList tells that its own key speaks of attachments, so that its keys may be their IDs.
+func (p *jsonParser) nested(ids [][]byte, isAttached, isList bool) [][]byte {
 	d := &p.decoder
 	open, _ := d.ReadToken()
 	var id []byte
 	isObject, hasText := open.Kind() == '{', false
 	for !strings.ContainsRune("}]\x00", rune(d.PeekKind())) {
-		name := ""
+		key, name := "", ""
 		if isObject {
-			key, _ := d.ReadToken()
-			name = plainName(key.String())
+			token, _ := d.ReadToken()
+			key = token.String()
+			name = plainName(key)
 		}
 		if kind := d.PeekKind(); kind == '{' || kind == '[' {
-			ids = p.nested(ids, isAttached || speaksOfAttachments([]byte(name)))
+			speaks := speaksOfAttachments([]byte(name))
+			ids = p.nested(ids, isAttached || speaks, speaks)
 			continue
 		}
 		value, _ := d.ReadValue()
@@ -47,6 +53,8 @@ func (p *jsonParser) nested(ids [][]byte, isAttached bool) [][]byte {
 		case name == "content" && !isProse(cell): // Mail has a file's own bytes there, in base64.
 		case textNames.has(name), slices.Contains(pathNames.usual, name), name == plainName(p.options.TextColumn):
 			hasText = true
+		case isList && mayBeAnID(key) && isProse(cell) && !endsAsAFilesName.Match(cell):
+			ids = append(ids, []byte(key))
 		}
 	}
 	_, _ = d.ReadToken()
