@@ -2,15 +2,19 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
 	"capline/internal/lab/drill/embedder"
 	"capline/internal/lab/functiontest"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/spec"
 )
 
@@ -126,5 +130,51 @@ func TestNewMembersOfAKeptFamilyAreNotRunWithoutTheRestOfIt(t *testing.T) {
 		if c.code == exitHeld && !strings.Contains(said, "this input lacks members") {
 			t.Error(said)
 		}
+	}
+}
+
+func TestCopiesOfOtherTextsDoNotStandInForAKeptFamilysMembers(t *testing.T) {
+	t.Parallel()
+	firm, module := newIdleCustomer(t), familyModule(t)
+	for batch, c := range []struct {
+		texts []string
+		code  int
+	}{
+		{[]string{"advice", "logo 0", "logo 0"}, exitOK},
+		{[]string{"memo", "logo 0", "logo 0", "logo 0"}, exitHeld},
+		{[]string{"memo", "logo 0", "logo 1", "logo 2"}, exitHeld},
+		{[]string{"memo", "advice", "logo 0", "logo 0"}, exitOK},
+	} {
+		input := exportOf(t, 110, func(row int) (string, string) {
+			if row < len(c.texts) {
+				return "MAIL", c.texts[row]
+			} else if batch == 0 && row >= 60 {
+				return "BOARD", fmt.Sprint("logo ", row-60)
+			}
+			return "", fmt.Sprint("note ", 1000*batch+row)
+		})
+		input = edited(t, input, `"id":"D`, fmt.Sprintf(`"id":"B%d-`, batch))
+		said := firm.run(c.code, append([]string{"submit", input, "--function", module}, keepingLarge...)...)
+		if c.code == exitHeld && !strings.Contains(said, "this input lacks members") {
+			t.Error(said)
+		}
+	}
+}
+
+func TestKnownIssueNewMembersOfASentFamilyAreRunWithoutIt(t *testing.T) {
+	t.Parallel()
+	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
+	firm.submit(append(terms, batchOf(t, 0, 100, "MAIL", 3))...)
+	more := edited(t, batchOf(t, 1000, 100, "MAIL", 2), `"id":"D`, `"id":"N`)
+	var said strings.Builder
+	code := Run(t.Context(), append([]string{"submit", more, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
+	knownbugs.Expect(t, "sent-familys-new-members-look-sound", code == exitOK, said.String())
+}
+
+func TestARerunIsNotPromisedToMendASplitFamily(t *testing.T) {
+	var status client.JobStatus
+	status.State, status.Terms.Documents = client.Finished, 1
+	if said := judge(status, results.Tally{Doubted: 1}, false).Error(); !strings.Contains(said, "--failed` does so under the same cap, except for a family that was split") {
+		t.Error(said)
 	}
 }

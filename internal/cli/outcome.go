@@ -24,6 +24,8 @@ func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 	remedy := jobtext.Remedy(status)
 	if lacking.Kept == problems {
 		remedy = jobtext.RemedyHere(status)
+	} else if lacking.Doubted > 0 && remedy != jobtext.RemedyHere(status) {
+		remedy += ", except for a family that was split, which no volunteer can see whole"
 	}
 	finding := "the label is missing or in doubt for " + words.Count(problems, "document")
 	if lacking.Failed == problems {

@@ -2,7 +2,10 @@ package submit
 
 import (
 	"context"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 
 	"capline/internal/customer/intake"
 	"capline/internal/customer/jobdir"
@@ -15,30 +18,23 @@ import (
 // would have seen them together. Such rows could never be mended, since the job's input lacks the others.
 func (s *submission) checkKeptFamilies(ctx context.Context, withheld map[ident.Job]keeping, fates []sent.Fate) error {
 	var partial []string
-	var copies []uint32
-	for _, k := range withheld { // A batch lists only the members that it added.
-		copies = append(copies, k.copies...)
-	}
-	isCopy := setOfRows(copies)
+	earlier := sync.OnceValue(func() keptBefore { return s.keptBy(withheld) })
 	for job, k := range withheld {
-		if len(k.members) == 0 || k.isOfKnown {
+		if k.isOfKnown || slices.Contains(s.Options.OtherMatters, job) {
 			continue
 		}
-		sizes, wasKept := s.keptFamiliesOf(job)
-		isMember := setOfRows(k.members)
+		isMember, isCopy := setOfRows(k.members), setOfRows(k.copies)
 		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
-			if !slices.ContainsFunc(rows, func(row uint32) bool { return isMember[row] && fates[row] != sent.Leave }) {
+			family := keptFamily{job, intake.KinName(string(name))}
+			isRun := func(row uint32) bool { return fates[row] != sent.Leave }
+			isListed := func(row uint32) bool { return isMember[row] && isRun(row) }
+			// No list names a family that was kept only for a copy in it. It is known by its name together with one of its texts.
+			wasInIt := func(row uint32) bool { return isCopy[row] && earlier().has(family, s.scanned.Digest(row).Text) }
+			if !slices.ContainsFunc(rows, isRun) || !slices.ContainsFunc(rows, isListed) && !slices.ContainsFunc(rows, wasInIt) {
 				return nil
 			}
-			// With no folder, it is known only that the family had some member.
-			lacking := max(1, sizes[intake.KinName(string(name))])
-			for _, row := range rows {
-				if isCopy[row] || wasKept[s.scanned.Digest(row).ID] {
-					lacking--
-				}
-			}
 			id, _, err := s.scanned.Names(rows[0])
-			if lacking > 0 {
+			if !earlier().isWhole(family, s.scanned, rows) {
 				partial = append(partial, id)
 			}
 			return err
@@ -59,21 +55,103 @@ func (s *submission) checkKeptFamilies(ctx context.Context, withheld map[ident.J
 		"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family of the same name, pass --other-matter with that job", partial[0], len(partial))
 }
 
-// keptFamiliesOf counts a job's kept documents by their families' names, and has the digests of their IDs. Both are empty without its folder.
-func (s *submission) keptFamiliesOf(job ident.Job) (sizes map[uint64]int, wasKept map[uint64]bool) {
-	local, _ := s.folderOf(job)
-	if local == nil {
-		return nil, nil
+type keptFamily struct {
+	job  ident.Job
+	name uint64
+}
+
+// keptBefore is what earlier jobs kept. All but isCopy, which has rows of this input, comes from their folders.
+type keptBefore struct {
+	members    map[keptFamily][]intake.Digest
+	ids, texts map[uint64]bool
+	isCopy     map[uint32]bool
+}
+
+func (s *submission) keptBy(withheld map[ident.Job]keeping) keptBefore {
+	kept := keptBefore{map[keptFamily][]intake.Digest{}, map[uint64]bool{}, map[uint64]bool{}, map[uint32]bool{}}
+	for job, k := range withheld {
+		maps.Copy(kept.isCopy, setOfRows(k.copies)) // A batch lists only the members that it added.
+		local, _ := s.folderOf(job)
+		if local == nil {
+			continue
+		}
+		groups, _ := local.KeptGroups(nil) // A damaged folder tells as little as none.
+		names, _ := local.LoadOrigin(true)
+		roll, _ := local.Roll()
+		for _, g := range groups {
+			var stamps []intake.Stamp
+			if int(g.Place) < len(roll) {
+				stamps = roll.AppendStamps(nil, int(g.Place))
+			}
+			for i, id := range g.IDs {
+				member := intake.Digest{ID: intake.DigestOfID([]byte(id)), Text: unknownText}
+				if i < len(stamps) {
+					member.Text = stamps[i].Text
+				}
+				kept.ids[member.ID], kept.texts[member.Text] = true, true
+				if name := names.FamilyOf(id); name != "" {
+					family := keptFamily{job, intake.KinName(name)}
+					kept.members[family] = append(kept.members[family], member)
+				}
+			}
+		}
 	}
-	groups, _ := local.KeptIDs() // A damaged folder tells as little as none.
-	names, _ := local.LoadOrigin(true)
-	sizes, wasKept = map[uint64]int{}, map[uint64]bool{}
-	for _, id := range slices.Concat(groups...) {
-		sizes[intake.KinName(names.FamilyOf(id))]++
-		wasKept[intake.DigestOfID([]byte(id))] = true
+	return kept
+}
+
+// unknownText is for a job with no roll. Zero is a blank document's.
+const unknownText = math.MaxUint64
+
+func (k keptBefore) has(family keptFamily, text uint64) bool {
+	return slices.ContainsFunc(k.members[family], func(member intake.Digest) bool { return member.Text == text })
+}
+
+// isWhole reports whether some rows have each member of a kept family, by its ID or by its text.
+func (k keptBefore) isWhole(family keptFamily, in *intake.Input, rows []uint32) bool {
+	members := k.members[family]
+	if len(members) == 0 { // With no folder, it is known only that the family had some member.
+		return slices.ContainsFunc(rows, func(row uint32) bool { return k.isCopy[row] || k.ids[in.Digest(row).ID] })
 	}
-	delete(sizes, intake.KinName(""))
-	return sizes, wasKept
+	lacking, changed := k.match(members, in, rows)
+	if lacking <= changed {
+		return true
+	}
+	for _, others := range k.members { // An export that numbers its families afresh may give one another's name.
+		if len(members) <= len(others) && len(others) <= len(rows) {
+			if lacking, _ := k.match(others, in, rows); lacking == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// match lets each row stand for one member at most. changed counts the other rows that are copies, but not exact ones, so that it is not known of what.
+func (k keptBefore) match(members []intake.Digest, in *intake.Input, rows []uint32) (lacking, changed int) {
+	wanted, textOf := map[uint64]int{}, map[uint64]uint64{}
+	for _, member := range members {
+		wanted[member.Text]++
+		textOf[member.ID] = member.Text
+	}
+	lacking = len(members)
+	take := func(text uint64) bool {
+		if wanted[text] == 0 {
+			return false
+		}
+		wanted[text]--
+		lacking--
+		return true
+	}
+	// Texts come first, since a renumbered export may give a member another's ID.
+	for _, row := range slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return take(in.Digest(row).Text) }) {
+		if text, isMember := textOf[in.Digest(row).ID]; isMember && take(text) {
+			continue
+		}
+		if k.isCopy[row] && !k.texts[in.Digest(row).Text] {
+			changed++
+		}
+	}
+	return lacking, changed
 }
 
 func setOfRows(rows []uint32) map[uint32]bool {
