@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/safefile"
@@ -22,6 +23,9 @@ const spoolBytes, ownerSpoolBytes int64 = 16 << 30, 256 << 20
 type spool struct {
 	dir  string
 	most int64
+	free func(dir string) (int64, error)
+	// added counts bytes before they are written, and removed once they are gone. Neither ever falls.
+	added, removed atomic.Int64
 
 	mu                 sync.Mutex
 	half               int64
@@ -31,7 +35,7 @@ type spool struct {
 }
 
 func newSpool(dir string) *spool {
-	return &spool{dir: dir, most: spoolBytes, borrowers: map[*room]struct{}{}, byOwner: map[ident.Enrollment]int64{}}
+	return &spool{dir: dir, most: spoolBytes, free: safefile.FreeBytes, borrowers: map[*room]struct{}{}, byOwner: map[ident.Enrollment]int64{}}
 }
 
 // A room is one upload's part of a spool.
@@ -45,25 +49,33 @@ type room struct {
 
 	// The spool's lock guards these.
 	isReserved, isClosed bool
-	borrowed             int64
+	borrowed, onDisk     int64
 }
 
-// open returns nil if the enrollment's uploads would be too long, and an error if the disk could never take this one.
+// measure returns how large a half may be now, and if the spool were empty. The two differ once something else has filled the disk.
 // It leaves as much of the disk free as uploads may take, since a ledger whose log finds no room stops.
+func (s *spool) measure() (now, ifEmpty int64) {
+	removed := s.removed.Load() // Read first, so that an upload that ends meanwhile does not make the disk look smaller.
+	free, err := s.free(s.dir)
+	if err != nil {
+		return s.most / 2, s.most / 2
+	}
+	ifEmpty = min(s.most, (free+s.added.Load()-removed)/2) / 2
+	return min(ifEmpty, free/2), ifEmpty
+}
+
+// open returns nil if the upload must wait for others to end, and an error if the disk could not take it even then.
 func (s *spool) open(e ident.Enrollment, length int64, drop func()) (*room, error) {
 	if err := safefile.MkdirAll(s.dir); err != nil {
 		return nil, err
 	}
-	most := s.most
-	if free, err := safefile.FreeBytes(s.dir); err == nil {
-		most = min(most, free/2)
-	}
+	half, ifEmpty := s.measure()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.half = most / 2; length > s.half {
+	if s.half = half; length > ifEmpty {
 		return nil, fmt.Errorf("a result of %d bytes needs four times that free in %s", length, s.dir)
 	}
-	if s.byOwner[e]+length > ownerSpoolBytes {
+	if length > half || s.byOwner[e]+length > ownerSpoolBytes {
 		return nil, nil
 	}
 	s.byOwner[e] += length
@@ -77,6 +89,8 @@ func (s *spool) try(length int64) error {
 		return err
 	}
 	defer r.release()
+	s.added.Add(length)
+	defer s.removed.Add(length)
 	path := filepath.Join(s.dir, "trial")
 	defer func() { _ = os.Remove(path) }()
 	return os.WriteFile(path, make([]byte, length), 0o600)
@@ -118,6 +132,10 @@ func (r *room) take(size int64) (evicted []*room, fits bool) {
 			delete(s.borrowers, r)
 		}
 	}
+	if !r.isClosed && size > r.onDisk {
+		s.added.Add(size - r.onDisk)
+		r.onDisk = size
+	}
 	return evicted, !r.isClosed
 }
 
@@ -156,6 +174,7 @@ func (r *room) release() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r.close()
+	s.removed.Add(r.onDisk)
 	if r.isReserved {
 		s.reserved -= r.length
 	}
