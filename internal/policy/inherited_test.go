@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/job"
 )
 
@@ -15,24 +16,47 @@ func (f *fleet) endsUnderElections(j *kernel.Job, every time.Duration) {
 		if f.now > 15*time.Minute {
 			f.t.Fatalf("with a new leader every %v: %+v", every, f.status(j))
 		}
-		if f.status(j).Hold == job.HoldOwners { // The dead machines' owners have the only room that is left.
-			f.resume(j, false)
-		}
 		f.failOver()
 	}
 }
 
+// outlastsElections has some machines die with their hands full, and then ten elections. The directory's word on their owners comes late.
+func outlastsElections(t *testing.T, theirOwners roster.Presence, every time.Duration) (*fleet, *kernel.Job) {
+	f, j := handsFull(t, 1)
+	f.eachStep = nil
+	dead := f.machines[:4]
+	cutOff(dead)
+	for round := 0; round < 10 && !f.runUntil(every, j.Ended); round++ {
+		if round == 1 {
+			f.setPresence(dead, theirOwners)
+		}
+		f.failOver()
+	}
+	return f, j
+}
+
 func TestElectionsDoNotPutOffTheLossOfADeadMachinesAttempts(t *testing.T) {
 	t.Parallel()
-	for _, itsOwner := range []roster.Presence{roster.Seen, roster.Reachable} {
-		for _, every := range []time.Duration{60 * time.Second, 100 * time.Second} {
-			f, j := handsFull(t, 1)
-			f.eachStep = nil
-			cutOff(f.machines[:4])
-			f.setPresence(f.machines[:4], itsOwner)
-			f.endsUnderElections(j, every)
+	for theirOwners, tenures := range map[roster.Presence][]time.Duration{roster.Seen: {time.Minute, 100 * time.Second}, roster.Reachable: {time.Minute}} {
+		for _, every := range tenures {
+			if f, j := outlastsElections(t, theirOwners, every); !j.Ended() {
+				t.Errorf("with a new leader every %v: %+v", every, f.status(j))
+			}
 		}
 	}
+}
+
+// The attempts are lost in time, but the dead machines' owners have the only room that is left.
+func TestKnownReachableOwnersOfDeadMachinesHoldATightJob(t *testing.T) {
+	t.Parallel()
+	f, j := outlastsElections(t, roster.Reachable, 100*time.Second)
+	held, reason := !j.Ended(), ""
+	if held {
+		reason = f.held(j, job.HoldOwners, time.Minute).Reason
+		f.resume(j, false)
+		f.ends(j, 30*time.Second)
+	}
+	knownbugs.Expect(t, "dead-machines-hold-a-tight-job", held, reason)
 }
 
 func TestElectionsDoNotPutOffTheLossOfTasksThatAreKept(t *testing.T) {

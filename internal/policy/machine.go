@@ -51,7 +51,7 @@ type machine struct {
 
 	// delivered counts its results, confirmed those that were accepted, and timings the latest that the shard timed.
 	delivered, confirmed, timings int
-	score                         score
+	score                         record
 	// keptAt is the last job of which it kept a task too long. That job does not wait for it again.
 	keptAt *liveJob
 	// inVain counts the turns in a row in which it answered a call and drew nothing. It may answer none before deafUntil.

@@ -1,12 +1,14 @@
 package policy_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
@@ -143,6 +145,38 @@ func TestNoOtherJobRaisesALimit(t *testing.T) {
 		f.steps = f.steps.Cancel(other.Order().ID, "")
 		f.ends(j, 10*time.Minute)
 	}
+}
+
+// besideALargeJob starts a job that needs some machines which have been giving back another job's tasks as too large.
+func besideALargeJob(t *testing.T, seed uint64) (f *fleet, j, large *kernel.Job) {
+	f = newFleet(t, seed)
+	f.step = 100 * time.Millisecond
+	f.enroll(10, 1)
+	small := f.enroll(14, 1)
+	f.vary(small, [2]int{16, 16}, [2]float64{1, 1})
+	large = f.submit(terms(20_000, 20_000))
+	f.misbehave(small, 1, func(m *machine, r *exchange.Report) bool {
+		return r.Job != large.Order().ID || failWith(exchange.NoRoom)(m, r)
+	})
+	f.runFor(20 * time.Second)
+	return f, f.submit(terms(100, 50)), large
+}
+
+func TestNoMachineRestsForAJobThatWasTooLargeAndHasEnded(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f, j, large := besideALargeJob(t, seed)
+		f.watchLimit(j, 25)
+		f.steps = f.steps.Cancel(large.Order().ID, "")
+		f.ends(j, 30*time.Second)
+	}
+}
+
+func TestKnownAJobWaitsForMachinesThatRestForALargerJob(t *testing.T) {
+	t.Parallel()
+	f, j, _ := besideALargeJob(t, 1)
+	f.runUntil(10*time.Minute, j.Ended)
+	knownbugs.Expect(t, "neighbours-faults-delay-a-job", f.now > 90*time.Second, fmt.Sprint("at ", f.now, " it is ", f.status(j).State))
 }
 
 func TestDisksThatHoldAnotherJobsDataRaiseNoLimit(t *testing.T) {

@@ -93,7 +93,11 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 	switch {
 	case closed.Withdrawn:
 	case closed.Failure != exchange.NoFailure:
-		m.score.fault(p.fleet.now)
+		if closed.Failure == exchange.NoRoom {
+			m.score.lackedRoom(r.liveJob, p.fleet.now)
+		} else {
+			m.score.fault(p.fleet.now)
+		}
 		if closed.Failure == exchange.NoRoom && r.Verdict(h.task).NeedsWork() {
 			r.retries.noteNoRoom(h.task, m)
 		}

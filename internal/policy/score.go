@@ -43,3 +43,37 @@ func (s *score) restsUntil(usual float32) Moment {
 	}
 	return s.faultAt + seconds(beat.Seconds()*math.Pow(float64(LostAfter/beat), min(1, excess/(2*tolerance))))
 }
+
+// A record is a machine's score. That one job's tasks were too large for it says nothing of the next job's, so those faults end with the job.
+// That goes for one job at a time, or a machine that has room for nothing would seldom rest.
+type record struct {
+	score
+	tooSmallFor *liveJob
+	// besides is the score without those faults.
+	besides score
+}
+
+func (r *record) credit() {
+	r.score.credit()
+	r.besides.credit()
+}
+
+func (r *record) fault(now Moment) {
+	r.score.fault(now)
+	r.besides.fault(now)
+}
+
+func (r *record) lackedRoom(j *liveJob, now Moment) {
+	if r.forgetEnded(); r.tooSmallFor != nil && r.tooSmallFor != j {
+		r.fault(now)
+		return
+	}
+	r.tooSmallFor = j
+	r.score.fault(now)
+}
+
+func (r *record) forgetEnded() {
+	if r.tooSmallFor != nil && r.tooSmallFor.over {
+		r.score, r.tooSmallFor = r.besides, nil
+	}
+}
