@@ -7,4 +7,4 @@ But it refused a submit: the register told it of the later job's list, which we 
 To put the register back as well would be a restore on an old store. So the changelog still says that there is no tested way back.
 
 The try showed something else. In one run of two, an upload that was made a second after the upgrade still waited for the earlier fleet after three minutes, where a new one should wait for one.
-The test of the way back to `73d01d6` had the same steps. It now says `cluster vouch`, as the changelog tells an operator whose fleet has gone.
+The test of the way back to `73d01d6` has the same steps. We had it say `cluster vouch`, and a model that reviewed tests pointed out that this hid the wait. The cause was an election during the muster, which is fixed, so the test is as it was.

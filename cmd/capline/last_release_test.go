@@ -32,7 +32,6 @@ func TestTheWayBackToTheSixthReleaseWorks(t *testing.T) {
 	backup, putListsBack, putProfileBack := e.backup(), keepCopy(t, filepath.Join(e.founded, "blobs", "archives", "sent")), keepCopy(t, e.home)
 
 	e.upgrade()
-	e.ok("cluster", "vouch") // The earlier fleet has gone.
 	workers = e.addWorkers("later", 2)
 	since := submit(20, "--other-matter", ended)
 	e.ok("owners", "suspend", "w0")
