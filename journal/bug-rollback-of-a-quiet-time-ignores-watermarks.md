@@ -4,3 +4,5 @@
 - **Showed:** A rollback lost only a merge and the taking of a tag. The merged owner then read 155 groups under a cap of 100.
 - **Cause and fix:** Those of the first row in [the unseen rollbacks](bug-rollback-that-no-witness-saw.md).
 - **Test:** `TestMachinesThatHadNoReplyProveALostDecision`.
+
+A watermark now proves a rollback by itself, so the simulator no longer caught the plant that drops a machine's stamps at a restart. That plant now drops its watermarks too.

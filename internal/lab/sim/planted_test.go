@@ -60,8 +60,8 @@ var bugs = []bug{
 	{"any stamp is believed", "false alarm:|until its operator acts", []change{
 		{"ledger/custody/stamps.go", "return hmac.Equal(proof[:], stamp.Proof[:])", "@ || BUG"},
 	}},
-	{"a machine's stamps do not outlast its restart", "rollback:", []change{
-		{"worker/agent/agent.go", "maps.Copy(a.stamps.latest, identity.Stamps)", "if !BUG { @ }"},
+	{"a machine's proofs do not outlast its restart", "rollback:", []change{
+		{"worker/agent/agent.go", "maps.Copy(a.stamps.latest, identity.Stamps)", "if BUG { identity.Watermark, identity.Interim = Identity{}.Watermark, Identity{}.Interim } else { @ }"},
 	}},
 	{"a majority waits for a ledger that is gone", "progress:", []change{
 		{core + "recovery.go", "case r.markSuffices():", "case r.markSuffices() && !BUG:"},
@@ -105,7 +105,7 @@ var bugs = []bug{
 // needs saves running the seeds whose plans cannot show a bug.
 var needs = map[string]func(plan) bool{
 	"a cold shard deals to whoever comes first":     func(p plan) bool { return p.ending == allRolledBack },
-	"a machine's stamps do not outlast its restart": func(p plan) bool { return p.ending == allRolledBack },
+	"a machine's proofs do not outlast its restart": func(p plan) bool { return p.ending == allRolledBack },
 	"a restore gives a lost number again":           func(p plan) bool { return p.ending == allRestored },
 	"an archive is stored without its owners":       func(p plan) bool { return p.ending == allRestored },
 	"uploads age by the leader's own clock":         func(p plan) bool { return p.clockOff == 30*day },
