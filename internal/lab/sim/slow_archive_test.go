@@ -12,6 +12,7 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/base/must"
+	"capline/internal/proto/layout"
 )
 
 // slowArchives give a byte a second for the first five minutes of each read of one job's archive.
@@ -60,6 +61,26 @@ func TestResultsComeFromAnArchiveThatTakesMinutesToLoad(t *testing.T) {
 		slowed.Store(j.ID().String())
 		if got := len(w.recordsOf(j)); got != 2 || loads.Load() == 0 {
 			w.failf("%d results came, after %d slow loads", got, loads.Load())
+		}
+	})
+}
+
+func TestResultsGiveUpInTheirTimeOnAnArchiveThatCannotBeWritten(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		_, w.customer = w.account(client.Customer, "firm")
+		var j *client.Job
+		for j == nil || w.health().Leader(must.Get(w.customer.Status(w.ctx, j.ID())).Shard) == w.health().Leader(layout.Directory) {
+			j = w.submitLarge(2, 1536)
+		}
+		defer w.refuse(refusal{prefix: "archives/" + j.ID().String()})()
+		w.volunteer(2)
+		time.Sleep(30 * time.Second)
+		began := time.Now()
+		for _, err := range w.customer.Results(w.ctx, j, client.GroupTask(0)) {
+			if took := time.Since(began); client.CodeOf(err) != client.Unavailable || took > time.Minute {
+				w.failf("after %v the error is %v", took, err)
+			}
 		}
 	})
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -31,6 +32,16 @@ func AskForHeadway(r *http.Request) bool {
 		r.Header.Set(headwayHeader, "1")
 	}
 	return follows
+}
+
+// longReply counts a reply as headway only once it has been arriving for a while. Otherwise a caller that asks again and again would never time out.
+func longReply(ctx context.Context, body io.ReadCloser) io.ReadCloser {
+	began := time.Now()
+	return headway.Reader(headway.Listen(headway.Apart(ctx), func() {
+		if time.Since(began) > time.Second {
+			headway.Note(ctx)
+		}
+	}), body)
 }
 
 // ReportHeadway gives a caller that has asked an interim answer for each period with headway. done must come before the answer.

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/ident"
@@ -224,7 +223,7 @@ func (m *Mesh) Stream(ctx context.Context, addr, path string, body []byte) (io.R
 		return nil, errors.Unwrap(err) // without the method and URL, which mean nothing to an operator
 	}
 	if response.StatusCode == http.StatusOK && follows {
-		return headway.Reader(ctx, response.Body), nil
+		return longReply(ctx, response.Body), nil
 	} else if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
