@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -16,8 +17,11 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
+	"capline/internal/ledger"
+	"capline/internal/ledger/replica"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pack"
 )
 
@@ -325,9 +329,54 @@ func (w *world) callsAtTheDirectory() []callKind {
 	}
 }
 
+// A tappedFolder shows what a replica appends to its log, before the disk has it.
+type tappedFolder struct {
+	replica.FS
+	tap func([]byte)
+}
+
+func (f tappedFolder) CreateLog(name string) (replica.File, error) {
+	file, err := f.FS.CreateLog(name)
+	return tappedLog{file, f.tap}, err
+}
+
+type tappedLog struct {
+	replica.File
+	tap func([]byte)
+}
+
+func (l tappedLog) WriteAt(p []byte, offset int64) (int, error) {
+	l.tap(p)
+	return l.File.WriteAt(p, offset)
+}
+
+// endingCommand finds the name of an account whose token an entry of the directory ends.
+var endingCommand = regexp.MustCompile(`"(?:standing|reissue)":\{[^}]*"names?":\[?"([^"]+)"`)
+
 func TestNoCallTakesEffectFromBehindAnEndingThatHasYetToCommit(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var until atomic.Int64
+		var awaited atomic.Pointer[suspect]
+		logged := make(chan struct{}, 1)
+		// Marks are held only once the ending is in a log. Any sooner, they could hold an entry of the cluster's own.
+		// The ending and the call would both wait for that at their barriers, and then go on in either order.
+		hold := func(written []byte) {
+			for _, found := range endingCommand.FindAllSubmatch(written, -1) {
+				if s := awaited.Load(); s != nil && s.name == string(found[1]) && awaited.CompareAndSwap(s, nil) {
+					until.Store(time.Now().Add(400 * time.Millisecond).UnixNano())
+					logged <- struct{}{}
+				}
+			}
+		}
+		w.surround = func(_ *host, around *ledger.Surroundings) {
+			mount := around.WrapFolder
+			around.WrapFolder = func(group replica.GroupID, fs replica.FS) replica.FS {
+				if group != replica.GroupID(layout.Directory) {
+					return mount(group, fs)
+				}
+				return tappedFolder{mount(group, fs), hold}
+			}
+		}
 		w.bucket.approached = func(_ *host, a access) {
 			if strings.HasPrefix(a.key, "marks/") && a.writes { // No entry commits before its mark.
 				time.Sleep(time.Until(time.Unix(0, until.Load())))
@@ -342,10 +391,14 @@ func TestNoCallTakesEffectFromBehindAnEndingThatHasYetToCommit(t *testing.T) {
 			for _, ending := range kind.endings() {
 				s, call, look := w.ready(kind)
 				before := look()
-				until.Store(time.Now().Add(400 * time.Millisecond).UnixNano())
+				awaited.Store(s)
 				var ended sync.WaitGroup
 				ended.Go(func() { w.endSuspect(s, ending) })
-				time.Sleep(100 * time.Millisecond)
+				select {
+				case <-logged:
+				case <-time.After(time.Minute):
+					w.failf("no log shows that the token of %s was %s", s.name, ending)
+				}
 				err := call()
 				ended.Wait()
 				time.Sleep(time.Second)
