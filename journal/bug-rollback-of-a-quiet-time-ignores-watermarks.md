@@ -6,3 +6,4 @@
 - **Test:** `TestMachinesThatHadNoReplyProveALostDecision`.
 
 A watermark now proves a rollback by itself, so the simulator no longer caught the plant that drops a machine's stamps at a restart. That plant now drops its watermarks too.
+The simulator's cheat also kept its watermark, and so gave the rollback away. The plant that ends a muster at once was then caught only by chance. The cheat now forgets that too.

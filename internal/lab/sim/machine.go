@@ -85,7 +85,7 @@ func (m *machine) runOnce(ctx context.Context, h *host, crash func()) error {
 		return nil
 	}
 	if m.forgets.Load() {
-		identity.Stamps = nil
+		identity.Stamps, identity.Watermark, identity.Interim = nil, exchange.Watermark{}, exchange.Watermark{}
 	} else if m.class.Lie+m.class.Fail > 0 && !w.calm.Load() {
 		identity.Stamps = m.forgeStamps(identity.Stamps)
 	}
