@@ -8,3 +8,5 @@
 - **Open.** No fix was built. Copies cannot simply come first: the store decides which cluster has a job, and a loser's copy could be written back in the winner's place.
   The checker is unchanged. It excuses the spare manifest of a job that never opened. The same rule would be too wide for claims, since an abandoned job never opens either, and its claim must last.
 - **Test:** `TestKnownAClaimThatWasCutOffIsWrittenAgain`, expected to fail. It fails outright if the write that was cut off reports success.
+
+It was first reported as `lost-claim-is-never-written-again`.

@@ -137,9 +137,10 @@ def check_runs(h: History) -> None:
 
 
 def may_lack_readers(h: History, audit: Event) -> bool:
-    """Whether a restore may have cut short a run that says who may read, so that nobody can tell what a merge means for it."""
+    """Whether a merge has begun, and a restore may have cut short a run that says who may read. Nobody can then tell what the merge means for it."""
     runs = (job for job in h.jobs.values() if job["in"] == h.jobs[audit["j"]]["in"] and "readers" in job["terms"])
-    return any(h.may_forget(job["j"], job["t0"], audit["t"]) for job in runs)
+    merged = any(merge["t0"] < audit["t"] for merge in h.of["merging"])
+    return merged and any(h.may_forget(job["j"], job["t0"], audit["t"]) for job in runs)
 
 
 def check_audits(h: History) -> None:
