@@ -6,3 +6,5 @@
 - **Cause, by reading:** `directory/restart.go` dates a live job's end at the backup, so the tag looks retired after the end. That is right for the reads that survive, but `ShutOutSince` clears the lost ones too. The rule is new in `63bcba96`.
 - **Open.** It was found too late for a fix to be tried.
 - **Test:** `TestARestoreAdmitsThatAnOwnerWhoLostATagMayHaveRead`, which is expected to fail.
+
+Its test in Go does not show it yet. Only the steps above, on real processes, have.

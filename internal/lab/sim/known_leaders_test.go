@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -71,7 +72,13 @@ func TestALeaderWhoseWritesInPartsFailGivesWay(t *testing.T) {
 			return partlessLine{storeLine{p, w.bucket}, func() bool { return sick.Load() == p.host }}
 		}
 		w.open()
-		j := w.submitLarge(1, blob.MaxWhole+1<<20)
+		var group []client.Document
+		for i := range blob.MaxWhole>>20 + 2 {
+			group = append(group, client.Document{ID: fmt.Sprint(i), Bytes: fmt.Append(nil, "document ", i)})
+		}
+		input, function := client.InputOf([][]client.Document{group}), client.Function{Large: true, ResultBytes: 1 << 20}
+		j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true, Function: function}))
+		must.Get(w.customer.Submit(w.ctx, j, input, nil))
 		shard := must.Get(w.customer.Status(w.ctx, j.ID())).Shard
 		leader := w.health().Leader(shard)
 		sick.Store(w.ledgers[leader-1].host)
