@@ -69,7 +69,7 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	const mostTries = 3
 	for try := 1; ; try++ {
-		c := &Cluster{options: options, home: Home(options.Dir)}
+		c := &Cluster{options: options, home: Home(options.Dir), ports: reservations{folder: options.Dir}}
 		err := c.start(ctx)
 		// No guard keeps other programs off a port before its server has it. A new cluster holds nothing yet, so it can take others.
 		if err == nil || !c.isNew || try == mostTries || !strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {

@@ -23,17 +23,19 @@ const (
 )
 
 type reservations struct {
+	// folder is the cluster's.
+	folder string
 	mu     sync.Mutex
 	guards map[string]net.Listener
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// reserveAny prefers a port that was not in use just now, since a cluster that is being restarted holds no guards.
+// reserveAny prefers a port that no stopped cluster would need to start again.
 func (r *reservations) reserveAny() (string, error) {
-	for _, check := range []func(string) error{freeport.CheckUnused, freeport.Check} {
+	for _, lastResort := range []bool{false, true} {
 		for _, n := range rand.Perm(setup.MetricsOffset) {
-			if port := firstPort + n; r.take(port, check) == nil {
+			if port := firstPort + n; (lastResort || !isClaimed(port)) && r.take(port) == nil {
 				return loopback(port), nil
 			}
 		}
@@ -51,7 +53,7 @@ func (r *reservations) reserve(addr string) error {
 	}
 	parsed, err := netip.ParseAddrPort(addr)
 	if err == nil {
-		err = r.take(int(parsed.Port()), freeport.Check)
+		err = r.take(int(parsed.Port()))
 	}
 	if err != nil {
 		return fmt.Errorf("cannot use %s, so this cluster may be running already: %w", addr, err)
@@ -59,16 +61,17 @@ func (r *reservations) reserve(addr string) error {
 	return nil
 }
 
-func (r *reservations) take(port int, check func(addr string) error) error {
+func (r *reservations) take(port int) error {
 	guard, err := net.Listen("tcp", loopback(port+guardOffset))
 	if err != nil {
 		return err
 	}
 	for _, needed := range []int{port, port + setup.MetricsOffset} {
-		if err := check(loopback(needed)); err != nil {
+		if err := freeport.Check(loopback(needed)); err != nil {
 			return errors.Join(err, guard.Close())
 		}
 	}
+	_ = claim(port, r.folder) // The cluster runs as well without it.
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.guards == nil {

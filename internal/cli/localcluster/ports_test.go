@@ -3,6 +3,8 @@ package localcluster
 import (
 	"context"
 	"net"
+	"net/netip"
+	"os"
 	"os/exec"
 	"runtime"
 	"sync"
@@ -26,7 +28,7 @@ func TestAReservedPortIsFreeWhileOtherProgramsStart(t *testing.T) {
 			}
 		})
 	}
-	var ports reservations
+	ports := reservations{folder: t.TempDir() + "/gone"} // So many lasting claims would crowd out other tests.
 	for range 300 {
 		server, err := net.Listen("tcp", must.Get(ports.reserveAny()))
 		if err == nil {
@@ -36,4 +38,28 @@ func TestAReservedPortIsFreeWhileOtherProgramsStart(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+func TestAStoppedClusterKeepsItsPortsUntilItsFolderGoes(t *testing.T) {
+	stopped, kept := reservations{folder: t.TempDir()}, map[string]bool{}
+	for range 20 {
+		kept[must.Get(stopped.reserveAny())] = true
+	}
+	stopped.release()
+	other := reservations{folder: t.TempDir() + "/gone"}
+	for range 500 {
+		addr := must.Get(other.reserveAny())
+		if other.release(); kept[addr] {
+			t.Fatalf("a new cluster took %s from a stopped one", addr)
+		}
+	}
+	if err := os.Remove(stopped.folder); err != nil {
+		t.Fatal(err)
+	}
+	for addr := range kept { // Other tests may claim some at once.
+		if !isClaimed(int(netip.MustParseAddrPort(addr).Port())) {
+			return
+		}
+	}
+	t.Error("the ports of a removed cluster are still claimed")
 }
