@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
@@ -22,10 +24,48 @@ type placedJob struct {
 	Shard ident.Shard
 }
 
+// writesRPC tells whether a ledger is writing a job's archive or charges. A write goes on when its ledger loses the lead.
+var writesRPC = rpc.Path[ident.Job, bool]("/v1/control/is-archiving")
+
 // AwaitWritten returns once nothing is writing the archive or the charges of a job that its shard has dropped.
+// Only the leader must answer, or one dead ledger would hold every deletion. The sweep removes what a silent one writes.
 func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
-	_, err := archivedRPC.Call(ctx, s.Mesh, j.Shard, placedJob{j.Order.ID, j.Shard})
-	return err
+	if _, err := archivedRPC.Call(ctx, s.Mesh, j.Shard, placedJob{j.Order.ID, j.Shard}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writingPatience)
+	defer cancel()
+	var asking errgroup.Group
+	for _, node := range s.Mesh.Layout().Nodes {
+		asking.Go(func() error {
+			if writes, _ := writesRPC.CallAt(ctx, s.Mesh, node.Addr, j.Order.ID); writes {
+				return stillWritten(j.Order.ID)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
+func stillWritten(id ident.Job) error {
+	return api.Errorf(api.Unavailable, "job %s is still being written", id)
+}
+
+func (s *Store) serveWrites(_ context.Context, id ident.Job) (bool, error) {
+	return len(s.writesOfDeleted(id)) > 0, nil
+}
+
+// writesOfDeleted cuts off the long ones only, since a write that is cut off may land later.
+func (s *Store) writesOfDeleted(deleted ident.Job) (writes []*writing) {
+	for key, id := range s.archiving.Range {
+		if w := key.(*writing); id == deleted {
+			if time.Since(w.began) >= StorePatience {
+				w.cut()
+			}
+			writes = append(writes, w)
+		}
+	}
+	return writes
 }
 
 func (s *Store) serveArchived(ctx context.Context, q placedJob) (api.None, error) {
@@ -33,18 +73,13 @@ func (s *Store) serveArchived(ctx context.Context, q placedJob) (api.None, error
 		return api.None{}, err
 	}
 	giveUp := time.After(writingPatience)
-	for key, id := range s.archiving.Range {
-		if w := key.(*writing); id == q.Job {
-			if time.Since(w.began) >= StorePatience { // A write that is cut off may land later, so only a long one is.
-				w.cut()
-			}
-			select {
-			case <-w.ended:
-			case <-giveUp:
-				return api.None{}, api.Errorf(api.Unavailable, "job %s is still being written", id)
-			case <-ctx.Done():
-				return api.None{}, ctx.Err()
-			}
+	for _, w := range s.writesOfDeleted(q.Job) {
+		select {
+		case <-w.ended:
+		case <-giveUp:
+			return api.None{}, stillWritten(q.Job)
+		case <-ctx.Done():
+			return api.None{}, ctx.Err()
 		}
 	}
 	return api.None{}, nil
