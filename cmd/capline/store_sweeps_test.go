@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/blobtest"
+	"capline/internal/proto/layout"
 )
 
 func TestBlobsThatLandAfterADeletionAreRemovedByAnyLeader(t *testing.T) {
@@ -42,6 +44,39 @@ func restartAll(t *testing.T, ledgers []*localcluster.Process) {
 
 func TestADeletionWaitsForChargesThatAreBeingSaved(t *testing.T) {
 	t.Parallel()
+	deleteWhileChargesAreSaved(t, func(*proxied) {})
+}
+
+func TestADeletionWaitsForChargesThatAFormerLeaderIsSaving(t *testing.T) {
+	t.Parallel()
+	deleteWhileChargesAreSaved(t, (*proxied).handOverEveryShard)
+}
+
+func (p *proxied) handOverEveryShard() {
+	ctx := p.t.Context()
+	var next layout.Layout
+	eventually(p.t, func() (bool, any) {
+		var err error
+		if next, err = p.cluster.Mesh.ReadLayout(ctx); err != nil {
+			return false, err
+		}
+		next.Version, next.Groups = next.Version+1, slices.Clone(next.Groups)
+		for _, shard := range next.ReadyShards() {
+			members := next.Groups[shard].Members
+			next.Groups[shard].Members = slices.Concat(members[1:], members[:1])
+		}
+		err = p.cluster.Mesh.WriteLayout(ctx, next)
+		return err == nil, err
+	})
+	for _, shard := range next.ReadyShards() {
+		eventually(p.t, func() (bool, any) {
+			leader := p.cluster.Health(ctx).Leader(shard)
+			return leader == next.Groups[shard].Members[0], leader
+		})
+	}
+}
+
+func deleteWhileChargesAreSaved(t *testing.T, meanwhile func(*proxied)) {
 	p := newProxied(t)
 	id := p.runJob()
 	saving, release := make(chan struct{}), make(chan struct{})
@@ -56,6 +91,7 @@ func TestADeletionWaitsForChargesThatAreBeingSaved(t *testing.T) {
 	})
 	p.start("rerun", id)
 	<-saving
+	meanwhile(p)
 	p.exits(5, "may still be writing", "delete", id, "--yes")
 	letGo()
 	if p.insist("delete", id, "--yes"); len(p.stored(id)) > 0 {
