@@ -4,5 +4,6 @@
 - **Showed:** After 150 s the job had no result, and the same leader. If the writes stalled, the status named no problem.
 - **Steps:** Refuse or stall one leader's POST requests to S3, under a job with a result of 20 MB.
 - **Cause, by reading:** `trialSizes` in `ledger/storeline.go` ends at `blob.MaxWhole`, so no trial is multipart, and all pass.
-- **Open.** It was found too late for a fix to be tried.
-- **Test:** `TestALeaderWhoseWritesInPartsFailGivesWay`, which is expected to fail.
+- **Fix:** After a failed write in parts, trials begin with a tiny one in parts, and end with one of two parts. A failed write of unknown size, which had started no larger trial at all, counts as one in parts.
+- **Cost:** Up to two more trials after such a failure.
+- **Tests:** `TestALeaderWhoseWritesInPartsFailGivesWay` and `TestALedgerAilsIfOnlyItsWritesInPartsFail`.

@@ -28,8 +28,10 @@ func (n *node) handicap() replica.Handicap {
 		return replica.Unfit
 	case n.unreached.Load():
 		return replica.Unreached
-	case n.line.ails.Load(), n.depot.DiskFailure() != nil:
+	case n.line.ails.Load():
 		return replica.Ailing
+	case n.depot.DiskFailure() != nil:
+		return replica.Cramped
 	case n.line.rests.Load():
 		return replica.Strained
 	}

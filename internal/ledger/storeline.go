@@ -45,15 +45,28 @@ const (
 type trial struct {
 	Folder string `json:"folder"`
 	Bytes  int64  `json:"bytes"`
+	// InParts hides a write's size from the store, which then takes it as it does the largest blobs.
+	InParts bool `json:"in_parts,omitempty"`
 	// Key, if set, is a blob of which it reads as many.
 	Key string `json:"key,omitempty"`
 }
 
 // A wrong MTU, or a proxy's limit, fails only writes from some size on. Trials climb through these, so that the smallest
 // which shows the fault is the one that is repeated. onePacket passes any.
-var trialSizes = []int64{128 << 10, 2 << 20, blob.MaxWhole}
+// Writes in parts take other requests and rights. A tiny one shows those, though no line is quick enough for the largest.
+var trialSizes = []struct {
+	// It is tried after a failure of more than above bytes.
+	above, bytes int64
+	inParts      bool
+}{
+	{above: blob.MaxWhole, bytes: onePacket, inParts: true},
+	{above: onePacket, bytes: 128 << 10},
+	{above: 128 << 10, bytes: 2 << 20},
+	{above: 2 << 20, bytes: blob.MaxWhole},
+	{above: blob.MaxWhole, bytes: largestTrial},
+}
 
-const onePacket = 512
+const onePacket, largestTrial = 512, blob.MaxWhole + 1
 
 // A storeLine finds out whether another ledger has a much better line to the blob store. A ledger's own failures do not
 // show that, since a follower writes nothing, and so never fails. So it has the others make the very request that went badly.
@@ -80,6 +93,9 @@ type storeLine struct {
 func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
 
 func (l *storeLine) suspectSize(folder string, bytes int64) {
+	if bytes == blob.UnknownSize {
+		bytes = largestTrial
+	}
 	if earlier, known := l.failedBytes.LoadOrStore(folder, bytes); known && earlier.(int64) < bytes {
 		l.failedBytes.Store(folder, bytes)
 	}
@@ -179,8 +195,11 @@ func (l *storeLine) findBad(ctx context.Context, folder string) (trial, time.Dur
 		t.Key = *key
 	}
 	failed, known := l.failedBytes.Load(folder)
-	for i := 0; known && i < len(trialSizes) && max(t.Bytes, onePacket) < failed.(int64); i++ {
-		t.Bytes = trialSizes[i]
+	for _, size := range trialSizes {
+		if !known || failed.(int64) <= size.above {
+			continue
+		}
+		t.Bytes, t.InParts = size.bytes, size.inParts
 		if own := l.try(ctx, t); own >= probeTimeout {
 			return t, own
 		}
@@ -231,8 +250,12 @@ func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 		err, took = n.store.Check(ctx), time.Since(began)
 	default:
 		key := fmt.Sprintf("%s/trial-%.16s-%d", t.Folder, n.config.Incarnation, n.config.Node)
-		content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, blob.MaxWhole))-len(key)))
-		err, took = n.store.Put(ctx, key, strings.NewReader(content), int64(len(content))), time.Since(began)
+		content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, largestTrial))-len(key)))
+		size := int64(len(content))
+		if t.InParts {
+			size = blob.UnknownSize
+		}
+		err, took = n.store.Put(ctx, key, strings.NewReader(content), size), time.Since(began)
 		// A write that fails may have been carried out. A blob that stays holds only its name, and goes with the next trial.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 		defer cancel()

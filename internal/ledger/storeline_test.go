@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"capline/internal/base/blob"
 )
 
 func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
@@ -116,5 +118,30 @@ func TestALedgerWhoseOwnWritesFillItsLineAilsOnlyIfAPeersIsThicker(t *testing.T)
 				t.Errorf("beside peers that take %v, it ailed: %v", peersBulk, ailed)
 			}
 		})
+	}
+}
+
+func TestALedgerAilsIfOnlyItsWritesInPartsFail(t *testing.T) {
+	for fault, hits := range map[string]func(trial) bool{
+		"any write in parts": func(request trial) bool { return request.InParts },
+		"a second part":      func(request trial) bool { return request.Bytes > blob.MaxWhole },
+	} {
+		for _, size := range []int64{blob.UnknownSize, blob.MaxWhole, blob.MaxWhole + 1} {
+			synctest.Test(t, func(t *testing.T) {
+				l := &storeLine{tryPeers: func(context.Context, trial) time.Duration { return time.Millisecond }}
+				l.try = func(_ context.Context, request trial) time.Duration {
+					if hits(request) {
+						return probeTimeout
+					}
+					return time.Millisecond
+				}
+				l.suspectSize("archives", size)
+				l.suspect("archives")
+				go l.run(t.Context())
+				if time.Sleep(time.Minute); l.ails.Load() != (size != blob.MaxWhole) {
+					t.Errorf("%s stalls, and one of %d bytes has failed. It ails: %v", fault, size, l.ails.Load())
+				}
+			})
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
+	"capline/internal/kernel"
 	"capline/internal/proto/job"
 )
 
@@ -67,13 +68,15 @@ type diskFailure struct {
 	// length is that of the upload which the disk did not take.
 	length int64
 	err    error
+	// of is the intake that it came to, which may have ended with the lead.
+	of *Intake
 }
 
 func (in *Intake) noteNoDisk(length int, err error) {
 	if in.DiskFailure() == nil {
 		in.log.Warn("cannot keep a large result on this ledger's disk, so its job waits", "job", in.job, "error", err)
 	}
-	in.diskFailure.Store(&diskFailure{int64(length), err})
+	in.diskFailure.Store(&diskFailure{int64(length), err, in})
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.noDiskAt = time.Now()
@@ -87,12 +90,25 @@ func (d *Depot) DiskFailure() error {
 	return nil
 }
 
-// Run forgets the disk's failure once it would take that upload, until ctx ends. Nothing else would show that, since a ledger
-// with such a disk leaves the lead to others.
+// Run forgets the disk's failure once it would take that upload, or any if that one's job has stopped, until ctx ends.
+// Nothing else would show that, since a ledger with such a disk leaves the lead to others.
 func (d *Depot) Run(ctx context.Context) {
 	for last := d.diskFailure.Load(); sleep.For(ctx, sleep.ToBeat(stuckAfter)); last = d.diskFailure.Load() {
-		if last != nil && d.spool.try(last.length) == nil {
+		if last != nil && d.spool.try(last.wanted()) == nil {
 			d.diskFailure.CompareAndSwap(last, nil)
 		}
 	}
+}
+
+// wanted is how long an upload the disk must take by now.
+func (f *diskFailure) wanted() int64 {
+	length := int64(1)
+	if shard := f.of.shard; shard.Hosted() {
+		shard.Inspect(func(k *kernel.Kernel) {
+			if j := k.Job(f.of.job); j != nil && j.Dealing() {
+				length = f.length
+			}
+		})
+	}
+	return length
 }

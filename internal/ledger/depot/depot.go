@@ -47,6 +47,8 @@ type Shard interface {
 	Inspect(read func(*kernel.Kernel))
 	// Round is the time between its entries.
 	Round() time.Duration
+	// Hosted reports whether this ledger still has a replica of it, without which Inspect learns nothing new.
+	Hosted() bool
 }
 
 // An Intake takes one job's large results.

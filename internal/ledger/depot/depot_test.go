@@ -36,6 +36,7 @@ type rig struct {
 
 func (r *rig) Inspect(read func(*kernel.Kernel)) { read(&r.kernel) }
 func (r *rig) Round() time.Duration              { return 0 }
+func (r *rig) Hosted() bool                      { return true }
 
 func withRig(t *testing.T, quorum uint32, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/ledger/depot"
+	"capline/internal/ledger/replica"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
@@ -94,3 +95,5 @@ type depotShard struct{ *Shard }
 func (s depotShard) Inspect(read func(*kernel.Kernel)) { s.group.Inspect(func() { read(s.kernel) }) }
 
 func (s depotShard) Round() time.Duration { return s.round() }
+
+func (s depotShard) Hosted() bool { return s.group.Status().Role != replica.Stopped }

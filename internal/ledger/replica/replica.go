@@ -69,6 +69,7 @@ const (
 const (
 	Well      = wire.Well
 	Strained  = wire.Strained
+	Cramped   = wire.Cramped
 	Ailing    = wire.Ailing
 	Unreached = wire.Unreached
 	Unfit     = wire.Unfit

@@ -38,6 +38,9 @@ func TestALeaderGivesWayOnlyToANodeThatIsClearlyBetter(t *testing.T) {
 		{[]wire.Handicap{wire.Slow, wire.Well, wire.Strained}, 2},
 		{[]wire.Handicap{wire.Slow, wire.Strained, wire.Slow}, 1},
 		{[]wire.Handicap{wire.Slow, wire.Slow, wire.Slow}, 1},
+		{[]wire.Handicap{wire.Cramped, wire.Cramped, wire.Cramped}, 1},
+		{[]wire.Handicap{wire.Cramped, wire.Cramped, wire.Well}, 3},
+		{[]wire.Handicap{wire.Ailing, wire.Cramped, wire.Ailing}, 2},
 		{[]wire.Handicap{wire.Unfit, wire.Unfit, wire.Slow}, 3},
 		{[]wire.Handicap{wire.Unfit, wire.Unfit, wire.Unfit}, 1},
 	} {
@@ -84,6 +87,18 @@ func TestAPreferredLeaderThatThawsIsNotHandedTheLeadBeforeItHasNoticed(t *testin
 		f.handicap(wire.Slow)
 		if f.Run(5 * time.Second); f.Leader() == 1 || f.Status(f.Leader()).Term != term {
 			t.Fatal(f.Describe())
+		}
+	}
+}
+
+func TestABusyLeaderGivesWayThoughItsMarkIsSlow(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newPreferring(t, seed)
+		f.Conditions.Store = 2 * time.Second
+		f.Run(5 * time.Second)
+		f.handicap(wire.Unfit)
+		if !f.RunUntil(5*time.Second, func() bool { return !f.IsLeader(1) }) || !f.RunUntil(15*time.Second, func() bool { return f.Leader() > 1 }) || f.Err() != nil {
+			t.Errorf("seed %d: %v\n%s", seed, f.Err(), f.Describe())
 		}
 	}
 }

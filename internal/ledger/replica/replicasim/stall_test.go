@@ -28,6 +28,15 @@ func TestALeaderWhoseEntriesDoNotArriveGivesWayUntilTheyDo(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseEntriesDoNotArriveGivesWayThoughNoDiskHasRoomForAResult(t *testing.T) {
+	f := newPreferring(t, 1)
+	f.handicap(wire.Cramped, wire.Cramped, wire.Cramped)
+	f.Conditions.LosesBulk = func(from, _ replica.NodeID) bool { return from == 1 }
+	if f.Run(8 * time.Second); f.Leader() <= 1 {
+		t.Fatal(f.Describe())
+	}
+}
+
 func TestALeaderNamesTheVoterThatGetsNoEntries(t *testing.T) {
 	f := newPreferring(t, 1)
 	f.Conditions.LosesBulk = func(_, to replica.NodeID) bool { return to == 3 }

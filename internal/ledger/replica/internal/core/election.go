@@ -57,7 +57,7 @@ func (r *Replica[T]) tickElection(beat bool) {
 	if r.leads() {
 		r.tickSpares()
 		if beat {
-			r.raft.Tick()
+			r.tickLeadersRaft()
 		}
 		r.election.cutOff = r.now-r.election.changedAt >= campaignAfter && !quorum(r.active.Voters, r.heardLately)
 		r.tickSuccession()

@@ -160,6 +160,18 @@ func (r *Replica[T]) Retire() { r.retiring = true }
 
 func (r *Replica[T]) handingOver() bool { return r.raft.BasicStatus().LeadTransferee != raft.None }
 
+// tickLeadersRaft renews a handover that waits only for the mark. Raft allows it a second, and sees the heir's
+// acknowledgements only once they are marked. No entry is added meanwhile, so the mark catches up or the lead is given up.
+func (r *Replica[T]) tickLeadersRaft() {
+	heir := wire.NodeID(r.raft.BasicStatus().LeadTransferee)
+	if r.raft.Tick(); heir == 0 || r.handingOver() || r.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	if r.caughtUp(heir) && min(r.match(heir), r.acknowledged()) > r.marks.covered {
+		r.raft.TransferLeader(uint64(heir))
+	}
+}
+
 // caughtUp reports whether node is cleared, close behind, and answering now.
 func (r *Replica[T]) caughtUp(node wire.NodeID) (ok bool) {
 	if p := r.peer(node); !p.fit || r.now-p.heardAt > answersWithin {

@@ -9,6 +9,8 @@ const (
 	// A Strained node keeps what it leads, and is handed no more. So nodes that slow down together pass nothing round.
 	Strained
 	Slow
+	// A Cramped node has no room on its disk for some job's results, and can still serve other jobs.
+	Cramped
 	// An Ailing node fails, or is very slow at, what another can do: calls to the store, or sending entries.
 	Ailing
 	// An Unreached node would lead for few of the machines, or none.
