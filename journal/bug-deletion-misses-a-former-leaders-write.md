@@ -12,3 +12,5 @@ every deletion. What that one writes is still left to the sweep.
 **Cost.** A call to each ledger for each deletion, and 2 s more while one is paused or cut off.
 
 **Test.** `TestADeletionWaitsForChargesThatAFormerLeaderIsSaving`.
+Its first form passed without the fix: the rerun's next try had the new leader write too, and the deletion waited for that.
+It now kills the rerun first.

@@ -44,12 +44,15 @@ func restartAll(t *testing.T, ledgers []*localcluster.Process) {
 
 func TestADeletionWaitsForChargesThatAreBeingSaved(t *testing.T) {
 	t.Parallel()
-	deleteWhileChargesAreSaved(t, func(*proxied) {})
+	deleteWhileChargesAreSaved(t, func(*proxied, *process) {})
 }
 
 func TestADeletionWaitsForChargesThatAFormerLeaderIsSaving(t *testing.T) {
 	t.Parallel()
-	deleteWhileChargesAreSaved(t, (*proxied).handOverEveryShard)
+	deleteWhileChargesAreSaved(t, func(p *proxied, rerun *process) {
+		rerun.kill() // Its next try would have the new leader write too.
+		p.handOverEveryShard()
+	})
 }
 
 func (p *proxied) handOverEveryShard() {
@@ -76,7 +79,7 @@ func (p *proxied) handOverEveryShard() {
 	}
 }
 
-func deleteWhileChargesAreSaved(t *testing.T, meanwhile func(*proxied)) {
+func deleteWhileChargesAreSaved(t *testing.T, meanwhile func(*proxied, *process)) {
 	p := newProxied(t)
 	id := p.runJob()
 	saving, release := make(chan struct{}), make(chan struct{})
@@ -89,9 +92,9 @@ func deleteWhileChargesAreSaved(t *testing.T, meanwhile func(*proxied)) {
 		}
 		store.ServeHTTP(w, r)
 	})
-	p.start("rerun", id)
+	rerun := p.start("rerun", id)
 	<-saving
-	meanwhile(p)
+	meanwhile(p, rerun)
 	p.exits(5, "may still be writing", "delete", id, "--yes")
 	letGo()
 	if p.insist("delete", id, "--yes"); len(p.stored(id)) > 0 {
