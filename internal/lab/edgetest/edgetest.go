@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"testing"
@@ -19,6 +20,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
+	"capline/internal/lab/porttest"
 	"capline/internal/placer"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -79,7 +81,9 @@ func (c *Cluster) AddPlacer(ledgers ...string) *Placer {
 	if len(ledgers) == 0 {
 		ledgers = c.Ledger.addresses
 	}
-	p := c.startPlacer(Listen(), ledgers)
+	// An ephemeral port could go to another socket before Revive needs it.
+	address := porttest.Loopback(porttest.Placers.Reserve(c.t, rand.IntN(porttest.Placers.Blocks), 1))
+	p := c.startPlacer(must.Get(net.Listen("tcp", address)), ledgers)
 	c.placers = append(c.placers, p.Address)
 	return p
 }

@@ -18,6 +18,8 @@ const blockPorts = 10
 var (
 	// Stores is for blob stores.
 	Stores = Range{First: 10300, Blocks: 70}
+	// Placers is for those that run in a test's own process.
+	Placers = Range{First: 2200, Blocks: 200}
 	// Clusters is for servers, which also use the ports one and two thousand above their own.
 	Clusters = Range{First: 4700, Blocks: 70}
 )
