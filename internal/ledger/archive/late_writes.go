@@ -33,7 +33,7 @@ func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
 	if _, err := archivedRPC.Call(ctx, s.Mesh, j.Shard, placedJob{j.Order.ID, j.Shard}); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writingPatience)
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	var asking errgroup.Group
 	for _, node := range s.Mesh.Layout().Nodes {
