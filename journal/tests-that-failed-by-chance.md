@@ -37,3 +37,9 @@
 The seed now sets where each shard's line starts. Six seeds must each give 80%, and 85% on average: they give 81 to 90%, and 85.1%.
 Shuffling each line by itself is another workload. It gave 91%, but 5 to 10% of the machines had no work in 16 minutes, where with one order all have some in 8. A machine kept its places in the other lines through its stint, and so had the next one too.
 It now forfeits them. Of 12,000 machines, those with no work in ten minutes fell from 1,781 to none, and the six seeds average 85.8%.
+
+## A plant that few seeds could show
+
+"Logs that are behind the mark elect a leader" once needed 83 of its 300 seeds, and once was still uncaught at 183. Running it on 182 seeds, of every ending, showed why: only plans in which every ledger is rolled back show it, and those are one in six. Among them, two runs failed as the test demands, and four more lost a whole job, which the simulator reports as a plain error. So 300 seeds held about 50 tries at one chance in 25, and the test could fail about one time in eight.
+
+The plant now runs only on such plans, and the 300 counts the seeds that are run. What counts as caught is unchanged.

@@ -7,7 +7,7 @@ import (
 	"capline/internal/lab/planted"
 )
 
-// mostSeeds is far more than any of these bugs has needed, since runs differ.
+// mostSeeds counts the seeds that are run. Runs differ, and the rarest bug shows in about one in 25.
 const mostSeeds = 300
 
 // A bug is some changes to the real source, as in planted.Change, and the failure that it must cause.
@@ -104,6 +104,7 @@ var bugs = []bug{
 
 // needs saves running the seeds whose plans cannot show a bug.
 var needs = map[string]func(plan) bool{
+	"logs that are behind the mark elect a leader":  func(p plan) bool { return p.ending == allRolledBack },
 	"a cold shard deals to whoever comes first":     func(p plan) bool { return p.ending == allRolledBack },
 	"a machine's proofs do not outlast its restart": func(p plan) bool { return p.ending == allRolledBack },
 	"a restore gives a lost number again":           func(p plan) bool { return p.ending == allRestored },
@@ -122,10 +123,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := uint64(1); seed <= mostSeeds; seed++ {
+			for seed, ran := uint64(1), 0; ran < mostSeeds; seed++ {
 				if suits := needs[b.name]; suits != nil && !suits(newPlan(seed)) {
 					continue
 				}
+				ran++
 				outcome := simulate(t.Context(), binary, seed, planted.Variable+"="+b.name)
 				if outcome.Failure != "" {
 					t.Logf("seed %d: %.300s", seed, outcome.Failure)
