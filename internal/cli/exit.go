@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
 	"capline/internal/base/terminal"
 	"capline/internal/proto/api"
@@ -90,4 +91,14 @@ func (a *app) report(err error) int {
 		_, _ = fmt.Fprintln(a.stderr, "capline:", text)
 	}
 	return code
+}
+
+// A tokenHider takes what Cobra prints itself, which may quote arguments too. No command's result goes through it.
+type tokenHider struct{ to io.Writer }
+
+func (h tokenHider) Write(text []byte) (int, error) {
+	if _, err := io.WriteString(h.to, api.HideTokens(string(text))); err != nil {
+		return 0, err
+	}
+	return len(text), nil
 }

@@ -109,12 +109,25 @@ func (t Token) Encode() string {
 // String keeps the secret out of logs and errors.
 func (t Token) String() string { return "[" + string(t.Role) + " token]" }
 
-// encodedToken asks for the length of a secret, so that it spares the names of files such as capline-owner-ann.txt.
-// A parser that fails may quote a token without its start.
-var encodedToken = regexp.MustCompile(`(?:` + tokenPrefix + `|(")-)(owner|customer|operator|placer)-[\w-]{40,}`)
+// The parts of a token as a message may repeat it.
+const (
+	// lineGap is where mail wrapped it, also in quotes, or between the arguments that a shell made of it.
+	lineGap = `(?:\s|\\[nrt]|` + "` `" + `)*`
+	// A parser that fails may quote a token without its prefix.
+	tokenHead = `(?:` + tokenPrefix + `|(")-)` + lineGap + `(owner|customer|operator|placer)-` + lineGap
+	// versionLetters are how either version begins in base64.
+	versionLetters = `A[Q-Za-v]`
+	// longBody has the length of a secret, which spares the names of files such as capline-owner-ann.txt. It runs on over further lines,
+	// but not over the words in lower case that end its phrase.
+	longBody = `(?:[\w-]{40}|` + versionLetters + `(?:` + lineGap + `[\w-]){38})(?:(?:` + lineGap + `[\w-])*` + lineGap + `[A-Z\d_])?[\w-]*`
+	// cutBody is the start of one that a message has shortened.
+	cutBody = versionLetters + `(?:` + lineGap + `[\w-]){10,}` + lineGap + `("|$)`
+)
 
-// HideTokens writes each token in a text as String would.
-func HideTokens(text string) string { return encodedToken.ReplaceAllString(text, "$1[$2 token]") }
+var encodedToken = regexp.MustCompile(tokenHead + `(?:` + longBody + `|` + cutBody + `)`)
+
+// HideTokens writes each token in a text as String would, even if it is wrapped or cut short.
+func HideTokens(text string) string { return encodedToken.ReplaceAllString(text, "$1[$2 token]$3") }
 
 // ParseToken reads what Encode wrote, even if mail wrapped it or an editor put a byte order mark before it.
 func ParseToken(text string) (Token, error) {
