@@ -37,6 +37,55 @@ func TestMachinesStayOnlineAcrossAnElection(t *testing.T) {
 	})
 }
 
+func TestMachinesStayOnlineWhenTheSameLeaderIsElectedAgain(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(12)
+		time.Sleep(3 * time.Minute)
+		first, before := w.health().Leader(layout.Directory), w.countMachines(func(m client.Machine) bool { return m.Online })
+		heal := w.cutFromLedgers(w.ledgers[first-1])
+		time.Sleep(8 * time.Second)
+		if w.health().Leader(layout.Directory) == first {
+			w.failf("ledger %d still leads", first)
+		}
+		heal()
+		for range 60 {
+			if time.Sleep(time.Second); w.countMachines(func(m client.Machine) bool { return m.Online }) < before {
+				w.failf("live machines are not shown as online")
+			}
+		}
+		if before == 0 || w.health().Leader(layout.Directory) != first {
+			w.failf("of %d machines, ledger %d is not the leader again", before, first)
+		}
+	})
+}
+
+func (w *world) countMachines(such func(client.Machine) bool) int {
+	return len(slices.DeleteFunc(must.Get(w.operator.Machines(w.ctx, "")), func(m client.Machine) bool { return !such(m) }))
+}
+
+func TestNoLiveMachineIsShownOfflineAfterAColdStart(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		w.volunteer(12)
+		offline := func(m client.Machine) bool { return !m.Online && !m.Unheard }
+		time.Sleep(2 * time.Minute)
+		before := w.countMachines(offline)
+		var revivals []func()
+		for _, p := range w.ledgers {
+			revivals = append(revivals, kill(p))
+		}
+		for _, revive := range revivals {
+			revive()
+		}
+		for range 30 {
+			if time.Sleep(time.Second); w.countMachines(offline) > before {
+				w.failf("live machines are shown as offline")
+			}
+		}
+	})
+}
+
 func TestTheBoundOnUnsubmittedDataOutlastsAnElection(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()

@@ -29,10 +29,18 @@ const (
 
 // hearsay is what one leader had itself heard. None passes on another's, so elections cannot keep a dead machine online.
 type hearsay struct {
-	From layout.NodeID
+	teller
 	// Online has a bit for each machine.
 	Online []byte
-	at     time.Time
+	// Whole is set once the leader had listened for long enough to have heard every machine that is online.
+	Whole bool
+	at    time.Time
+}
+
+// A teller is one tenure of a leader. A ledger that is elected again has heard nothing yet, which must not replace what it told before.
+type teller struct {
+	From   layout.NodeID
+	Tenure uint32
 }
 
 func (h hearsay) has(id ident.Machine) bool {
@@ -53,13 +61,18 @@ func (t *Tracker) keep(h hearsay) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h.at = time.Now()
-	t.told[h.From] = h
+	t.told[h.teller] = h
+	t.dropOldHearsay()
+}
+
+func (t *Tracker) dropOldHearsay() {
+	maps.DeleteFunc(t.told, func(_ teller, h hearsay) bool { return time.Since(h.at) > policy.LostAfter })
 }
 
 func (t *Tracker) recentHearsay() []hearsay {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	maps.DeleteFunc(t.told, func(_ layout.NodeID, h hearsay) bool { return time.Since(h.at) > policy.LostAfter })
+	t.dropOldHearsay()
 	return slices.Collect(maps.Values(t.told))
 }
 
@@ -81,8 +94,9 @@ func (t *Tracker) tell(ctx context.Context, p *presence) {
 	defer wg.Wait()
 	var last hearsay
 	for sleep.For(ctx, max(tellEvery, restPerMachine*time.Duration(8*len(last.Online)))) {
-		next := hearsay{t.Node, p.online(time.Now()), time.Now()}
-		if bytes.Equal(next.Online, last.Online) && time.Since(last.at) < retellEvery {
+		now := time.Now()
+		next := hearsay{teller{t.Node, p.tenure}, p.online(now), !p.isYoung(now), now}
+		if bytes.Equal(next.Online, last.Online) && next.Whole == last.Whole && time.Since(last.at) < retellEvery {
 			continue
 		}
 		last = next

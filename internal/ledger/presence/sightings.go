@@ -50,7 +50,9 @@ func (s Sightings) Online(id ident.Machine) bool {
 }
 
 // Unsure reports whether a machine that is not Online may only have yet to be heard, as after a cold start.
-func (s Sightings) Unsure() bool { return s.young && len(s.told) == 0 }
+func (s Sightings) Unsure() bool {
+	return s.young && !slices.ContainsFunc(s.told, func(h hearsay) bool { return h.Whole })
+}
 
 // Outdated reports whether a machine needs a new worker.
 func (s Sightings) Outdated(id ident.Machine) bool {

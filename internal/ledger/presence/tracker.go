@@ -32,12 +32,12 @@ type Tracker struct {
 	cores   sharedPasses[callNeed, []float64]
 
 	mu   sync.Mutex
-	told map[layout.NodeID]hearsay
+	told map[teller]hearsay
 }
 
 // New returns a Tracker that has heard nothing.
 func New(node layout.NodeID, m *mesh.Mesh, directory *dirlog.Host, clock *clock.Clock) *Tracker {
-	return &Tracker{Node: node, Mesh: m, Directory: directory, Clock: clock, told: map[layout.NodeID]hearsay{}}
+	return &Tracker{Node: node, Mesh: m, Directory: directory, Clock: clock, told: map[teller]hearsay{}}
 }
 
 // NoteEnrolled counts a machine's first enrollment as a heartbeat.
