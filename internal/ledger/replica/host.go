@@ -134,7 +134,8 @@ func (h *Host) tickGroups() {
 		if count%probeDiskEvery == 0 && len(groups) > 0 && !hung {
 			groups[rand.N(len(groups))].probeDisk()
 		}
-		handicap := h.pace.tick(beat{now, now.Sub(due), used, diskLate})
+		pace := h.pace.tick(beat{now, now.Sub(due), used, diskLate})
+		handicap := pace
 		if slow := handicap == wire.Slow; slow && !wasSlow {
 			h.config.Logger.Warn("this ledger keeps waiting for its processor or disk, and gives way if most others do not", "for", probation)
 		}
@@ -146,7 +147,7 @@ func (h *Host) tickGroups() {
 		if h.Stalled() {
 			handicap = max(handicap, wire.Ailing)
 		}
-		standing := wire.Standing{Handicap: handicap, StoreAils: storeAils}
+		standing := wire.Standing{Handicap: handicap, Pace: pace, StoreAils: storeAils}
 		for _, g := range groups {
 			if g.leadsForAnother() {
 				standing.Surplus++

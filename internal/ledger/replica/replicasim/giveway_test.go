@@ -64,6 +64,27 @@ func TestALeaderGivesWayOnlyToANodeThatIsClearlyBetter(t *testing.T) {
 	}
 }
 
+func TestFullDisksDoNotKeepASlowLeader(t *testing.T) {
+	full := func(pace wire.Handicap) wire.Standing { return wire.Standing{Handicap: wire.Cramped, Pace: pace} }
+	slow := wire.Standing{Handicap: wire.Slow, Pace: wire.Slow}
+	for standings, leader := range map[[3]wire.Standing]replica.NodeID{
+		{full(wire.Slow), full(wire.Well), full(wire.Strained)}: 2,
+		{full(wire.Slow), full(wire.Strained), full(wire.Well)}: 3,
+		{full(wire.Slow), full(wire.Slow), full(wire.Well)}:     1,
+		{slow, full(wire.Well), {}}:                             3,
+		{slow, full(wire.Well), full(wire.Well)}:                1,
+	} {
+		f := newPreferring(t, 1)
+		term := f.Status(1).Term
+		for i, standing := range standings {
+			f.replicas[replica.NodeID(i+1)].replica.SetStanding(standing)
+		}
+		if f.Run(15 * time.Second); f.Leader() != leader || f.Status(leader).Term > term+1 {
+			t.Errorf("with %v, want node %d to lead\n%s", standings, leader, f.Describe())
+		}
+	}
+}
+
 func TestASlowLeaderPilesNothingOnANodeThatHasTakenOthersLeads(t *testing.T) {
 	for surplus, leader := range map[[2]uint16]replica.NodeID{{0, 1}: 2, {1, 0}: 3, {2, 1}: 3, {2, 2}: 1} {
 		f := newPreferring(t, 1)

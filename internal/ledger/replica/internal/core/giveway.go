@@ -23,7 +23,7 @@ func (r *Replica[T]) PreferLeader(node wire.NodeID) { r.succession.preferred = n
 
 // SetStanding tells the replica how its node is doing.
 func (r *Replica[T]) SetStanding(standing wire.Standing) {
-	if standing.Handicap != r.succession.Handicap {
+	if standing.Handicap != r.succession.Handicap || standing.ApartFromRoom() != r.succession.ApartFromRoom() {
 		r.succession.handicapAt = r.now
 	}
 	r.succession.Standing = standing
@@ -67,11 +67,13 @@ func (r *Replica[T]) givesWayTo(heir wire.Standing) bool {
 	if r.succession.Handicap <= wire.Ailing && r.hasWorseStore(heir) {
 		return false
 	}
-	if r.succession.Handicap > wire.Slow {
-		return heir.Handicap < r.succession.Handicap
+	own := r.succession.Standing
+	if own.Handicap > wire.Slow && heir.Handicap < own.Handicap {
+		return true
 	}
-	keepsUp := func(node wire.NodeID) bool { return node != r.config.Node && r.peer(node).Handicap < wire.Slow }
-	return heir.Handicap == wire.Well && heir.Surplus < mostSurplus && quorum(r.active.Voters, keepsUp)
+	keepsUp := func(node wire.NodeID) bool { return node != r.config.Node && r.peer(node).ApartFromRoom() < wire.Slow }
+	isQuicker := own.ApartFromRoom() == wire.Slow && heir.ApartFromRoom() == wire.Well && heir.Handicap <= own.Handicap
+	return isQuicker && heir.Surplus < mostSurplus && quorum(r.active.Voters, keepsUp)
 }
 
 // hasWorseStore is true of a peer that may take seconds to fence the mark, during which the group has no leader.
@@ -104,6 +106,6 @@ func (r *Replica[T]) heir() wire.NodeID {
 	}
 	return slices.MinFunc(able, func(a, b wire.Member) int {
 		p, q := r.peer(a.Node), r.peer(b.Node)
-		return cmp.Or(cmp.Compare(p.Handicap, q.Handicap), ails(p)-ails(q), cmp.Compare(p.Surplus, q.Surplus))
+		return cmp.Or(cmp.Compare(p.Handicap, q.Handicap), cmp.Compare(p.ApartFromRoom(), q.ApartFromRoom()), ails(p)-ails(q), cmp.Compare(p.Surplus, q.Surplus))
 	}).Node
 }

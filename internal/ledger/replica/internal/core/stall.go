@@ -53,7 +53,7 @@ func (r *Replica[T]) tickStall() {
 // couldTakeEntries is true of another voter that knows of no reason of its own to lag.
 func (r *Replica[T]) couldTakeEntries(node wire.NodeID) bool {
 	p := r.peer(node)
-	return node != r.config.Node && r.heardLately(node) && p.fit && (p.Handicap == wire.Well || p.Handicap == wire.Cramped)
+	return node != r.config.Node && r.heardLately(node) && p.fit && p.ApartFromRoom() == wire.Well
 }
 
 func (r *Replica[T]) bulkArrives() bool {

@@ -22,8 +22,18 @@ const (
 // A Standing is what a node says of how well it could take more.
 type Standing struct {
 	Handicap Handicap
+	// Pace is Well, Strained or Slow. A greater handicap does not hide it.
+	Pace Handicap
 	// Surplus counts the groups that it leads in place of their preferred leaders.
 	Surplus uint16
 	// StoreAils says that a call of its to the store of marks has lately failed, or been very slow.
 	StoreAils bool
+}
+
+// ApartFromRoom is the handicap that the node would have with room on its disk. Full disks tend to come together, and then the pace tells nodes apart.
+func (s Standing) ApartFromRoom() Handicap {
+	if s.Handicap == Cramped {
+		return s.Pace
+	}
+	return s.Handicap
 }

@@ -65,7 +65,7 @@ const (
 	flagStoreAils
 	flagPadded
 	flagGotPadded
-	// standingUnit is the lowest of the handicap's three bits. The surplus is above them.
+	// standingUnit is the lowest of the handicap's three bits. The pace's two are above them, and then the surplus.
 	standingUnit
 )
 
@@ -87,7 +87,7 @@ func (m *Message) Bulk() bool {
 // Append appends the encoding of m. A snapshot travels apart from its message.
 func (m *Message) Append(b []byte) []byte {
 	b = AppendUints(b, uint64(m.Group), m.FromBoot, m.ToBoot, m.Lineage, m.MembershipIndex)
-	flags := flagIf(m.Fit, flagFit) | flagIf(m.StoreAils, flagStoreAils) | (uint64(m.Handicap)+8*uint64(m.Surplus))*standingUnit
+	flags := flagIf(m.Fit, flagFit) | flagIf(m.StoreAils, flagStoreAils) | (uint64(m.Handicap)+8*uint64(m.Pace)+32*uint64(m.Surplus))*standingUnit
 	if r := m.Report; r != nil {
 		flags |= flagReport | flagIf(r.Ask, flagAsk) | flagIf(r.Leads, flagLeads) | flagIf(r.Lost, flagLost) | flagIf(r.Fencing, flagFencing)
 		flags |= flagIf(r.Padded, flagPadded) | flagIf(r.GotPadded, flagGotPadded)
@@ -114,7 +114,8 @@ func DecodeMessage(b []byte, from, to NodeID) (*Message, error) {
 		FromBoot: d.Uint(), ToBoot: d.Uint(), Lineage: d.Uint(), MembershipIndex: d.Uint(),
 	}
 	flags := d.Uint()
-	m.Fit, m.Standing = flags&flagFit != 0, Standing{Handicap(flags / standingUnit % 8), uint16(flags / standingUnit / 8), flags&flagStoreAils != 0}
+	standing := flags / standingUnit
+	m.Fit, m.Standing = flags&flagFit != 0, Standing{Handicap(standing % 8), Handicap(standing / 8 % 4), uint16(standing / 32), flags&flagStoreAils != 0}
 	if flags&flagReport != 0 {
 		m.Report = &Report{
 			Ask: flags&flagAsk != 0, Leads: flags&flagLeads != 0, Lost: flags&flagLost != 0, Fencing: flags&flagFencing != 0,
