@@ -31,11 +31,13 @@ type reservations struct {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// reserveAny prefers a port that no stopped cluster would need to start again.
-func (r *reservations) reserveAny() (string, error) {
+func (r *reservations) reserveAny() (string, error) { return takeAny(r.take) }
+
+// takeAny prefers a port that no stopped cluster would need to start again.
+func takeAny(take func(port int) error) (string, error) {
 	for _, lastResort := range []bool{false, true} {
 		for _, n := range rand.Perm(setup.MetricsOffset) {
-			if port := firstPort + n; (lastResort || !isClaimed(port)) && r.take(port) == nil {
+			if port := firstPort + n; (lastResort || !isClaimed(port)) && take(port) == nil {
 				return loopback(port), nil
 			}
 		}

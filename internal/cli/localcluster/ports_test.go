@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"capline/internal/base/must"
+	"capline/internal/ledger/setup"
 )
 
 func TestAReservedPortIsFreeWhileOtherProgramsStart(t *testing.T) {
@@ -41,25 +42,36 @@ func TestAReservedPortIsFreeWhileOtherProgramsStart(t *testing.T) {
 }
 
 func TestAStoppedClusterKeepsItsPortsUntilItsFolderGoes(t *testing.T) {
-	stopped, kept := reservations{folder: t.TempDir()}, map[string]bool{}
-	for range 20 {
-		kept[must.Get(stopped.reserveAny())] = true
+	stopped, private := reservations{folder: t.TempDir()}, t.TempDir()
+	defer stopped.release()
+	kept := int(netip.MustParseAddrPort(must.Get(stopped.reserveAny())).Port())
+	if folder, err := os.Readlink(claimPath(kept)); folder != stopped.folder { // Its guard keeps other programs off the claim.
+		t.Fatalf("a running cluster's port is claimed for %q: %v", folder, err)
 	}
+	// Other programs may take a stopped cluster's port, so the rest has claims of its own, and opens no port.
+	for _, name := range []string{"TMPDIR", "TMP"} {
+		t.Setenv(name, private)
+	}
+	must.Get(0, claim(kept, stopped.folder))
 	stopped.release()
-	other := reservations{folder: t.TempDir() + "/gone"}
-	for range 500 {
-		addr := must.Get(other.reserveAny())
-		if other.release(); kept[addr] {
-			t.Fatalf("a new cluster took %s from a stopped one", addr)
+	// triedBefore counts the ports that a new cluster tries before that one.
+	triedBefore := func() int {
+		others := map[int]bool{}
+		must.Get(takeAny(func(port int) error {
+			if port == kept {
+				return nil
+			}
+			others[port] = true
+			return os.ErrExist
+		}))
+		return len(others)
+	}
+	for range 5 {
+		if tried := triedBefore(); tried != setup.MetricsOffset-1 {
+			t.Fatalf("a new cluster took a stopped one's port after only %d others", tried)
 		}
 	}
-	if err := os.Remove(stopped.folder); err != nil {
-		t.Fatal(err)
+	if must.Get(0, os.Remove(stopped.folder)); isClaimed(kept) {
+		t.Error("the port of a removed cluster is still claimed")
 	}
-	for addr := range kept { // Other tests may claim some at once.
-		if !isClaimed(int(netip.MustParseAddrPort(addr).Port())) {
-			return
-		}
-	}
-	t.Error("the ports of a removed cluster are still claimed")
 }
