@@ -1,11 +1,11 @@
 package ledger_test
 
 import (
-	"fmt"
 	"testing"
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/customer/audit"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/job"
 )
@@ -85,9 +85,43 @@ func TestATagThatIsRetiredBeforeTheArchiveMakesNoFinding(t *testing.T) {
 	}
 }
 
-func TestATagThatIsTakenDuringAJobMakesNoFindingOfEarlierReads(t *testing.T) {
+func TestATagThatAllLoseAtOnceDuringAJobMakesNoFinding(t *testing.T) {
 	m, j := newHeldMatter(t)
 	m.retireAndMerge()
-	overruns := m.status(j).Overruns
-	knownbugs.Expect(t, "tag-taken-mid-job-makes-a-forbidden-reader", len(overruns) > 0, fmt.Sprintf("all had the tag at every key, and the status has %d findings", len(overruns)))
+	if overruns := m.status(j).Overruns; len(overruns) > 0 {
+		t.Errorf("all had the tag at every key, and the findings are %+v", overruns)
+	}
+	must.Get(m.customer.Cancel(t.Context(), j.ID()))
+	m.await("an archive", func() bool { return m.status(j).Archived })
+	if report, _, err := audit.Job(t.Context(), m.customer, audit.Known{Job: j.ID()}); err != nil || report.Violation != nil || len(job.Forbidden(report.Overruns)) > 0 {
+		t.Errorf("the audit gives %+v, %v", report, err)
+	}
+}
+
+func TestATagThatOneLosesAfterTheLastKeyMakesNoFinding(t *testing.T) {
+	m, j := newHeldMatter(t)
+	var names []string
+	for e := range m.owner {
+		names = append(names, nameOf(e))
+	}
+	check(t, m.operator.SetStanding(t.Context(), client.StandingRequest{Role: client.Owner, Names: names, Standing: client.Suspended}))
+	m.tag(1, false)
+	must.Get(m.operator.Merge(t.Context(), names...))
+	knownbugs.Expect(t, "tag-taken-mid-job-makes-a-forbidden-reader", len(m.status(j).Overruns) > 0, "all had the tag at every key, and the status has a finding")
+}
+
+func TestARestoreAdmitsThatAnOwnerWhoLostATagBeforeItMayHaveRead(t *testing.T) {
+	for name, takenBefore := range map[string]bool{"taken before": true, "taken after": false} {
+		t.Run(name, func(t *testing.T) {
+			m, j := newHeldMatter(t)
+			backup := m.backUp()
+			m.tag(1, !takenBefore)
+			m.restore(backup)
+			m.tag(1, false)
+			must.Get(m.operator.Merge(t.Context(), nameOf(1), nameOf(2)))
+			if s := m.status(j); len(s.Overruns) > 0 || s.ReadersIncomplete != takenBefore {
+				t.Errorf("the findings are %v, and incomplete: %t", s.Overruns, s.ReadersIncomplete)
+			}
+		})
+	}
 }

@@ -105,7 +105,7 @@ func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
 			}
 			w.restoreFrom(0)
 		}
-		w.expectStoppedOnce() // The backup is from before the finding.
+		must.Get(w.submit(w.ctx, w.customer)) // The backup is from before the stop, which only the register has.
 	})
 }
 

@@ -52,10 +52,10 @@ func (c *caller) forbiddenInOtherRuns(ctx context.Context, bound *directory.Job,
 	return found, unsure, nil
 }
 
-// hasShutOut reports whether a merge has made an owner whose reads in a run would be a finding.
+// hasShutOut reports whether a merge has made an owner whose reads would be a finding, in the part of a run that a restore has lost.
 func (c *caller) hasShutOut(run *directory.Job) (has bool) {
 	if readers := run.Order.Terms.Readers; !readers.IsZero() {
-		c.directory.Inspect(func(state *directory.State) { has = len(state.ShutOutSince(run, readers)) > 0 })
+		c.directory.Inspect(func(state *directory.State) { has = len(state.ShutOutSince(run, readers, true)) > 0 })
 	}
 	return has
 }
@@ -127,7 +127,7 @@ func (c *caller) inferHandout(ctx context.Context, runs []directory.Job, at int,
 	h, readers := new(archive.Handout), runs[at].Order.Terms.Readers
 	var shutOut [][]ident.Enrollment
 	c.directory.Inspect(func(state *directory.State) {
-		for owner := range state.ShutOutSince(&runs[at], readers) {
+		for owner := range state.ShutOutSince(&runs[at], readers, false) {
 			shutOut = append(shutOut, state.Union(roster.Merge{owner}))
 		}
 	})

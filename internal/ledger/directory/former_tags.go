@@ -50,6 +50,8 @@ func (s *State) lastEndWithTags() (last uint64) {
 		case j.Order.Terms.Readers.Require == "":
 		case j.Place == Live:
 			return math.MaxUint64
+		case j.Ended > 0 && LifeOf(j.Ended) < s.Life: // A restore may have cut it short.
+			last = max(last, endOfLife(j.Ended))
 		default:
 			last = max(last, j.end())
 		}
@@ -69,17 +71,61 @@ func (a *Account) retireTags(until uint64, lastEnd func() uint64) {
 	a.Former = append(slices.Clone(earlier[max(0, len(earlier)+1-mostFormerTags):]), latest)
 }
 
-// tagsFor adds to an account's tags those that it had when a job ended.
-func (a *Account) tagsFor(j *Job) job.Tags {
+// tagsAt returns those that an account is known to have had at a version.
+func (a *Account) tagsAt(version uint64) job.Tags {
+	if version >= a.Tagged {
+		return a.Tags
+	}
 	for _, former := range a.Former {
-		if former.From <= j.end() && j.end() < former.Until {
-			return a.Tags.With(former.Tags)
+		if former.From <= version && version < former.Until {
+			return former.Tags
 		}
 	}
-	return a.Tags
+	return ""
 }
 
-// Cleared lists the ended jobs whose tags the owner of just these enrollments lacks only by what it has lost since.
+// lastHad returns the last version, up to a given one, at which an account may have had some tags.
+func (a *Account) lastHad(tags job.Tags, upTo uint64) (last uint64) {
+	if a.tagsAt(upTo).HasAll(tags) {
+		return upTo
+	}
+	if len(a.Former) == mostFormerTags { // Earlier ones may be forgotten.
+		last = a.Former[0].From
+	}
+	for _, former := range a.Former {
+		if former.Until <= upTo && former.Tags.HasAll(tags) {
+			last = former.Until - 1
+		}
+	}
+	return min(last, upTo)
+}
+
+func (s *State) allHad(members []ident.Enrollment, tags job.Tags, version uint64) bool {
+	return !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return !s.accounts[Owner][e-1].tagsAt(version).HasAll(tags) })
+}
+
+// allHadAtLastChance reports whether all of some enrollments had a job's tags at the last moment at which any of them could get a key.
+func (s *State) allHadAtLastChance(members []ident.Enrollment, j *Job) bool {
+	required, end := j.Order.Terms.Readers.Require, j.end()
+	if end == 0 && j.Place == Live {
+		end = math.MaxUint64
+	}
+	var last uint64
+	for _, e := range members {
+		last = max(last, s.accounts[Owner][e-1].lastHad(required, end))
+	}
+	return s.allHad(members, required, last)
+}
+
+// allHadAtRestore is for a run that one cut short. Its end is that of the record which survives, and it may have dealt until its life ended.
+func (s *State) allHadAtRestore(members []ident.Enrollment, run *Job) bool {
+	return LifeOf(run.end()) >= s.Life || s.allHad(members, run.Order.Terms.Readers.Require, endOfLife(run.end()))
+}
+
+// endOfLife returns the highest version that the life of another could make.
+func endOfLife(version uint64) uint64 { return version | (1<<lifeShift - 1) }
+
+// Cleared lists the jobs whose tags the owner of just these enrollments lacks only by what it has lost since it could last read them.
 func (s *State) Cleared(members []ident.Enrollment) (cleared []ident.Job) {
 	if !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return len(s.accounts[Owner][e-1].Former) > 0 }) {
 		return nil
@@ -88,8 +134,11 @@ func (s *State) Cleared(members []ident.Enrollment) (cleared []ident.Job) {
 	for i := range s.Bindings {
 		j := &s.Bindings[i]
 		required := j.Order.Terms.Readers.Require
-		lacked := func(e ident.Enrollment) bool { return !s.accounts[Owner][e-1].tagsFor(j).HasAll(required) }
-		if !common.HasAll(required) && s.MayHaveRead(j, members) && !slices.ContainsFunc(members, lacked) {
+		lacked := func(e ident.Enrollment) bool {
+			a := &s.accounts[Owner][e-1]
+			return !a.Tags.With(a.tagsAt(j.end())).HasAll(required)
+		}
+		if !common.HasAll(required) && s.MayHaveRead(j, members) && (!slices.ContainsFunc(members, lacked) || s.allHadAtLastChance(members, j)) {
 			cleared = append(cleared, j.Order.ID)
 		}
 	}

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"slices"
 
 	"capline/internal/ledger/muster"
 	"capline/internal/proto/ident"
@@ -98,6 +97,8 @@ type History struct {
 	// Epochs has the last version that each made.
 	Epochs    map[uint64]uint64 `json:"epochs,omitempty"`
 	ListsLost uint64            `json:"lists_lost,omitempty"`
+	// Warned has the customers who were told of that loss, by their first tokens. A piece has them only if one was added.
+	Warned []ident.Hash `json:"warned,omitempty"`
 	// RolledBack is the version of the last verdict of a rollback.
 	RolledBack uint64     `json:"rolled_back,omitempty"`
 	WrittenOff WrittenOff `json:"written_off,omitzero"`
@@ -107,7 +108,7 @@ type History struct {
 func (h *History) Add(other History) {
 	h.WrittenOff.add(other.WrittenOff)
 	h.RolledBack = max(h.RolledBack, other.RolledBack)
-	if h.ListsLost = max(h.ListsLost, other.ListsLost); h.Epochs == nil {
+	if h.addStops(other); h.Epochs == nil {
 		h.Epochs = map[uint64]uint64{}
 	}
 	for id, last := range other.Epochs {
@@ -118,6 +119,11 @@ func (h *History) Add(other History) {
 // HistoryFact goes with the Facts after a version. Release c84e5ac0 takes it for one about placers that changes nothing.
 func (s *State) HistoryFact(since uint64) Fact {
 	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack), RolledBack: s.RolledBack, WrittenOff: s.WrittenOff}
+	if s.Warning > since && h.ListsLost == s.ListsLost {
+		for _, customer := range s.Warned {
+			h.Warned = append(h.Warned, s.account(Customer, customer).first())
+		}
+	}
 	for i, last := len(s.Epochs)-1, s.Latest; i >= 0 && last > since; i-- {
 		if e := s.Epochs[i]; e.After < last {
 			h.Epochs[e.ID], last = max(h.Epochs[e.ID], last), e.After
@@ -133,7 +139,7 @@ func LifeOf(version uint64) uint32 { return uint32(version >> lifeShift) }
 func (s *State) Inquest() Inquest { return s.Inquiry }
 
 func (s *State) openInquest(reach []uint64, history History) {
-	s.noteListsLost(history.ListsLost)
+	s.inheritStops(history)
 	_, seen, _ := s.Census()
 	s.Inquiry = Inquest{Reach: reach, Epochs: history.Epochs, Needed: max(1, muster.Enough(seen)), From: s.WrittenOff.Runs}
 }
@@ -198,22 +204,4 @@ func (s *State) Watermark() (version uint64, interim bool) {
 		return 0, false
 	}
 	return min(s.LastFact(), s.Registered), s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking
-}
-
-func (s *State) noteListsLost(version uint64) {
-	if version > s.ListsLost {
-		s.ListsLost, s.Warned = version, nil
-	}
-}
-
-// MustWarn reports whether a customer has yet to be told that the store may have lost lists of its uploads.
-func (s *State) MustWarn(customer uint32) bool {
-	return s.ListsLost > 0 && !slices.Contains(s.Warned, customer)
-}
-
-func (s *State) warn(customer uint32) Outcome {
-	if s.MustWarn(customer) {
-		s.Warned = append(slices.Clip(s.Warned), customer)
-	}
-	return Outcome{}
 }

@@ -70,8 +70,10 @@ type header struct {
 	// MachinesGiven is a number up to which a lost history may have given them.
 	MachinesGiven uint32 `json:"machines_given,omitempty"`
 	// ListsLost is the last version at which the store was found to have gone back. Warned has the customers who were told since, and is never changed in place.
-	ListsLost  uint64     `json:"lists_lost,omitempty"`
-	Warned     []uint32   `json:"warned,omitempty"`
+	ListsLost uint64   `json:"lists_lost,omitempty"`
+	Warned    []uint32 `json:"warned,omitempty"`
+	// Warning is the last version that added to Warned.
+	Warning    uint64     `json:"warning,omitempty"`
 	WrittenOff WrittenOff `json:"written_off,omitzero"`
 	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
 	Life  uint32 `json:"life,omitempty"`

@@ -173,12 +173,13 @@ func (s *State) MayRead(readers job.Readers, e ident.Enrollment) bool {
 
 // ShutOutSince returns the owners whom a merge has left none of some readers, since a run began that is not Live.
 // The register does not keep the order of merges and jobs, so for a job that a restore took from there, and that was never Live,
-// any merge counts if its owner is shut out still.
-func (s *State) ShutOutSince(run *Job, readers job.Readers) map[ident.Enrollment]bool {
+// any merge counts if its owner is shut out still. lostReads asks about those that a restore has cut from the run's record.
+func (s *State) ShutOutSince(run *Job, readers job.Readers, lostReads bool) map[ident.Enrollment]bool {
 	owners := map[ident.Enrollment]bool{}
 	for _, record := range s.MergeLog {
 		members := s.owners.Members(record.Enrollments[0])
-		hadTags := s.MergeTags.Of(record.Enrollments).HasAll(readers.Require) || slices.Contains(s.MergeCleared[job.MergeKey(record.Enrollments)], run.Order.ID)
+		cleared := slices.Contains(s.MergeCleared[job.MergeKey(record.Enrollments)], run.Order.ID) && (!lostReads || s.allHadAtRestore(members, run))
+		hadTags := cleared || s.MergeTags.Of(record.Enrollments).HasAll(readers.Require)
 		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !hadTags
 		if shutOut && (record.Version > run.Bound || run.Dropped == 0 && !s.Admits(readers, members)) {
 			owners[members[0]] = true

@@ -1,0 +1,51 @@
+package directory
+
+import (
+	"bytes"
+	"slices"
+
+	"capline/internal/proto/ident"
+)
+
+// Lists of sent documents go back with the store, so each customer is stopped once after each such loss.
+
+func (s *State) noteListsLost(version uint64) {
+	if version > s.ListsLost {
+		s.ListsLost, s.Warned = version, nil
+	}
+}
+
+// MustWarn reports whether a customer has yet to be told that the store may have lost lists of its uploads.
+func (s *State) MustWarn(customer uint32) bool {
+	return s.ListsLost > 0 && !slices.Contains(s.Warned, customer)
+}
+
+func (s *State) warn(customer uint32) Outcome {
+	if s.MustWarn(customer) && s.account(Customer, customer) != nil {
+		s.Noting = s.nextVersion()
+		s.Warned, s.Warning = append(slices.Clip(s.Warned), customer), s.Noting
+	}
+	return Outcome{}
+}
+
+func (h *History) addStops(other History) {
+	if other.ListsLost > h.ListsLost {
+		h.ListsLost, h.Warned = other.ListsLost, nil
+	}
+	if other.ListsLost == h.ListsLost && len(other.Warned) > 0 {
+		all := slices.Concat(h.Warned, other.Warned)
+		slices.SortFunc(all, func(a, b ident.Hash) int { return bytes.Compare(a[:], b[:]) })
+		h.Warned = slices.Compact(all)
+	}
+}
+
+func (s *State) inheritStops(history History) {
+	if s.noteListsLost(history.ListsLost); s.ListsLost != history.ListsLost {
+		return
+	}
+	for _, first := range history.Warned {
+		if ref := s.byHash[first]; ref.role == Customer {
+			s.warn(ref.id)
+		}
+	}
+}
