@@ -1,7 +1,8 @@
-# A later restore stops a customer again
+# A later restore stopped a customer again
 
-- **Found by** the recorder, with seed 9403.
-- **Showed:** Three customers were stopped after a restore on an old store, as they should be. A minute later the cluster was restored on its live store, from a backup that was older than those stops. All three were stopped again.
-- **Cause:** The register keeps `ListsLost`, but only the directory has `Warned`.
-- **Open.** No fix has been tried. `History` could carry the customers who were told of its loss.
-- **Test:** `TestALaterRestoreStopsNoCustomerAgainForTheSameLoss`, which is expected to fail.
+- **Found by** a model that worked on restores.
+- **Showed:** A customer was stopped once after a restore on an old store, and once more after each restore from a backup older than that stop.
+- **Cause:** The register had the loss, and not who had been told.
+- **Fix:** A stop takes a version, and the piece that has it lists those who were told, by their first tokens.
+- **Test:** `TestALaterRestoreStopsACustomerAgainOnlyForAnotherLoss`. `TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain` demanded the second stop, and now demands that there is none.
+- **Cost:** An optional field in the register and in the directory's snapshot.
