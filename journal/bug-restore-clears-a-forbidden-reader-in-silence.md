@@ -7,3 +7,4 @@
 - **Fix:** The lost reads are cleared only if every enrollment still had the tag when that life ended.
 - **Test:** `TestARestoreAdmitsThatAnOwnerWhoLostATagBeforeItMayHaveRead`. It replaces an expected failure that never showed the bug, since its readers were invited after the backup and so were not cleared.
 - **Wrong at first:** Tags that were set again after the backup, and retired after the restore, gave a false warning. No job seemed to have ended under them, so they were not remembered.
+  And to demand that the merge had cleared the job too gave one in 4 runs of 10: it lists no job in whose surviving record the owner read nothing.

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
-
-	"capline/internal/lab/knownbugs"
 )
 
 func TestARehearsalKeepsItsOwnJobsAndMergesApartFromTheRealOnes(t *testing.T) {
@@ -40,6 +37,8 @@ func TestARehearsalKeepsItsOwnJobsAndMergesApartFromTheRealOnes(t *testing.T) {
 	trial.ok("owners", "merge", "w0", "w1")
 	trial.exits(6, "only rehearses a restore", "audit", ended)
 
-	signer := ask[auditReport](trial.person, "audit", own).Cluster
-	knownbugs.Expect(t, "rehearsal-signs-as-the-real-cluster", signer == fingerprint, fmt.Sprint("its own job is signed by ", signer))
+	bundle := filepath.Join(t.TempDir(), "bundle")
+	signer := ask[auditReport](trial.person, "audit", own, "--save", bundle).Cluster
+	trial.ok("audit", "--bundle", bundle, "--cluster", signer.String())
+	trial.exits(1, "only in a rehearsal", "audit", "--bundle", bundle, "--cluster", fingerprint.String())
 }

@@ -23,6 +23,8 @@ import (
 type Known struct {
 	// Cluster is the fingerprint of the keys that must have signed.
 	Cluster ident.Hash
+	// OrRehearsal also admits a job that only a rehearsal of that cluster ran.
+	OrRehearsal bool
 	// Job is the job that the bundle must be about.
 	Job ident.Job
 	// Manifests are the hashes of the manifests that the customer offered. The bundle's must be one of them.
@@ -59,7 +61,7 @@ func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay,
 	var counting *Report // the last run that had its charges
 	var runs chain
 	for _, run := range known.Runs {
-		report, replayed, err := verifyRun(ctx, run, Known{Cluster: api.AttestPin(bundle.Keys)}, before)
+		report, replayed, err := verifyRun(ctx, run, Known{Cluster: bundle.signer()}, before)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -101,7 +103,7 @@ func failedEarlier(bundle *Bundle, known Known, earlier *Report) (*Report, *repl
 }
 
 func newReport(bundle *Bundle) *Report {
-	return &Report{Cluster: api.AttestPin(bundle.Keys), Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
+	return &Report{Cluster: bundle.signer(), Rehearsed: bundle.isRehearsed(), Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
 }
 
 func verifyRun(ctx context.Context, bundle *Bundle, known Known, before lineage) (*Report, *replay, error) {
@@ -129,8 +131,12 @@ func (report *Report) checkProofs(bundle *Bundle, known Known) (manifest *pack.M
 	if err := json.Unmarshal(bundle.Keys, &keys); err != nil {
 		return nil, seed, violation(Signature, "the cluster's public keys cannot be read")
 	}
-	if report.ClusterPinned = known.Cluster != (ident.Hash{}); report.ClusterPinned && known.Cluster != report.Cluster {
+	switch report.ClusterPinned = known.Cluster != (ident.Hash{}); {
+	case !report.ClusterPinned || known.Cluster == report.Cluster:
+	case known.Cluster != api.AttestPin(bundle.Keys):
 		return nil, seed, violation(Signature, "the record is signed with the keys %v, and not the expected %v", report.Cluster, known.Cluster)
+	case !known.OrRehearsal:
+		return nil, seed, violation(Signature, "the job ran only in a rehearsal of a restore, and not in the cluster %v", known.Cluster)
 	}
 	if manifest, err = report.checkManifest(bundle.Manifest, known); err != nil {
 		return nil, seed, err

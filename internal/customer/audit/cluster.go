@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"capline/client"
-	"capline/internal/proto/api"
 	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -76,7 +75,7 @@ func auditorAt(cluster Cluster, later *Bundle, seen map[ident.Job]bool) func(con
 		} else if err != nil {
 			return nil, err
 		}
-		report, _, err := verify(ctx, bundle, Known{Job: id, Cluster: api.AttestPin(later.Keys), elsewhere: auditorAt(cluster, later, seen)})
+		report, _, err := verify(ctx, bundle, Known{Job: id, Cluster: later.signer(), elsewhere: auditorAt(cluster, later, seen)})
 		return report, err
 	}
 }

@@ -218,6 +218,9 @@ func (report *Report) checked() []string {
 
 func (report *Report) limits() (limits []string) {
 	_, limits = report.aboutOtherRuns()
+	if report.Rehearsed {
+		limits = append(limits, "The job ran only in a rehearsal of a restore, whose owners and merges are not the real cluster's.")
+	}
 	if !report.ClusterPinned {
 		limits = append(limits, "Who signed was not checked, and anyone can sign a record of their own. Compare the cluster's fingerprint with one from a source that you trust.")
 	}

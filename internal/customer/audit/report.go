@@ -37,6 +37,8 @@ type Report struct {
 	ClusterPinned  bool       `json:"cluster_pinned"`
 	Manifest       ident.Hash `json:"manifest"`
 	ManifestPinned bool       `json:"manifest_pinned"`
+	// Rehearsed tells that only a rehearsal of a restore ran the job. Cluster is then not the real one's.
+	Rehearsed bool `json:"rehearsed,omitempty"`
 	// Checkpoint is set once its signature has been found to cover the Records.
 	Checkpoint         string `json:"checkpoint,omitempty"`
 	Records            int    `json:"records"`

@@ -57,8 +57,8 @@ func (b *Book) keyPath() string { return filepath.Join(b.dir, keysDir, b.index.A
 
 // findKey leaves the account's key, if either has it, in both the folder and the keyring.
 func (b *Book) findKey() error {
-	if b.index.Key == (ident.Hash{}) {
-		return nil
+	if err := b.excuseNewcomer(); err != nil || b.index.Key == (ident.Hash{}) {
+		return err
 	}
 	saved, err := readKey(b.keyPath())
 	switch held := *b.keys.key.Load(); {

@@ -64,7 +64,7 @@ type listing struct {
 	compared              *api.Compared
 	keptNothing, repeated bool
 	unread                []ident.Job
-	runDocuments          uint64
+	runDocuments, heeded  uint64
 }
 
 // openUpload opens a job if none of its documents has been sent. It calls offer when that looks to be so.
@@ -105,14 +105,26 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 			return api.JobStatus{}, err
 		}
 		word.compared, word.keptNothing, word.unread = k.besideOthers(ctx, compared), list.KeptNothing(), k.unread
+		word.heeded = k.book.Heeded()
 		status, err := e.openOffered(ctx, j, manifest, word, offerAgain)
 		if err == nil {
 			err = k.book.Add(list)
+		} else if api.CodeOf(err) == api.Warning {
+			err = k.heed(ctx, err)
 		}
 		if api.CodeOf(err) != api.Overtaken {
 			return status, err
 		}
 	}
+}
+
+// heed turns a warning into a refusal that is not repeated. If the cluster does not hear of it, the customer is stopped again.
+func (k *opening) heed(ctx context.Context, warning error) error {
+	refusal := api.Errorf(api.Refused, "%v", warning)
+	if loss, err := api.Heed.Call(ctx, k.caller, api.None{}); err == nil {
+		return errors.Join(refusal, k.book.Heed(loss))
+	}
+	return refusal
 }
 
 func (e *Engine) openOffered(ctx context.Context, j *jobdir.Job, manifest ident.Hash, word *listing, offer func() error) (api.JobStatus, error) {

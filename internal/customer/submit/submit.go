@@ -98,17 +98,12 @@ func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, w
 	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Params: j.Record().Params, Heeds: true}
 	if word != nil {
 		request.Compared, request.KeptNothing, request.Repeated = word.compared, word.keptNothing, word.repeated
-		request.Release, request.RunDocuments = word.unread, word.runDocuments
+		request.Release, request.RunDocuments, request.Heeded = word.unread, word.runDocuments, word.heeded
 	}
 	if j.Input() != j {
 		request.Input = j.Input().Record().Secret
 	}
-	status, err := api.Submit.Call(ctx, e.caller, request)
-	if api.CodeOf(err) == api.Warning {
-		_, _ = api.Heed.Call(ctx, e.caller, api.None{}) // At worst the customer is stopped again.
-		err = api.Errorf(api.Refused, "%v", err)
-	}
-	return status, err
+	return api.Submit.Call(ctx, e.caller, request)
 }
 
 // mend is what a repeated command does for a job that is running, with its upload whole.

@@ -221,7 +221,9 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	if err := c.checkPass(ctx, ref.Pass); err != nil {
 		return api.TranscriptHead{}, err
 	}
-	bound, found, err := c.ask(ctx, ref.Job, query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true})
+	q := query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true}
+	c.directory.Inspect(func(state *directory.State) { q.Rehearsed = state.IsRehearsed(ref.Job) })
+	bound, found, err := c.ask(ctx, ref.Job, q)
 	if err == nil {
 		c.directory.Inspect(func(state *directory.State) { err = state.CheckAuditable(&bound) })
 	}

@@ -66,7 +66,9 @@ func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string 
 // lists reads the directory before the store, so that it finds the list of every job that it shows.
 func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 	index := api.ListIndex{Account: c.accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
-	c.directory.Inspect(func(state *directory.State) { index.Version, index.Uploads = state.Version(), uploadsOf(state, c.id) })
+	c.directory.Inspect(func(state *directory.State) {
+		index.Version, index.Uploads, index.Lost = state.Version(), uploadsOf(state, c.id), state.LastLoss()
+	})
 	var stored map[ident.Job]ident.Hash
 	err := sideBySide(
 		func() (err error) { stored, index.AddedBy, err = c.storedLists(ctx); return err },
@@ -248,7 +250,7 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 	if err != nil {
 		return err
 	}
-	if err := c.checkWarned(ctx, request.Heeds); err != nil {
+	if err := c.checkWarned(ctx, request.Heeds, request.Heeded); err != nil {
 		return err
 	}
 	return c.admit(ctx, bind, request.Params, request.Release, keys.JobSecret(request.Secret))

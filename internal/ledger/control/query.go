@@ -36,6 +36,8 @@ type query struct {
 	RecordBytes uint64
 	// Checked is a version at which the caller's token worked. The cluster's own steps need none.
 	Checked uint64
+	// Rehearsed goes with Checkpoint, for a job that only a rehearsal has.
+	Rehearsed bool
 
 	// At most one of these is set.
 	Exposures  bool

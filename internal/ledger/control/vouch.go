@@ -33,14 +33,17 @@ func (c *caller) checkInquest(upload ident.Job) (err error) {
 	return err
 }
 
-// checkWarned stops a customer once before it sends what a list that went back with the store might have named.
+// checkWarned stops a customer, and each of its profiles, once before it sends what a list that went back with the store might have named.
 // A client repeats a call whose reply was lost, so only its own word shows that the stop has reached it.
-func (c *caller) checkWarned(ctx context.Context, heeds bool) error {
+func (c *caller) checkWarned(ctx context.Context, heeds bool, heeded uint64) error {
 	if err := c.Restore.AwaitInquest(ctx, c.directory); err != nil {
 		return err
 	}
 	var due bool
-	if c.directory.Inspect(func(state *directory.State) { due = state.MustWarn(c.id) }); !due {
+	c.directory.Inspect(func(state *directory.State) {
+		due = state.MustWarn(c.id) || heeds && state.LastLoss() > 0 && heeded != state.LastLoss()
+	})
+	if !due {
 		return nil
 	}
 	code := api.Warning
@@ -54,9 +57,10 @@ func (c *caller) checkWarned(ctx context.Context, heeds bool) error {
 		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once")
 }
 
-func (c *caller) heed(ctx context.Context, _ api.None) (api.None, error) {
+func (c *caller) heed(ctx context.Context, _ api.None) (loss uint64, _ error) {
+	c.directory.Inspect(func(state *directory.State) { loss = state.LastLoss() })
 	_, err := c.directory.Commit(ctx, directory.Command{Warn: c.id}, nil)
-	return api.None{}, err
+	return loss, err
 }
 
 // doubtTroubles says nothing while no job waits, since owners may stay away for good.

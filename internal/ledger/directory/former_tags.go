@@ -118,8 +118,10 @@ func (s *State) allHadAtLastChance(members []ident.Enrollment, j *Job) bool {
 }
 
 // allHadAtRestore is for a run that one cut short. Its end is that of the record which survives, and it may have dealt until its life ended.
+// Tags that a loss has made void show nothing, since the ruling that took one may be lost.
 func (s *State) allHadAtRestore(members []ident.Enrollment, run *Job) bool {
-	return LifeOf(run.end()) >= s.Life || s.allHad(members, run.Order.Terms.Readers.Require, endOfLife(run.end()))
+	end := run.end()
+	return end > beforeAnyTag && LifeOf(end) >= s.WrittenOff.Tags && s.allHad(members, run.Order.Terms.Readers.Require, endOfLife(end))
 }
 
 // endOfLife returns the highest version that the life of another could make.

@@ -35,6 +35,9 @@ func (s *State) CheckAuditable(j *Job) error {
 // IsReal reports a job that a rehearsal has from the real cluster.
 func (s *State) IsReal(j *Job) bool { return s.Rehearsal && j != nil && j.Bound <= s.Inherited }
 
+// IsRehearsed reports a job that only a rehearsal can have.
+func (s *State) IsRehearsed(id ident.Job) bool { return s.Rehearsal && !s.IsReal(s.job(id)) }
+
 // spareRealJobs keeps a rehearsal's callers from changing what the real cluster answers for. A rerun would show owners real
 // documents at no charge there. After a deletion the customer's command destroys its own copy of the job's secret.
 func (s *State) spareRealJobs(c Command) error {

@@ -15,6 +15,9 @@ func (s *State) noteListsLost(version uint64) {
 	}
 }
 
+// LastLoss returns the version at which the store was last found to have gone back, or zero.
+func (s *State) LastLoss() uint64 { return s.ListsLost }
+
 // MustWarn reports whether a customer has yet to be told that the store may have lost lists of its uploads.
 func (s *State) MustWarn(customer uint32) bool {
 	return s.ListsLost > 0 && !slices.Contains(s.Warned, customer)

@@ -178,7 +178,10 @@ func (s *State) ShutOutSince(run *Job, readers job.Readers, lostReads bool) map[
 	owners := map[ident.Enrollment]bool{}
 	for _, record := range s.MergeLog {
 		members := s.owners.Members(record.Enrollments[0])
-		cleared := slices.Contains(s.MergeCleared[job.MergeKey(record.Enrollments)], run.Order.ID) && (!lostReads || s.allHadAtRestore(members, run))
+		cleared := slices.Contains(s.MergeCleared[job.MergeKey(record.Enrollments)], run.Order.ID)
+		if lostReads && LifeOf(run.end()) < s.Life {
+			cleared = s.allHadAtRestore(members, run)
+		}
 		hadTags := cleared || s.MergeTags.Of(record.Enrollments).HasAll(readers.Require)
 		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !hadTags
 		if shutOut && (record.Version > run.Bound || run.Dropped == 0 && !s.Admits(readers, members)) {

@@ -106,6 +106,8 @@ type SubmitRequest struct {
 	Release []ident.Job `json:"release,omitempty"`
 	// Heeds tells that the client answers a Warning. Those of earlier releases do not.
 	Heeds bool `json:"heeds,omitempty"`
+	// Heeded goes with it, and is the last ListIndex.Lost that this profile knows of.
+	Heeded uint64 `json:"heeded,omitempty"`
 	// Params are the function's parameters, which the manifest's terms pin.
 	Params []byte `json:"params,omitempty"`
 }

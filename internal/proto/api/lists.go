@@ -46,6 +46,8 @@ type ListIndex struct {
 	Uploads     []Upload   `json:"uploads"`
 	// AddedBy has the incarnations that stored parts for a job that was open already. They need not have stored its part 0.
 	AddedBy []ident.Hash `json:"added_by,omitempty"`
+	// Lost names the last time that the blob store was found to have gone back, or is zero.
+	Lost uint64 `json:"lost,omitempty"`
 }
 
 // An Upload is a job that is no rerun.

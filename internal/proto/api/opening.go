@@ -9,8 +9,8 @@ import (
 var (
 	// HasRoom is refused if a quota or a full cluster would refuse the job now. It reserves nothing.
 	HasRoom = Method[RoomRequest, None]{Name: "has-room", Roles: customers}
-	// Heed says that a Warning has reached the customer, whose later submits then go on.
-	Heed = Method[None, None]{Name: "heed", Roles: customers, Dated: true}
+	// Heed says that a Warning has reached the customer. It returns the Heeded with which later submits go on.
+	Heed = Method[None, uint64]{Name: "heed", Roles: customers, Dated: true}
 	// ReadPack returns up to PageBytes of a sealed pack, and fewer only at its end.
 	ReadPack = Method[PackRequest, SegmentBytes]{Name: "read-pack", Roles: customers}
 )

@@ -30,6 +30,22 @@ type Signer struct {
 	vrf    ed25519.PrivateKey
 	notes  note.Signer
 	public Public
+	// lastLine is empty, or rehearsalLine.
+	lastLine string
+}
+
+// rehearsalLine ends the checkpoints of a job that only a rehearsal ran, which has the real cluster's keys.
+const rehearsalLine = "rehearsal\n"
+
+// InRehearsal returns the signer for such jobs.
+func (s *Signer) InRehearsal() *Signer {
+	return &Signer{s.vrf, s.notes, s.public, rehearsalLine}
+}
+
+// IsRehearsed reports a genuine checkpoint of such a job.
+func (p Public) IsRehearsed(checkpoint []byte) bool {
+	signed, _, err := p.open(checkpoint)
+	return err == nil && strings.HasSuffix(signed.Text, rehearsalLine)
 }
 
 // NewSigner derives both keys from a secret seed.
@@ -45,7 +61,7 @@ func NewSigner(seed [32]byte) *Signer {
 		panic(err) // the key was just generated
 	}
 	vrf := ed25519.NewKeyFromSeed(vrfSeed[:])
-	return &Signer{vrf, notes, Public{VRF: vrf.Public().(ed25519.PublicKey), Checkpoint: verifierKey}}
+	return &Signer{vrf, notes, Public{VRF: vrf.Public().(ed25519.PublicKey), Checkpoint: verifierKey}, ""}
 }
 
 // Public returns the keys that check this signer's proofs.
@@ -85,7 +101,7 @@ func (s *Signer) Checkpoint(job ident.Job, records [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return note.Sign(&note.Note{Text: text}, s.notes)
+	return note.Sign(&note.Note{Text: text + s.lastLine}, s.notes)
 }
 
 // ErrContradicted reports a genuine checkpoint of the job that the records do not bear out.
@@ -110,7 +126,7 @@ func (p Public) VerifyCheckpoint(checkpoint []byte, job ident.Job, records [][]b
 	if err != nil {
 		return 0, err
 	}
-	if text != signed.Text {
+	if text != strings.TrimSuffix(signed.Text, rehearsalLine) {
 		return 0, fmt.Errorf("%w: the first %d records are not those that it covers", ErrContradicted, size)
 	}
 	return size, nil
