@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -40,5 +41,7 @@ func TestARehearsalKeepsItsOwnJobsAndMergesApartFromTheRealOnes(t *testing.T) {
 	bundle := filepath.Join(t.TempDir(), "bundle")
 	signer := ask[auditReport](trial.person, "audit", own, "--save", bundle).Cluster
 	trial.ok("audit", "--bundle", bundle, "--cluster", signer.String())
-	trial.exits(1, "only in a rehearsal", "audit", "--bundle", bundle, "--cluster", fingerprint.String())
+	if e := trial.exits(1, "signature check", "audit", "--bundle", bundle, "--cluster", fingerprint.String()); !strings.Contains(e.stdout, "only in a rehearsal") {
+		t.Errorf("the audit does not give the cause: %s", e.stdout)
+	}
 }
