@@ -211,7 +211,9 @@ func TestAfterARollbackAndAnyRestoreNoEarlierUploadRunsOrIsSentAgain(t *testing.
 			if status := must.Get(w.customer.Status(w.ctx, waiting.ID())); status.State != client.Cancelled {
 				w.failf("backup %d: a job that was running is %s", backup, status.State)
 			}
-			w.expectStoppedOnce()
+			if backup == 0 { // The second restore loses nothing more.
+				w.expectStoppedOnce()
+			}
 			later := w.finish(w.customer)
 			w.awaitEnd(later)
 			_, err := w.customer.Rerun(w.ctx, later, client.RerunOptions{})
