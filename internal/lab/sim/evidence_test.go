@@ -98,6 +98,7 @@ func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
 		back()
 		w.expectStoppedOnce()
 		w.finish(w.customer)
+		_, untold := w.account(client.Customer, "untold")
 		for range 2 { // The second time, the machines' watermarks are those of a life that the store has.
 			time.Sleep(30 * time.Second)
 			if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
@@ -105,7 +106,11 @@ func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
 			}
 			w.restoreFrom(0)
 		}
-		must.Get(w.submit(w.ctx, w.customer)) // The backup is from before the stop, which only the register has.
+		// The backup is from before the finding and the stop, which only the register has.
+		must.Get(w.submit(w.ctx, w.customer))
+		if _, err := w.submit(w.ctx, untold); client.CodeOf(err) != client.Refused {
+			w.failf("the first submit of a customer who was never told gives %v", err)
+		}
 	})
 }
 

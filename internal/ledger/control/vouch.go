@@ -57,9 +57,14 @@ func (c *caller) checkWarned(ctx context.Context, heeds bool, heeded uint64) err
 		"To send those documents again would let an owner read twice the share of them. If these are none of them, repeat the command: you are stopped only this once")
 }
 
+// heed waits a while for the register, or a restore just afterwards would repeat the stop.
 func (c *caller) heed(ctx context.Context, _ api.None) (loss uint64, _ error) {
 	c.directory.Inspect(func(state *directory.State) { loss = state.LastLoss() })
-	_, err := c.directory.Commit(ctx, directory.Command{Warn: c.id}, nil)
+	var noted uint64
+	_, err := c.directory.Commit(ctx, directory.Command{Warn: c.id}, func(state *directory.State, _ directory.Outcome) { noted = state.LastFact() })
+	if err == nil {
+		_, err = c.directory.AwaitSaved(ctx, noted)
+	}
 	return loss, err
 }
 
