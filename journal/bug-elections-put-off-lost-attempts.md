@@ -15,8 +15,8 @@ A leader leaves in the job's note the clocks of up to 128 attempts that it inher
 Two other things started afresh too: the 120 idle seconds before a hold, and the wait for dead machines' attempts at tasks that were settled already. A leader still needs 25 s in office to lose an attempt.
 The tests are in `internal/policy/inherited_test.go`.
 
-## Still open
+## What that left
 
 A model that reviewed those tests found that they resumed a job which was held. Without that, the case of the old expected failure does not end: reachable owners, and an election every 100 s.
-The attempts are lost in time, and the job says why it is held, but it needs a `resume` that it does not need without elections. That is `dead-machines-hold-a-tight-job`. There was no time to try a fix.
+The attempts are lost in time, and the job says why it is held, but it needs a `resume` that it does not need without elections. That was [`dead-machines-hold-a-tight-job`](bug-dead-machines-hold-a-tight-job.md).
 The other cases now have the old workload again, and no `resume`.

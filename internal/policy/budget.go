@@ -205,6 +205,8 @@ func (b *budget) weigh(stalled bool) {
 	switch {
 	case next > limit && limit > 0 && outlook.Known.Owners() < j.unexcluded(j.pool().known) && f.now-b.lackingSince < exchange.StillEvery:
 		// Owners who seem too small are being called, and may have larger machines.
+	case next > limit && limit > 0 && b.recalled+b.wanted > 0 && f.now-b.lackingSince < missedAfter:
+		// Machines that die together are given up seconds apart. A rise for the first would give their owners room, on which the job would then count for the rest.
 	case next > limit && j.note.Lean && outlook.Known.Under(limit) >= reads:
 		// The job lacks only the room that it chose to use.
 	case j.note.Impatient && !b.lacking:

@@ -6,7 +6,6 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/job"
 )
 
@@ -37,7 +36,7 @@ func outlastsElections(t *testing.T, theirOwners roster.Presence, every time.Dur
 
 func TestElectionsDoNotPutOffTheLossOfADeadMachinesAttempts(t *testing.T) {
 	t.Parallel()
-	for theirOwners, tenures := range map[roster.Presence][]time.Duration{roster.Seen: {time.Minute, 100 * time.Second}, roster.Reachable: {time.Minute}} {
+	for theirOwners, tenures := range map[roster.Presence][]time.Duration{roster.Seen: {time.Minute, 100 * time.Second}, roster.Reachable: {time.Minute, 100 * time.Second}} {
 		for _, every := range tenures {
 			if f, j := outlastsElections(t, theirOwners, every); !j.Ended() {
 				t.Errorf("with a new leader every %v: %+v", every, f.status(j))
@@ -46,17 +45,25 @@ func TestElectionsDoNotPutOffTheLossOfADeadMachinesAttempts(t *testing.T) {
 	}
 }
 
-// The attempts are lost in time, but the dead machines' owners have the only room that is left.
-func TestKnownReachableOwnersOfDeadMachinesHoldATightJob(t *testing.T) {
+// The owners of the dead machines stay reachable, so a limit that rose for part of the loss would leave the only room with them.
+func TestALimitRisesOnceForMachinesThatDieTogether(t *testing.T) {
 	t.Parallel()
-	f, j := outlastsElections(t, roster.Reachable, 100*time.Second)
-	held, reason := !j.Ended(), ""
-	if held {
-		reason = f.held(j, job.HoldOwners, time.Minute).Reason
-		f.resume(j, false)
-		f.ends(j, 30*time.Second)
+	for _, every := range []time.Duration{80 * time.Second, 100 * time.Second, time.Hour} {
+		for seed := range uint64(4) {
+			f, j := handsFull(t, seed)
+			f.watchLimit(j, 26)
+			f.misbehave(f.machines[:4], 1, hoard)
+			for _, m := range f.machines[:4] {
+				m.insistent = true // so it is heard to the last
+			}
+			for i := range 4 {
+				if cutOff(f.machines[i : i+1]); every == time.Hour {
+					f.runFor(2 * time.Second)
+				}
+			}
+			f.endsUnderElections(j, every)
+		}
 	}
-	knownbugs.Expect(t, "dead-machines-hold-a-tight-job", held, reason)
 }
 
 func TestElectionsDoNotPutOffTheLossOfTasksThatAreKept(t *testing.T) {
