@@ -7,4 +7,4 @@
 - **Fix:** A machine's record keeps a second score without one job's faults of that kind, and goes back to it when the job ends. Meanwhile the machine is told only short rests, so that it asks again.
 - **Test:** `TestNoMachineRestsForAJobThatWasTooLargeAndHasEnded`.
 - **Cost:** Such a machine sends more requests while it rests. One that has room for nothing starts afresh after each such job, and spoils some tasks of the next.
-- **Open:** `neighbours-faults-delay-a-job`, while the other job runs, or if its faults are of another kind. That needs a score for each job, which there was no time to try.
+- **Since replaced** by [a score for each job](bug-neighbours-faults-delay-a-job.md), which also serves while the other job runs.

@@ -56,3 +56,9 @@ func (a *Ask) cannotRead(j *liveJob) bool { return slices.Contains(a.Unserved, j
 
 // shuns takes the machine's word for this ask alone, so that it changes nothing for any other.
 func (a *Ask) shuns(j *liveJob) bool { return slices.Contains(a.Request.Shunned, j.order.ID) }
+
+// wouldHold reports whether a machine has a task of a job, whose report may yet be a failure, or has just been offered one.
+func (a *Ask) wouldHold(m *machine, j *liveJob) bool {
+	return slices.ContainsFunc(m.held, func(h holding) bool { return h.job == j }) ||
+		slices.ContainsFunc(a.Offers, func(o kernel.Offer) bool { return o.Job == j.Number() })
+}

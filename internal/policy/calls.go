@@ -89,7 +89,7 @@ func (s *switchboard) pickUp(e ident.Enrollment, takes func(*call) bool) {
 // are at stake and the nearer the task is to being parked.
 func (s *switchboard) hopesForBetter(c *call, m *machine, idle bool) bool {
 	j, waited := c.job, s.fleet.now-c.placedAt
-	if s.fleet.excess(m) > tolerance {
+	if s.fleet.excess(m, j) > tolerance {
 		return waited < surveyEvery*Moment(j.FanIn(c.task))+beat*Moment(max(0, j.Standing(c.task).Readers-j.terms.Quorum()))
 	}
 	return waited < slack && j.isWorthHaste(c.task) && s.fleet.timeOn(m, j, c.task, idle) > c.alternative+j.freshFor+beat

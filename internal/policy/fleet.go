@@ -45,6 +45,8 @@ type fleet struct {
 
 	sampledAt  Moment
 	usualScore float32
+	// scored has the machines of the sample that have a record.
+	scored []ident.Machine
 	// stranger stands for a machine that has not come. It has the median pace.
 	stranger machine
 	rankings [2]ranking
@@ -109,14 +111,8 @@ func (f *fleet) someMachine(e ident.Enrollment) *machine {
 	return &f.machines[f.enrolled[e][f.random.IntN(len(f.enrolled[e]))]]
 }
 
-// excess is how much worse a machine scores than the better part of the fleet.
-// A broken function, or a fleet that all slips, moves that part too, and so counts against nobody.
-func (f *fleet) excess(m *machine) float32 { return max(0, m.score.at(f.now)-f.usualScore) }
-
 // isFaulty reports whether even the better part of the fleet has faults. Most machines may then always fail, and a score tells little.
 func (f *fleet) isFaulty() bool { return f.usualScore > 0.5/scoreWindow }
-
-func (f *fleet) restLeft(m *machine) Moment { return max(0, m.score.restsUntil(f.usualScore)-f.now) }
 
 // isSilent reports whether a machine that holds work has stopped saying so.
 func (f *fleet) isSilent(m *machine) bool { return m.gone || f.now-m.heardAt > silentAfter }
@@ -146,7 +142,7 @@ func (f *fleet) hasLatelyBid(m *machine) bool { return m.bidUntil > 0 && f.now <
 
 // isUnheard reports whether the shard has no sign of an owner. That shows something only if it has been called.
 func (f *fleet) isUnheard(e ident.Enrollment) bool {
-	return !f.anyMachine(e, func(m *machine) bool { return f.hasLatelyBid(m) || f.restLeft(m) > 0 || m.isAwaited() })
+	return !f.anyMachine(e, func(m *machine) bool { return f.hasLatelyBid(m) || f.isResting(m) || m.isAwaited() })
 }
 
 // areMostUnheard reports whether it would be an outage if those who are unheard were unreachable, as they are when they reach only the directory.
@@ -169,7 +165,7 @@ func (f *fleet) areMostUnheardOf(among *pool) bool {
 
 // isReady reports whether, for all that the shard knows, a machine would take up a task of a job now.
 func (f *fleet) isReady(m *machine, j *liveJob) bool {
-	return m.fits(j) && !m.gone && f.restLeft(m) == 0 && m.doubtful() < m.cores && !m.hasDisowned() && !f.isStuck(m)
+	return m.fits(j) && !m.gone && f.restLeft(m, j) == 0 && m.doubtful() < m.cores && !m.hasDisowned() && !f.isStuck(m)
 }
 
 // isStuck reports whether a further task might wait long on a machine, because each of its cores has one that it should have reported on.
@@ -187,7 +183,7 @@ func (f *fleet) sample() {
 	if f.now < f.sampledAt+beat {
 		return
 	}
-	f.sampledAt = f.now
+	f.sampledAt, f.scored = f.now, f.scored[:0]
 	var scores []float32
 	paces, unpaced := map[ident.Enrollment]float32{}, 0
 	for i := range min(sampleSize, len(f.machines)) {
@@ -196,7 +192,7 @@ func (f *fleet) sample() {
 		}
 		m := &f.machines[i]
 		if m.confirmed > 0 || m.score.faults > 0 {
-			scores = append(scores, m.score.at(f.now))
+			scores, f.scored = append(scores, m.score.at(f.now)), append(f.scored, ident.Machine(i))
 		}
 		if m.confirmed > 0 && m.saidPace > 0 {
 			paces[f.kernel.Owner(m.enrollment)] = m.saidPace

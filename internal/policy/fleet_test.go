@@ -120,7 +120,7 @@ type machine struct {
 	asking, prompt, halted        bool
 	restarted, forgot, relisting  bool
 	askedAt, offeredAt, restUntil time.Duration
-	spentIn                       uint64
+	spentIn, restsIn              uint64
 	taskTime, finishedAt          time.Duration
 	// leftIdle is set while its bid stands for an idle core.
 	leftIdle bool
@@ -401,7 +401,7 @@ func (f *fleet) gather() (asks []*policy.Ask) {
 		case m.restarted, m.relisting, m.insistent, len(m.reports) > 0 && (m.prompt || f.reportsAreDue(m)),
 			len(m.running)+len(m.hoarded) > 0 && f.now-m.askedAt >= exchange.StillEvery:
 			asks = append(asks, f.ask(m))
-		case !m.onlyLots && len(m.running) < m.cores && offer.Cards > 0 && m.restUntil <= f.now && m.spentIn != offer.Epoch:
+		case !m.onlyLots && len(m.running) < m.cores && offer.Cards > 0 && (m.restUntil <= f.now || m.restsIn != offer.Epoch) && m.spentIn != offer.Epoch:
 			idle = append(idle, m)
 		}
 	}
@@ -526,11 +526,11 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 	case wire.Spent:
 		m.spentIn = f.p.Offer().Epoch
 	case wire.Resting:
-		m.restUntil = f.now + a.Rest
+		m.restUntil, m.restsIn = f.now+a.Rest, f.p.Offer().Epoch
 	case wire.Earning:
 		fellows := f.owners[m.enrollment]
 		fellows[0].nextTurn = min(max(fellows[0].nextTurn, f.now)+a.Rest, f.now+a.Rest*time.Duration(len(fellows)))
-		m.restUntil = fellows[0].nextTurn
+		m.restUntil, m.restsIn = fellows[0].nextTurn, f.p.Offer().Epoch
 	}
 	for i := range reply.Grants {
 		grant := &reply.Grants[i]

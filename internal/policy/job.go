@@ -42,6 +42,10 @@ type liveJob struct {
 	resultsWait   job.ResultsWait
 	resultsWaitAt Moment
 	waiting       [waitKinds]int
+	// hasFaults is set once a machine has had one in it. usualScore is by the fleet's sample of usualAt.
+	hasFaults  bool
+	usualScore float32
+	usualAt    Moment
 	// over is set once the policy has seen the job end.
 	over bool
 }

@@ -1,14 +1,13 @@
 package policy_test
 
 import (
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/feed"
@@ -172,11 +171,55 @@ func TestNoMachineRestsForAJobThatWasTooLargeAndHasEnded(t *testing.T) {
 	}
 }
 
-func TestKnownAJobWaitsForMachinesThatRestForALargerJob(t *testing.T) {
+func TestNoJobWaitsForMachinesThatRestFromOthers(t *testing.T) {
 	t.Parallel()
-	f, j, _ := besideALargeJob(t, 1)
-	f.runUntil(10*time.Minute, j.Ended)
-	knownbugs.Expect(t, "neighbours-faults-delay-a-job", f.now > 90*time.Second, fmt.Sprint("at ", f.now, " it is ", f.status(j).State))
+	for seed := range uint64(3) {
+		f, j, _ := besideALargeJob(t, seed)
+		f.watchLimit(j, 25)
+		f.ends(j, 30*time.Second)
+	}
+	for _, failure := range []exchange.Failure{exchange.NoRoom, exchange.TimeLimit, exchange.Crashed} {
+		f := newFleet(t, 1)
+		f.step = 100 * time.Millisecond
+		f.enroll(10, 1)
+		small := f.enroll(14, 1)
+		f.vary(small, [2]int{16, 16}, [2]float64{1, 1})
+		others := []ident.Job{f.submit(terms(20_000, 20_000)).Order().ID, f.submit(terms(20_000, 20_000)).Order().ID}
+		spoilt := 0
+		f.misbehave(small, 1, func(m *machine, r *exchange.Report) bool {
+			if slices.Contains(others, r.Job) {
+				spoilt++
+				return failWith(failure)(m, r)
+			}
+			return true
+		})
+		f.runFor(20 * time.Second)
+		j, before := f.submit(terms(100, 50)), spoilt
+		f.watchLimit(j, 25)
+		if f.ends(j, 30*time.Second); spoilt > before+len(small) {
+			t.Errorf("work for one job cut short the rests from the others, of which %d more tasks were spoilt", spoilt-before)
+		}
+	}
+}
+
+func TestAMachineThatFailsEverythingSpoilsOneTaskOfANewJob(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * time.Millisecond
+	f.enroll(24, 1)
+	broken := f.enroll(4, 1)
+	f.vary(broken, [2]int{16, 16}, [2]float64{1, 1})
+	f.misbehave(broken, 1, fail)
+	f.submit(terms(20_000, 20_000))
+	f.runFor(10 * time.Second)
+	dealt := map[*machine]int{}
+	f.granted = func(m *machine, _ *kernel.Grant) { dealt[m]++ }
+	f.ends(f.submit(terms(200, 100)), time.Minute)
+	for _, m := range broken {
+		if dealt[m] > 1 {
+			t.Errorf("machine %d was dealt %d tasks", m.id, dealt[m])
+		}
+	}
 }
 
 func TestDisksThatHoldAnotherJobsDataRaiseNoLimit(t *testing.T) {

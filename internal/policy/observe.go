@@ -93,10 +93,10 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 	switch {
 	case closed.Withdrawn:
 	case closed.Failure != exchange.NoFailure:
-		if closed.Failure == exchange.NoRoom {
-			m.score.lackedRoom(r.liveJob, p.fleet.now)
+		if closed.Failure == exchange.Disowned {
+			m.score.fault(r.liveJob, p.fleet.now)
 		} else {
-			m.score.fault(p.fleet.now)
+			m.score.failure(r.liveJob, p.fleet.now)
 		}
 		if closed.Failure == exchange.NoRoom && r.Verdict(h.task).NeedsWork() {
 			r.retries.noteNoRoom(h.task, m)
@@ -180,7 +180,7 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 				return false
 			})
 		}
-		r.stall.soundReader = r.stall.soundReader || p.fleet.excess(m) <= tolerance
+		r.stall.soundReader = r.stall.soundReader || p.fleet.excess(m, r.liveJob) <= tolerance
 		h := p.hold(a.Machine, r, held.Task)
 		work = max(work, r.workInHand(m, idle))
 		h.inputDelay, h.firstRelayAt = min(a.InputDelay, LostAfter), firstRelayAt

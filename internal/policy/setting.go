@@ -43,7 +43,7 @@ func (s setting) isHindered(owner ident.Enrollment) bool {
 // That may save a job time and reads, and never raises its limit.
 func (s setting) isUseful(owner ident.Enrollment) bool {
 	f := s.fleet
-	useful := func(m *machine) bool { return m.willFit(s.job) && f.excess(m) < 2*tolerance }
+	useful := func(m *machine) bool { return m.willFit(s.job) && f.excess(m, s.job) < 2*tolerance }
 	if len(f.suspendedMachines) > 0 && f.anyMet(owner, func(id ident.Machine) bool { return f.suspendedMachines[id] }) {
 		return f.anyMet(owner, func(id ident.Machine) bool { return !f.suspendedMachines[id] && useful(&f.machines[id]) })
 	}

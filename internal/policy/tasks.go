@@ -107,10 +107,10 @@ func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
 		case 0: // it was given to an earlier leader
 		case deciding.answer:
 			m.confirmed++
-			m.score.credit()
+			m.score.credit(t.job, f.now)
 			t.job.time(id, sample{f.kernel.Owner(m.enrollment), float64(v.seconds), float64(m.pace), float64(v.serial), least.Seconds()})
 		default:
-			m.score.fault(f.now)
+			m.score.fault(t.job, f.now)
 		}
 	}
 	judge(t.state(id).firstVote)
