@@ -111,6 +111,13 @@ func (c *copies) isLast(id ident.Task) bool {
 	return c.job.FreshLeft() == 0 && left < c.few()
 }
 
+// affordsSeconds reports whether a job can copy a task to gain little. On a large fleet a large job's last tasks are
+// thousands of reads, most of them in combines, and any gain will do for each.
+func (c *copies) affordsSeconds(id ident.Task) bool {
+	groups := int(c.job.terms.Groups)
+	return groups <= smallJob || c.spent[delayed]+c.spent[slow]+c.job.FanIn(id) <= max(groups/64, smallJob/8)
+}
+
 // isWorthDoubling reports whether one of a job's last groups should have an attempt to spare. That is so where machines often leave,
 // since each round of copies would lose some again.
 func (c *copies) isWorthDoubling(id ident.Task) bool {

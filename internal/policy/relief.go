@@ -50,7 +50,7 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
 	// A large job gains only seconds from copies of usual tasks on usual machines, so those have the share for guesses.
-	last, unusual := r.copies.isLast(h.task), r.paceOf(m) >= farOff*r.quickPace || 2*e.size > 3*r.long
+	last, unusual := r.copies.isLast(h.task), r.isUnusual(m, e)
 	told := h.arrived && (last || away || unusual || r.terms.Groups <= smallJob || r.isOftenLeft())
 	// Input that waits, with no word from its placer, makes attempts overdue. It makes no machine silent, and none seem slow beforehand.
 	// A large job's last combines are thousands of reads between them, so a guess at those has only the share for guesses.
@@ -71,6 +71,16 @@ func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) e
 		return abandoned
 	}
 	return delayed
+}
+
+// isUnusual reports whether an attempt's machine is far slower than a quick one, or its task far longer than most.
+func (r *run) isUnusual(m *machine, e estimate) bool {
+	return r.paceOf(m) >= farOff*r.quickPace || 2*e.size > 3*r.long
+}
+
+// gainsOnlySeconds reports whether an attempt would not hold its job up for long. A combine's copy takes so many reads that a slow machine alone is no reason.
+func (r *run) gainsOnlySeconds(m *machine, h *holding, e estimate) bool {
+	return e.left <= farOff*(r.longTask(r.quickPace)+slack) && (h.task.IsCombine() || !r.isUnusual(m, e)) && !r.isOftenLeft()
 }
 
 // isWorthCopy reports whether an attempt would end well after its copy, and after all else that the job has to do.
@@ -96,7 +106,7 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		return false
 	case kind == abandoned:
 		return true
-	case h.isUntold(f.now):
+	case h.isUntold(f.now), r.gainsOnlySeconds(m, h, e) && !r.copies.affordsSeconds(h.task):
 		return false
 	case !timed || f.now < h.dealtAt+h.inputDelay || e.left <= r.copies.last.soonest && !e.overdue:
 		return false
