@@ -1,9 +1,13 @@
-# A kept family's new members go if their column is not read (open)
+# A kept family's new members went if their column was not read
 
 **Found by** a model that tested the customer's commands. Under `--no-families`, 3 new members of 3 were sent.
 
-**Cause.** Only the family column's cells are compared with the names of kept families.
+**Cause.** Only the family column's cells were compared with the names of kept families.
 
-**Test.** `TestKnownAKeptFamilysNewMembersAreSentIfTheirColumnIsNotRead`, which is expected to fail.
+**Fix.** Unread cells are compared too, and the list has the heading that named the family. Under that heading, or a usual one, the row is kept. Under any other the record cannot tell, so `submit` stops and names the flags.
 
-**Why it is open.** No fix was tried. To refuse every input without families would stop unrelated matters for good. A fix would compare the cells of columns that are not read, and must not take a count of 17 for family 17.
+**Test.** `TestAKeptFamilysNewMembersStayThoughTheirColumnIsNotRead`.
+
+**Cost.** A keyed hash for each unread cell and each job that kept a family, which was not timed. Another matter that has the family's name in some column needs `--other-matter`.
+
+**Still open,** as `kept-familys-number-looks-like-a-count`: a short number under a new heading that says nothing of families. To refuse that would stop every input with a count of pages, once family 17 was kept.

@@ -390,10 +390,46 @@ func TestRegroupedDocumentsOfAnOlderJobAreNotLeftOutUnasked(t *testing.T) {
 	colleague.submit(append(args, batchOf(t, 0, 200, "F", 3), "--same-matter", id)...)
 }
 
-func TestKnownAKeptFamilysNewMembersAreSentIfTheirColumnIsNotRead(t *testing.T) {
+func TestAKeptFamilysNewMembersStayThoughTheirColumnIsNotRead(t *testing.T) {
+	const asked = -1
+	stories := map[string]func(*testing.T, idleCustomer){}
+	for name, c := range map[string]struct {
+		family, column, again string
+		kept                  int
+	}{
+		"usual heading":          {"BOARD", "family", `"family":"BOARD"`, 3},
+		"another usual heading":  {"17", "family", `"Group ID":17.0`, 3},
+		"the same heading":       {"17", "bundle", `"Bundle":17`, 3},
+		"a member as the parent": {"BOARD", "family", `"parent_id":"D7"`, 3},
+		"a new heading":          {"BOARD", "family", `"bundle":"BOARD"`, asked},
+		"within an object":       {"17", "family", `"meta":{"family":17}`, asked},
+		"a count":                {"17", "family", `"pages":17,"attachments":17,"family_size":17`, 0},
+	} {
+		stories[name] = func(t *testing.T, firm idleCustomer) {
+			first := firm.submit(append(keepingLarge, edited(t, batchOf(t, 0, 100, c.family, 50), "family", c.column), "--family-column", c.column)...).ID.String()
+			args := []string{edited(t, batchOf(t, 1000, 100, "?", 3), `"family":"?"`, c.again, `"id":"D`, `"id":"N`), "--cap", "40%", "--no-families"}
+			if c.kept == asked {
+				firm.refuses("--other-matter "+first[:10], args...)
+				args = append(args, "--other-matter", first)
+			}
+			if job := firm.submit(args...); job.Local != max(0, c.kept) {
+				t.Errorf("%d were kept", job.Local)
+			}
+		}
+	}
+	stories["an earlier release"] = func(t *testing.T, firm idleCustomer) {
+		firm.submitWith(clustertest.Release(t, "c84e5ac"), append(keepingLarge, batchOf(t, 0, 100, "BOARD", 50))...)
+		if job := firm.submit(underOtherIDs(t, batchOf(t, 1000, 100, "BOARD", 3)), "--cap", "40%", "--no-families"); job.Local != 3 {
+			t.Errorf("%d were kept", job.Local)
+		}
+	}
+	eachFirm(t, stories)
+}
+
+func TestKnownAKeptFamilysNumberUnderANewHeadingLooksLikeACount(t *testing.T) {
 	t.Parallel()
 	firm := newIdleCustomer(t)
-	firm.submit(append(keepingLarge, batchOf(t, 0, 100, "BOARD", 50))...)
-	job := firm.submit(batchOf(t, 1000, 100, "BOARD", 3), "--cap", "40%", "--no-families")
-	knownbugs.Expect(t, "kept-familys-members-go-if-unnamed", job.Local < 3, fmt.Sprint(job.Local, " of 3 were kept"))
+	firm.submit(append(keepingLarge, batchOf(t, 0, 100, "17", 50))...)
+	job := firm.submit(edited(t, batchOf(t, 1000, 100, "17", 3), "family", "bundle"), "--cap", "40%")
+	knownbugs.Expect(t, "kept-familys-number-looks-like-a-count", job.Local < 3, fmt.Sprint(job.Local, " of 3 were kept"))
 }

@@ -125,6 +125,11 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 	case submit.MayHaveKept:
 		return exitErrorf(exitHeld, "nothing was sent, since job %s may have kept some of these documents, or their families, on this machine, and its folder does not tell: %v\n"+
 			"Restore the folder from a backup, or repeat that job's submit. If this input has none of its families, pass --other-matter %[1]s. --send-kept %[1]s sends them regardless", words.ShortID(e.Job), e.Problem)
+	case submit.MayBeMembers:
+		id, _, _ := n.in.Names(slices.Min(e.Rows))
+		return exitErrorf(exitHeld, "nothing was sent: job %s kept a family on this machine, and document %q has its name in column %.100q, which was not read. Such documents: %s.\n"+
+			"If that column has the families, pass --family-column %[3]q. If this input has none of that job's families, pass --other-matter %[1]s. --send-kept %[1]s sends them regardless",
+			words.ShortID(e.Job), id, e.Column, words.Number(len(e.Rows)))
 	case submit.Regrouped:
 		id, _, _ := n.in.Names(e[0].Rows[0])
 		return exitErrorf(exitHeld, "nothing was sent: you have sent the family of document %q with other members, so its rows were made without some of these, or beside others. Such families: %s. "+

@@ -13,6 +13,10 @@ type Kin struct {
 	IsParent bool
 	// IsCounter tells that the name is a mere number, in an input that knows of no families.
 	IsCounter bool
+	// Column is the HeadingDigest of the one that has Family.
+	Column uint64
+	// Unread lasts until the next row is read.
+	Unread []UnreadCell
 }
 
 // KinName returns what a Kin has for an ID, or for a family's name.
@@ -28,13 +32,14 @@ func kinName(name []byte) uint64 {
 
 // KinReader returns a function for one goroutine.
 func (in *Input) KinReader() func(row uint32) (Kin, error) {
-	reader := in.source.newReader()
+	reader, unread := in.source.newReader(), unreadCells{}
 	return func(row uint32) (Kin, error) {
 		r, err := in.recordOf(reader, row)
 		kin := Kin{Name: kinName(r.name()), IsCounter: !in.HasFamilyColumn && isNumber(r.name())}
 		if *in.namesFamily.at(row) {
-			kin.Family, kin.IsParent = kinName(r.family), r.familyIsParent
+			kin.Family, kin.IsParent, kin.Column = kinName(r.family), r.familyIsParent, HeadingDigest(r.columns[familyRole])
 		}
+		kin.Unread = unread.of(reader.parser, &r)
 		return kin, err
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"capline/internal/customer/intake"
 )
 
 // A list has the names by which a row would join a family that its job kept. Each is keyed for where a row may have it.
@@ -13,6 +15,8 @@ const (
 	inParentCell = 'p'
 	// asOwnName is for a family's name that no member has. A row that has a member's is that member, or else of another matter.
 	asOwnName = 'o'
+	// asHeading is for the column that named the families.
+	asHeading = 'h'
 )
 
 // KnowsFamilies is false for a list that does not name the families that its job kept.
@@ -24,23 +28,26 @@ func (s Source) namesOf(k kind, rows []uint32) (names []uint64, _ error) {
 		return nil, nil
 	}
 	read, keyed, isMember, families := s.Kin(), k.keyer(), map[uint64]bool{}, map[uint64]bool{}
-	memberIn := byte(inParentCell)
+	memberIn, headings := byte(inParentCell), map[uint64]bool{}
 	for _, row := range slices.Sorted(slices.Values(rows)) {
 		kin, err := read(row)
 		if err != nil {
 			return nil, err
 		}
 		if isMember[kin.Name] = true; kin.Family != 0 {
-			families[kin.Family] = true
+			families[kin.Family], headings[kin.Column] = true, true
 		}
 		if kin.IsParent {
 			memberIn = inAnyCell
 		}
 	}
-	return keyedNames(keyed, isMember, families, memberIn), nil
+	return keyedNames(keyed, isMember, families, headings, memberIn), nil
 }
 
-func keyedNames(keyed func(byte, uint64) uint64, isMember, families map[uint64]bool, memberIn byte) (names []uint64) {
+func keyedNames(keyed func(byte, uint64) uint64, isMember, families, headings map[uint64]bool, memberIn byte) (names []uint64) {
+	for heading := range headings {
+		names = append(names, keyed(asHeading, heading))
+	}
 	for name := range isMember {
 		names = append(names, keyed(memberIn, name))
 	}
@@ -54,34 +61,79 @@ func keyedNames(keyed func(byte, uint64) uint64, isMember, families map[uint64]b
 }
 
 // MembersOf is for a list that does not know its families. It takes the hashes of their names, and of their members'.
-func (s Source) MembersOf(ctx context.Context, families, isMember map[uint64]bool) ([]uint32, error) {
-	return s.rowsNamed(ctx, kind{}, keyedNames(kind{}.keyer(), isMember, families, inParentCell))
+func (s Source) MembersOf(ctx context.Context, families, isMember map[uint64]bool) (Named, error) {
+	return s.rowsNamed(ctx, kind{}, keyedNames(kind{}.keyer(), isMember, families, nil, inParentCell))
+}
+
+// Named has the rows that name a family which a job kept.
+type Named struct {
+	Members []uint32
+	// MayBeMembers have such a name in a column that was not read, and that nothing shows to be for families. They go by its heading.
+	MayBeMembers map[string][]uint32
 }
 
 // rowsNamed returns the rows that have one of some names, which are in order.
-func (s Source) rowsNamed(ctx context.Context, k kind, names []uint64) (rows []uint32, _ error) {
+func (s Source) rowsNamed(ctx context.Context, k kind, names []uint64) (Named, error) {
 	if len(names) == 0 || s.Kin == nil {
-		return nil, nil
+		return Named{}, nil
 	}
 	var mu sync.Mutex
+	named := Named{MayBeMembers: map[string][]uint32{}}
 	err := s.each(ctx, func() visitor {
-		read, keyed := s.Kin(), k.keyer()
-		has := func(place byte, name uint64) bool {
-			_, found := slices.BinarySearch(names, keyed(place, name))
-			return found
-		}
+		read, n := s.Kin(), nameSearch{names: names, keyed: k.keyer()}
+		n.readsSameColumn = slices.ContainsFunc(s.FamilyColumns, func(column string) bool { return n.has(asHeading, intake.HeadingDigest(column)) })
 		return func(row uint32, _ func(uint32) (Document, error)) error {
 			kin, err := read(row)
-			mayHead := (kin.Family == 0 || kin.IsParent) && !kin.IsCounter
-			if kin.Family != 0 && has(inAnyCell, kin.Family) || kin.IsParent && has(inParentCell, kin.Family) || mayHead && has(asOwnName, kin.Name) {
-				mu.Lock()
-				defer mu.Unlock()
-				rows = append(rows, row)
+			isMember, doubted := n.judge(kin)
+			if !isMember && doubted == nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if isMember {
+				named.Members = append(named.Members, row)
+			} else {
+				named.MayBeMembers[doubted.Column] = append(named.MayBeMembers[doubted.Column], row)
 			}
 			return err
 		}
 	})
-	return rows, err
+	return named, err
+}
+
+// A nameSearch serves one goroutine.
+type nameSearch struct {
+	names []uint64
+	keyed func(byte, uint64) uint64
+	// readsSameColumn tells that the input's families come from the column that named the kept ones.
+	readsSameColumn bool
+}
+
+func (n nameSearch) has(place byte, name uint64) bool {
+	_, found := slices.BinarySearch(n.names, n.keyed(place, name))
+	return found
+}
+
+func (n nameSearch) isInCell(name uint64, isParent bool) bool {
+	return n.has(inAnyCell, name) || isParent && n.has(inParentCell, name)
+}
+
+// judge reports whether a row is a member, and otherwise any column by which it may be one.
+func (n nameSearch) judge(kin intake.Kin) (isMember bool, doubted *intake.Heading) {
+	mayHead := (kin.Family == 0 || kin.IsParent) && !kin.IsCounter
+	if kin.Family != 0 && n.isInCell(kin.Family, kin.IsParent) || mayHead && n.has(asOwnName, kin.Name) {
+		return true, nil
+	}
+	for _, cell := range kin.Unread {
+		switch {
+		case n.readsSameColumn && (kin.Family != 0 || cell.MayBeCount || !cell.MayTie), !n.isInCell(cell.Name, cell.IsParent):
+		case n.has(asHeading, cell.Digest), cell.IsUsual && kin.Family == 0:
+			return true, nil
+		case cell.MayTie, !cell.MayBeCount && cell.Name != kin.Name:
+			doubted = cell.Heading
+		}
+	}
+	return false, doubted
 }
 
 func (k kind) keyedFamilies(digests []uint64) []uint64 {

@@ -83,7 +83,7 @@ func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip fun
 			m.Known, m.Unread = 0, m.Known
 		}
 		if slices.Contains(allowed.SendKept, l.Job) {
-			m.Withheld, m.Members = nil, nil
+			m.Withheld, m.Named = nil, Named{}
 		}
 		if err == nil {
 			err = cmp.Or(ctx.Err(), visit(m))

@@ -34,6 +34,8 @@ type Source struct {
 	Reader func(context.Context) func(row uint32) (Document, error)
 	// Kin is like Reader. It is nil for a program's documents, which name no families.
 	Kin func() func(row uint32) (intake.Kin, error)
+	// FamilyColumns are those that gave any row its family.
+	FamilyColumns []string
 }
 
 // SourceOf has every row that was scanned.
@@ -44,7 +46,7 @@ func SourceOf(in *intake.Input) Source {
 			doc, saved, err := read(row)
 			return Document{intake.DigestOfID([]byte(doc.ID)), doc.Bytes, saved}, err
 		}
-	}, in.KinReader}
+	}, in.KinReader, in.Columns.Family}
 }
 
 // A visitor serves one goroutine. It reads a row only if it needs to.
@@ -75,7 +77,7 @@ func (s Source) each(ctx context.Context, newVisitor func() visitor) error {
 
 // Only has some of the rows, which rise.
 func (s Source) Only(rows []uint32) Source {
-	only := Source{Rows: len(rows), Largest: s.Largest, Reader: func(ctx context.Context) func(uint32) (Document, error) {
+	only := Source{Rows: len(rows), Largest: s.Largest, FamilyColumns: s.FamilyColumns, Reader: func(ctx context.Context) func(uint32) (Document, error) {
 		read := s.Reader(ctx)
 		return func(row uint32) (Document, error) { return read(rows[row]) }
 	}}

@@ -47,6 +47,12 @@ type (
 		Job     ident.Job
 		Problem error
 	}
+	// MayBeMembers causes a Refusal: in a Column that was not read, some Rows have the name of a family that Job kept.
+	MayBeMembers struct {
+		Job    ident.Job
+		Column string
+		Rows   []uint32
+	}
 	// MayBeUnlisted causes a Refusal: the command may be meant to complete a Job whose list it cannot read, and does not give that job.
 	MayBeUnlisted struct{ Job ident.Job }
 	// Regrouped causes a Refusal: these families have only known documents, which no job had as one family.

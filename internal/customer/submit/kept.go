@@ -25,28 +25,36 @@ type keeping struct {
 var errNoNames = errors.New("an earlier capline left their names only in that folder, which this profile lacks")
 
 // membersByFolder is for a list of an earlier release, which does not name the families that its job kept.
-func (s *submission) membersByFolder(ctx context.Context, list sent.List) ([]uint32, error) {
+func (s *submission) membersByFolder(ctx context.Context, list sent.List) (none sent.Named, _ error) {
 	// A program's job has no request, and no families.
-	if list.KnowsFamilies() || list.KeptNothing() || list.KnowsKept() && (list.Request == ident.Hash{} || !s.scanned.HasFamilyColumn) {
-		return nil, nil
+	if list.KnowsFamilies() || list.KeptNothing() || list.KnowsKept() && (list.Request == ident.Hash{} || !s.scanned.HasFamilyColumn && len(s.scanned.Columns.Unread) == 0) {
+		return none, nil
 	}
+	named, err := s.namedInFolder(ctx, list)
+	if !s.scanned.MayNameFamilies() && list.KnowsKept() { // A folder that does not tell must not stop every input that has a column of dates.
+		return named, ctx.Err()
+	}
+	return named, err
+}
+
+func (s *submission) namedInFolder(ctx context.Context, list sent.List) (none sent.Named, _ error) {
 	local, err := s.folderOf(list.Job)
 	if local == nil && err == nil && list.KnowsKept() {
-		return nil, errNoNames
+		return none, errNoNames
 	} else if local == nil {
-		return nil, err
+		return none, err
 	}
 	groups, err := local.KeptIDs()
 	if len(groups) == 0 {
-		return nil, err
+		return none, err
 	}
 	names, err := local.CheckedOrigin(true)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	program, err := local.Program(ctx)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	// Others are kept for a known text. Their names are no more than numbers that another matter has too.
 	large := max(int(uint64(list.Documents)*uint64(local.Terms().Cap)/uint64(local.Terms().Groups)), intake.DefaultDocsPerGroup)
@@ -70,9 +78,22 @@ func (s *submission) membersByFolder(ctx context.Context, list sent.List) ([]uin
 		}
 	}
 	if len(families) > 0 && s.scanned.NamesByKey() {
-		return nil, errors.New("an earlier capline noted their IDs, and not their --family-key")
+		return none, errors.New("an earlier capline noted their IDs, and not their --family-key")
 	}
 	return sent.SourceOf(s.scanned).MembersOf(ctx, families, isMember)
+}
+
+// checkUnreadColumns refuses to send a row that may be of a kept family, where the record cannot tell.
+func (s *submission) checkUnreadColumns(fates []sent.Fate) error {
+	for _, job := range s.compared {
+		columns := s.mayBeMembers[job]
+		for _, column := range slices.Sorted(maps.Keys(columns)) {
+			if rows := slices.DeleteFunc(slices.Clone(columns[column]), func(row uint32) bool { return fates[row] != sent.Send }); len(rows) > 0 {
+				return &Refusal{MayBeMembers{job, column, rows}}
+			}
+		}
+	}
+	return nil
 }
 
 // withhold keeps on this machine what was kept before, and the new members of those families. It returns the families' rows.

@@ -55,6 +55,8 @@ type submission struct {
 	compared []ident.Job
 	// doubt says why the families that an earlier job kept are not known. It stops only a new job, since a repeat may be what mends the folder.
 	doubt error
+	// mayBeMembers has those of each job's sent.Named.
+	mayBeMembers map[ident.Job]map[string][]uint32
 
 	arranged *Arrangement
 	outcome  Outcome
@@ -183,6 +185,9 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 		return err
 	} else if j != nil {
 		return s.completeUnlisted(ctx, j, d.History)
+	}
+	if err := s.checkUnreadColumns(fates); err != nil {
+		return err
 	}
 	if err := s.checkKeptFamilies(ctx, d.withheld, fates); err != nil {
 		return err

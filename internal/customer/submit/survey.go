@@ -44,11 +44,18 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 		return nil, err
 	}
 	s.compared, s.Options.OtherMatters = slices.Clone(allowed.SendKept), allowed.OtherMatters
+	s.mayBeMembers = map[ident.Job]map[string][]uint32{}
 	h, err := review(ctx, s.book, s.index, allowed, func(ident.Job) bool { return false }, func(m *sent.Match) {
 		s.compared = append(s.compared, m.Job)
 		if !slices.Contains(allowed.SendKept, m.Job) && !slices.Contains(allowed.OtherMatters, m.Job) {
-			members, err := s.membersByFolder(ctx, m.List)
-			if m.Members = append(m.Members, members...); err != nil && s.doubt == nil {
+			named, err := s.membersByFolder(ctx, m.List)
+			if !m.KnowsFamilies() {
+				m.MayBeMembers = named.MayBeMembers
+			}
+			if len(m.MayBeMembers) > 0 {
+				s.mayBeMembers[m.Job] = m.MayBeMembers
+			}
+			if m.Members = append(m.Members, named.Members...); err != nil && s.doubt == nil {
 				s.doubt = &Refusal{MayHaveKept{m.Job, err}}
 			}
 		}
