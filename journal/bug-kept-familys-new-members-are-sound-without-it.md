@@ -10,4 +10,4 @@
 
 **First try.** Marking the rows `apart`. `finish` could never mend them, since the job's input lacks the rest, and the script of `family-kept-for-long-records-is-sent-by-next-batch` failed on the exit code.
 
-**Still open,** as `colleagues-part-of-a-kept-family-looks-sound`: lists have no families' sizes, so with no folder one earlier member passes for all.
+With no folder one earlier member passed for all, until [lists had sizes](bug-part-of-a-family-looks-sound.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Another matter's family with the same name and the same kept logo needs `--other-matter`.
 
-**Still open,** as `sent-familys-new-members-look-sound`: with no such text, the new members are sent alone, as those of a sent family are. The script's control passes only because no worker labels them. The name alone would stop every export that numbers its families afresh, so that was not tried.
+**Still open,** as `numbered-familys-new-members-look-sound`: with no such text, the new members are sent alone, as those of a sent family are. The script's control passes only because no worker labels them. The name alone would stop every export that numbers its families afresh, so that was not tried.

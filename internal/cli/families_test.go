@@ -161,14 +161,47 @@ func TestCopiesOfOtherTextsDoNotStandInForAKeptFamilysMembers(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNewMembersOfASentFamilyAreRunWithoutIt(t *testing.T) {
+func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
+	terms, stories := append([]string{"--function", familyModule(t)}, keepingLarge...), map[string]func(*testing.T, idleCustomer){}
+	for name, c := range map[string]struct {
+		family, again string
+		members, part int
+	}{
+		"sent":                        {"MAIL", "MAIL", 3, 0},
+		"sent and named for its head": {"D0", "D0", 3, 2},
+		"a lone mail":                 {"", "D0", 1, 0},
+		"kept":                        {"F7", "F7", 50, 1},
+		"kept and renamed":            {"F7", "F9", 50, 49},
+	} {
+		stories[name] = func(t *testing.T, firm idleCustomer) {
+			id := firm.submit(append([]string{batchOf(t, 0, 100, c.family, c.members)}, terms...)...).ID.String()
+			with := func(old int) []string {
+				return append([]string{underOtherIDs(t, exportOf(t, 100, func(row int) (string, string) {
+					return map[bool]string{true: c.again}[row < old+3], fmt.Sprint("note ", map[bool]int{false: 1000}[row < old]+row)
+				}))}, terms...)
+			}
+			other := firm.colleague()
+			other.refuses("another family, pass --other-matter "+id[:10], with(c.part)...)
+			other.submit(with(c.members)...)
+		}
+	}
+	for _, family := range []string{"F7", "D0"} {
+		stories["another matter has "+family] = func(t *testing.T, firm idleCustomer) {
+			firm.submit(append([]string{batchOf(t, 0, 100, family, 3)}, terms...)...)
+			firm.submit(append([]string{batchOf(t, 1000, 100, family, 2)}, terms...)...)
+		}
+	}
+	eachFirm(t, stories)
+}
+
+func TestKnownIssueNewMembersOfANumberedFamilyAreRunWithoutIt(t *testing.T) {
 	t.Parallel()
 	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
-	firm.submit(append(terms, batchOf(t, 0, 100, "MAIL", 3))...)
-	more := edited(t, batchOf(t, 1000, 100, "MAIL", 2), `"id":"D`, `"id":"N`)
+	firm.submit(append(terms, batchOf(t, 0, 100, "F7", 3))...)
+	more := edited(t, batchOf(t, 1000, 100, "F7", 2), `"id":"D`, `"id":"N`)
 	var said strings.Builder
 	code := Run(t.Context(), append([]string{"submit", more, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
-	knownbugs.Expect(t, "sent-familys-new-members-look-sound", code == exitOK, said.String())
+	knownbugs.Expect(t, "numbered-familys-new-members-look-sound", code == exitOK, said.String())
 }
 
 func TestARerunIsNotPromisedToMendASplitFamily(t *testing.T) {

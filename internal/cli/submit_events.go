@@ -130,6 +130,10 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 		return exitErrorf(exitHeld, "nothing was sent: job %s kept a family on this machine, and document %q has its name in column %.100q, which was not read. Such documents: %s.\n"+
 			"If that column has the families, pass --family-column %[3]q. If this input has none of that job's families, pass --other-matter %[1]s. --send-kept %[1]s sends them regardless",
 			words.ShortID(e.Job), id, e.Column, words.Number(len(e.Rows)))
+	case submit.Parted:
+		id, _, _ := n.in.Names(e.Rows[0])
+		return exitErrorf(exitHeld, "nothing was sent: job %s had the family of document %q, and this input lacks members that the function must see with it. Such families: %s. "+
+			"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family, pass --other-matter %[1]s", words.ShortID(e.Job), id, words.Number(len(e.Rows)))
 	case submit.Regrouped:
 		id, _, _ := n.in.Names(e[0].Rows[0])
 		return exitErrorf(exitHeld, "nothing was sent: you have sent the family of document %q with other members, so its rows were made without some of these, or beside others. Such families: %s. "+

@@ -44,6 +44,11 @@ func (in *Input) KinReader() func(row uint32) (Kin, error) {
 	}
 }
 
+// NamesParents reports whether the family column's heading says that its cells are documents' names.
+func (in *Input) NamesParents() bool {
+	return slices.ContainsFunc(in.Columns.Family, func(column string) bool { return namesDocuments.MatchString(plainName(column)) })
+}
+
 // NamesByKey reports whether families call documents by something other than their IDs.
 func (in *Input) NamesByKey() bool {
 	key := in.source.options.FamilyKey

@@ -209,7 +209,7 @@ type Contents struct {
 	Fates []Fate
 	// Secret has the rows of the families that no owner may read, and so no later member of them either.
 	Secret []uint32
-	// Families has a digest of the members of each family of the input.
+	// Families has a digest of the members of each family of the input, and of whatever else a later batch may ask about those.
 	Families []uint64
 }
 

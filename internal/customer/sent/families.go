@@ -144,17 +144,26 @@ func (k kind) keyedFamilies(digests []uint64) []uint64 {
 	return all
 }
 
-// HasFamilies reports of each digest whether it was among the job's Contents.Families.
-func (l List) HasFamilies(digests []uint64) ([]bool, error) {
-	var listed []uint64
+// FamilyFacts returns a function, for one goroutine, that reports whether a digest was among the job's Contents.Families.
+func (l List) FamilyFacts() (had func(digest uint64) bool, _ error) {
+	listed, keyed := make([]uint64, 0, l.Families), l.kind().keyer()
 	err := l.eachRecord(func(s section, record []byte) {
 		if s.part == familiesPart {
 			listed = append(listed, binary.BigEndian.Uint64(record))
 		}
 	})
+	return func(digest uint64) bool {
+		_, found := slices.BinarySearch(listed, keyed('f', digest))
+		return found
+	}, err
+}
+
+// HasFamilies asks that of each digest.
+func (l List) HasFamilies(digests []uint64) ([]bool, error) {
+	had, err := l.FamilyFacts()
 	has := make([]bool, len(digests))
-	for i, family := range l.kind().keyedFamilies(digests) {
-		_, has[i] = slices.BinarySearch(listed, family)
+	for i, digest := range digests {
+		has[i] = had(digest)
 	}
 	return has, err
 }

@@ -55,6 +55,11 @@ type (
 	}
 	// MayBeUnlisted causes a Refusal: the command may be meant to complete a Job whose list it cannot read, and does not give that job.
 	MayBeUnlisted struct{ Job ident.Job }
+	// Parted causes a Refusal: the families that start with these Rows have new members, and lack some that Job had.
+	Parted struct {
+		Job  ident.Job
+		Rows []uint32
+	}
 	// Regrouped causes a Refusal: these families have only known documents, which no job had as one family.
 	Regrouped []intake.Family
 	// MayBeRegrouped causes a Refusal: nothing tells whether Job had its documents in the families that they form now.

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -10,40 +11,13 @@ import (
 	"capline/internal/customer/intake"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
-	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 )
 
-// checkKeptFamilies refuses to label new members of a family that an earlier job kept without the rest of it, if the function
+// checkFamiliesAreWhole refuses to label new members of an earlier job's family without the rest of it, if the function
 // would have seen them together. Such rows could never be mended, since the job's input lacks the others.
-func (s *submission) checkKeptFamilies(ctx context.Context, withheld map[ident.Job]keeping, fates []sent.Fate) error {
-	var partial []string
-	earlier := sync.OnceValue(func() keptBefore { return s.keptBy(withheld) })
-	for job, k := range withheld {
-		if k.isOfKnown || slices.Contains(s.Options.OtherMatters, job) {
-			continue
-		}
-		isMember, isCopy := setOfRows(k.members), setOfRows(k.copies)
-		err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
-			family := keptFamily{job, intake.KinName(string(name))}
-			isRun := func(row uint32) bool { return fates[row] != sent.Leave }
-			isListed := func(row uint32) bool { return isMember[row] && isRun(row) }
-			// No list names a family that was kept only for a copy in it. It is known by its name together with one of its texts.
-			wasInIt := func(row uint32) bool { return isCopy[row] && earlier().has(family, s.scanned.Digest(row).Text) }
-			if !slices.ContainsFunc(rows, isRun) || !slices.ContainsFunc(rows, isListed) && !slices.ContainsFunc(rows, wasInIt) {
-				return nil
-			}
-			id, _, err := s.scanned.Names(rows[0])
-			if !earlier().isWhole(family, s.scanned, rows) {
-				partial = append(partial, id)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if partial = slices.Compact(slices.Sorted(slices.Values(partial))); len(partial) == 0 {
+func (s *submission) checkFamiliesAreWhole(ctx context.Context, withheld map[ident.Job]keeping, fates []sent.Fate) error {
+	if len(s.scanned.Columns.Family) == 0 || len(withheld)+len(s.withFamilies) == 0 {
 		return nil
 	}
 	o := s.Options
@@ -51,8 +25,42 @@ func (s *submission) checkKeptFamilies(ctx context.Context, withheld map[ident.J
 	if err != nil || program.Each() {
 		return err
 	}
-	return api.Errorf(api.Refused, "nothing was sent: an earlier job kept the family of document %q, and this input lacks members that the function must see with it. Such families: %d. "+
-		"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family of the same name, pass --other-matter with that job", partial[0], len(partial))
+	earlier, isJudged := sync.OnceValue(func() keptBefore { return s.keptBy(withheld) }), map[ident.Job]map[uint32]bool{}
+	for job, k := range withheld {
+		if !k.isOfKnown && !slices.Contains(o.OtherMatters, job) {
+			isJudged[job] = map[uint32]bool{}
+			if parted, err := s.partedFromKept(job, k, fates, earlier, isJudged[job]); err != nil || len(parted) > 0 {
+				return cmp.Or(err, error(&Refusal{Parted{job, parted}}))
+			}
+		}
+	}
+	for _, list := range s.withFamilies {
+		parted, err := s.partedFrom(list, withheld[list.Job], isJudged[list.Job])
+		if err = cmp.Or(err, ctx.Err()); err != nil || len(parted) > 0 {
+			return cmp.Or(err, error(&Refusal{Parted{list.Job, parted}}))
+		}
+	}
+	return nil
+}
+
+// partedFromKept returns the first row of each family that lacks members which a job kept. It notes in isJudged those of which the job's folder tells.
+func (s *submission) partedFromKept(job ident.Job, k keeping, fates []sent.Fate, earlier func() keptBefore, isJudged map[uint32]bool) (parted []uint32, _ error) {
+	isMember, isCopy := setOfRows(k.members), setOfRows(k.copies)
+	err := s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
+		family := keptFamily{job, intake.KinName(string(name))}
+		isRun := func(row uint32) bool { return fates[row] != sent.Leave }
+		isListed := func(row uint32) bool { return isMember[row] && isRun(row) }
+		// No list names as kept a family that was kept only for a copy in it. It is known by its name together with one of its texts.
+		wasInIt := func(row uint32) bool { return isCopy[row] && earlier().has(family, s.scanned.Digest(row).Text) }
+		if !slices.ContainsFunc(rows, isRun) || !slices.ContainsFunc(rows, isListed) && !slices.ContainsFunc(rows, wasInIt) {
+			return nil
+		}
+		if isJudged[rows[0]] = len(earlier().members[family]) > 0; !earlier().isWhole(family, s.scanned, rows) {
+			parted = append(parted, rows[0])
+		}
+		return nil
+	})
+	return parted, err
 }
 
 type keptFamily struct {

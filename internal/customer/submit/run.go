@@ -55,6 +55,10 @@ type submission struct {
 	compared []ident.Job
 	// doubt says why the families that an earlier job kept are not known. It stops only a new job, since a repeat may be what mends the folder.
 	doubt error
+	// isListed tells of each row whether any of those lists has its text, and hasRow whether that is under its ID.
+	isListed, hasRow []bool
+	// withFamilies are the lists that may have had some of the input's.
+	withFamilies []sent.List
 	// mayBeMembers has those of each job's sent.Named.
 	mayBeMembers map[ident.Job]map[string][]uint32
 
@@ -189,16 +193,19 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	if err := s.checkUnreadColumns(fates); err != nil {
 		return err
 	}
-	if err := s.checkKeptFamilies(ctx, d.withheld, fates); err != nil {
+	if err := s.checkFamiliesAreWhole(ctx, d.withheld, fates); err != nil {
 		return err
 	}
 	if err := s.adopt(ctx); err != nil {
 		return err
 	}
 	secret = append(secret, s.arranged.secret...)
+	families, err := factsOf(s.scanned, secret)
+	if err != nil {
+		return err
+	}
 	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{
-		Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret,
-		Families: digestsOf(s.scanned, s.scanned.LargeFamilies(1, nil)),
+		Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret, Families: families,
 	})
 	return err
 }

@@ -47,6 +47,7 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 	s.mayBeMembers = map[ident.Job]map[string][]uint32{}
 	h, err := review(ctx, s.book, s.index, allowed, func(ident.Job) bool { return false }, func(m *sent.Match) {
 		s.compared = append(s.compared, m.Job)
+		s.noteListed(m)
 		if !slices.Contains(allowed.SendKept, m.Job) && !slices.Contains(allowed.OtherMatters, m.Job) {
 			named, err := s.membersByFolder(ctx, m.List)
 			if !m.KnowsFamilies() {

@@ -1,0 +1,172 @@
+package submit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"regexp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"capline/internal/customer/intake"
+	"capline/internal/customer/sent"
+)
+
+// A list has digests of some facts about its input's families. By those any profile can tell that a later batch
+// has new members of a family, and not all of its earlier ones.
+type fact byte
+
+const (
+	// hasID is of each document in an input with families.
+	hasID fact = iota
+	hasName
+	// hasText is only of the families that are secret.
+	hasText
+)
+
+// of takes how many texts the family had, or anySize.
+func (f fact) of(subject uint64, texts int) uint64 {
+	return xxh3.Hash(binary.AppendVarint(binary.BigEndian.AppendUint64([]byte{byte(f)}, subject), int64(texts)))
+}
+
+const anySize = -1
+
+// textsOf returns the different ones, so that copies of one member stand in for no other.
+func textsOf(in *intake.Input, rows []uint32) (texts []uint64) {
+	for _, row := range rows {
+		if text := in.Digest(row).Text; text != 0 {
+			texts = append(texts, text)
+		}
+	}
+	slices.Sort(texts)
+	return slices.Compact(texts)
+}
+
+// factsOf returns a list's Contents.Families.
+func factsOf(in *intake.Input, secret []uint32) ([]uint64, error) {
+	facts, isSecret := digestsOf(in, in.LargeFamilies(1, nil)), setOfRows(secret)
+	if !in.HasFamilyColumn {
+		return facts, nil
+	}
+	facts = slices.Grow(facts, int(in.Rows())+2*len(facts))
+	for row := range in.Rows() {
+		facts = append(facts, hasID.of(in.Digest(row).ID, anySize))
+	}
+	err := in.NamedFamilies(func(name []byte, rows []uint32) error {
+		if len(rows) == 1 && !isLasting(name) {
+			return nil
+		}
+		texts := textsOf(in, rows)
+		add := func(f fact, subject uint64) { facts = append(facts, f.of(subject, anySize), f.of(subject, len(texts))) }
+		add(hasName, intake.KinName(string(name)))
+		if slices.ContainsFunc(rows, func(row uint32) bool { return isSecret[row] }) {
+			for _, text := range texts {
+				add(hasText, text)
+			}
+		}
+		return nil
+	})
+	return facts, err
+}
+
+// lastingName matches words, a mail's ID, a UUID and a hash. Others may come from a counter, which each export starts afresh.
+var lastingName = regexp.MustCompile(`(?i)^\D{4,}$|@|[\da-f]{4}-[\da-f]{4}-[\da-f]{12}|[\da-f]{32}`)
+
+func isLasting(name []byte) bool {
+	const shortestRandom = 32
+	if len(name) < shortestRandom && bytes.ContainsAny(name, "0123456789") && !bytes.ContainsRune(name, '@') { // Most are spared the search.
+		return false
+	}
+	return lastingName.Match(name)
+}
+
+// A batchFamily is one of the input at hand, of which the function is to label some new member.
+type batchFamily struct {
+	name, head uint64
+	// known has the texts of the members that some list has.
+	known []uint64
+	// keepsName tells that an earlier family of this name is this one, and lacksHead that the name is that of a document which is not here.
+	keepsName, lacksHead bool
+}
+
+func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool) batchFamily {
+	f := batchFamily{name: intake.KinName(string(name)), head: intake.DigestOfID(name)}
+	f.known = textsOf(s.scanned, slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return !s.isListed[row] }))
+	if head := slices.IndexFunc(rows, func(row uint32) bool { return s.scanned.Digest(row).ID == f.head }); head >= 0 {
+		f.keepsName = s.hasRow[rows[head]] // Another matter, or a renumbered export, has its own document under that ID.
+	} else {
+		f.keepsName = isLasting(name)
+		f.lacksHead = !s.scanned.NamesByKey() && (namesParents || len(bytes.Trim(name, "0123456789.")) > 0)
+	}
+	return f
+}
+
+// isPartOf reports whether a job's facts show that the family had further members. isNamed tells that the job kept one
+// of this name, and isCopied that this has many of the texts that it kept.
+func (f batchFamily) isPartOf(had func(uint64) bool, isNamed, isCopied bool) bool {
+	isAllHere := func(by fact, subject uint64) bool {
+		for texts := len(f.known); texts >= 0; texts-- {
+			if had(by.of(subject, texts)) {
+				return true
+			}
+		}
+		return false
+	}
+	if isNamed || isCopied {
+		// Most of a few texts decide, since a logo may be in a larger or a smaller family too.
+		const mostAsked = 9
+		asked, whole := 0, 0
+		for _, text := range f.known {
+			if asked < mostAsked && had(hasText.of(text, anySize)) {
+				if asked++; isAllHere(hasText, text) {
+					whole++
+				}
+			}
+		}
+		if asked > 0 {
+			return 2*whole < asked
+		}
+	}
+	isOrphan := f.lacksHead && had(hasID.of(f.head, anySize))
+	if (isNamed || isOrphan || f.keepsName) && had(hasName.of(f.name, anySize)) {
+		return !isAllHere(hasName, f.name)
+	}
+	return isOrphan && len(f.known) == 0
+}
+
+// noteListed takes each match of the survey.
+func (s *submission) noteListed(m *sent.Match) {
+	if s.isListed == nil {
+		s.isListed, s.hasRow = make([]bool, len(m.Likeness)), make([]bool, len(m.Likeness))
+	}
+	for row, like := range m.Likeness {
+		s.isListed[row], s.hasRow[row] = s.isListed[row] || like != sent.New, s.hasRow[row] || like >= sent.Kept
+	}
+	if m.Families > 0 && !slices.Contains(s.Options.OtherMatters, m.Job) {
+		s.withFamilies = append(s.withFamilies, m.List)
+	}
+}
+
+// partedFrom returns the first row of each family that has a new member, and lacks some that a job's list shows.
+// It passes over those that isJudged takes.
+func (s *submission) partedFrom(list sent.List, k keeping, isJudged map[uint32]bool) (parted []uint32, _ error) {
+	had, err := list.FamilyFacts()
+	if err != nil {
+		return nil, err
+	}
+	isMember, isCopy, namesParents := setOfRows(k.members), setOfRows(k.copies), s.scanned.NamesParents()
+	err = s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
+		copies, isNamed, hasNew := 0, false, false
+		for _, row := range rows {
+			if isNamed, hasNew = isNamed || isMember[row], hasNew || !s.isListed[row]; isCopy[row] {
+				copies++
+			}
+		}
+		if hasNew && !isJudged[rows[0]] && s.batchFamilyOf(name, rows, namesParents).isPartOf(had, isNamed, copies > intake.DefaultDocsPerGroup) &&
+			!had(digestsOf(s.scanned, []intake.Family{{Rows: rows}})[0]) { // Otherwise its members are the same, with other texts.
+			parted = append(parted, rows[0])
+		}
+		return nil
+	})
+	return parted, err
+}
