@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -185,10 +186,22 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 			other.submit(with(c.members)...)
 		}
 	}
-	for _, family := range []string{"F7", "D0"} {
+	// The last is a parent that this matter's export leaves out.
+	for _, family := range []string{"F7", "D0", "MAIL", "D120"} {
 		stories["another matter has "+family] = func(t *testing.T, firm idleCustomer) {
-			firm.submit(append([]string{batchOf(t, 0, 100, family, 3)}, terms...)...)
+			firm.submit(append([]string{batchOf(t, 0, 150, family, 3)}, terms...)...)
 			firm.submit(append([]string{batchOf(t, 1000, 100, family, 2)}, terms...)...)
+		}
+	}
+	stories["weekly batches"] = func(t *testing.T, firm idleCustomer) {
+		args := slices.Clone(terms)
+		for week := range 3 {
+			batch := batchOf(t, 1000*week, 100, "17@mail.example", 2+week)
+			if week > 0 {
+				said := firm.run(exitHeld, append([]string{"submit", batch}, terms...)...)
+				args = append(slices.Clone(terms), strings.Fields(said[strings.Index(said, "--other-matter"):])...)
+			}
+			firm.submit(append(args, batch)...)
 		}
 	}
 	eachFirm(t, stories)

@@ -132,8 +132,12 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 			words.ShortID(e.Job), id, e.Column, words.Number(len(e.Rows)))
 	case submit.Parted:
 		id, _, _ := n.in.Names(e.Rows[0])
+		flags := ""
+		for _, job := range e.Jobs {
+			flags += " --other-matter " + words.ShortID(job)
+		}
 		return exitErrorf(exitHeld, "nothing was sent: job %s had the family of document %q, and this input lacks members that the function must see with it. Such families: %s. "+
-			"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family, pass --other-matter %[1]s", words.ShortID(e.Job), id, words.Number(len(e.Rows)))
+			"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family, pass%s", words.ShortID(e.Jobs[0]), id, words.Number(e.Families), flags)
 	case submit.Regrouped:
 		id, _, _ := n.in.Names(e[0].Rows[0])
 		return exitErrorf(exitHeld, "nothing was sent: you have sent the family of document %q with other members, so its rows were made without some of these, or beside others. Such families: %s. "+

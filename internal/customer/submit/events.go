@@ -55,10 +55,11 @@ type (
 	}
 	// MayBeUnlisted causes a Refusal: the command may be meant to complete a Job whose list it cannot read, and does not give that job.
 	MayBeUnlisted struct{ Job ident.Job }
-	// Parted causes a Refusal: the families that start with these Rows have new members, and lack some that Job had.
+	// Parted causes a Refusal: some Families have new members, and lack some that Jobs had. Rows has their first ones, job by job.
 	Parted struct {
-		Job  ident.Job
-		Rows []uint32
+		Jobs     []ident.Job
+		Rows     []uint32
+		Families int
 	}
 	// Regrouped causes a Refusal: these families have only known documents, which no job had as one family.
 	Regrouped []intake.Family

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -69,15 +70,19 @@ func factsOf(in *intake.Input, secret []uint32) ([]uint64, error) {
 	return facts, err
 }
 
-// lastingName matches words, a mail's ID, a UUID and a hash. Others may come from a counter, which each export starts afresh.
-var lastingName = regexp.MustCompile(`(?i)^\D{4,}$|@|[\da-f]{4}-[\da-f]{4}-[\da-f]{12}|[\da-f]{32}`)
+// randomName matches a UUID and a hash.
+var randomName = regexp.MustCompile(`(?i)[\da-f]{4}-[\da-f]{4}-[\da-f]{12}|[\da-f]{32}`)
 
-func isLasting(name []byte) bool {
+// isUnique takes those and a mail's ID, which mean one family in any export.
+func isUnique(name []byte) bool {
 	const shortestRandom = 32
-	if len(name) < shortestRandom && bytes.ContainsAny(name, "0123456789") && !bytes.ContainsRune(name, '@') { // Most are spared the search.
-		return false
-	}
-	return lastingName.Match(name)
+	return bytes.ContainsRune(name, '@') || len(name) >= shortestRandom && randomName.Match(name)
+}
+
+// isLasting also takes words. Other names may come from a counter, which each export starts afresh.
+func isLasting(name []byte) bool {
+	const shortestWord = 4
+	return len(name) >= shortestWord && !bytes.ContainsAny(name, "0123456789") || isUnique(name)
 }
 
 // A batchFamily is one of the input at hand, of which the function is to label some new member.
@@ -85,8 +90,10 @@ type batchFamily struct {
 	name, head uint64
 	// known has the texts of the members that some list has.
 	known []uint64
-	// keepsName tells that an earlier family of this name is this one, and lacksHead that the name is that of a document which is not here.
-	keepsName, lacksHead bool
+	// keepsName tells that an earlier family of this name is this one. isLasting tells so unless the input gives out IDs afresh.
+	keepsName, isLasting bool
+	// lacksHead tells that the name may be that of a document which is not here.
+	lacksHead bool
 }
 
 func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool) batchFamily {
@@ -95,7 +102,7 @@ func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool
 	if head := slices.IndexFunc(rows, func(row uint32) bool { return s.scanned.Digest(row).ID == f.head }); head >= 0 {
 		f.keepsName = s.hasRow[rows[head]] // Another matter, or a renumbered export, has its own document under that ID.
 	} else {
-		f.keepsName = isLasting(name)
+		f.keepsName, f.isLasting = isUnique(name), isLasting(name)
 		f.lacksHead = !s.scanned.NamesByKey() && (namesParents || len(bytes.Trim(name, "0123456789.")) > 0)
 	}
 	return f
@@ -103,7 +110,7 @@ func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool
 
 // isPartOf reports whether a job's facts show that the family had further members. isNamed tells that the job kept one
 // of this name, and isCopied that this has many of the texts that it kept.
-func (f batchFamily) isPartOf(had func(uint64) bool, isNamed, isCopied bool) bool {
+func (f batchFamily) isPartOf(had func(uint64) bool, reusesIDs func() bool, isNamed, isCopied bool) bool {
 	isAllHere := func(by fact, subject uint64) bool {
 		for texts := len(f.known); texts >= 0; texts-- {
 			if had(by.of(subject, texts)) {
@@ -127,11 +134,26 @@ func (f batchFamily) isPartOf(had func(uint64) bool, isNamed, isCopied bool) boo
 			return 2*whole < asked
 		}
 	}
-	isOrphan := f.lacksHead && had(hasID.of(f.head, anySize))
-	if (isNamed || isOrphan || f.keepsName) && had(hasName.of(f.name, anySize)) {
+	isOrphan := f.lacksHead && had(hasID.of(f.head, anySize)) && (f.keepsName || !reusesIDs())
+	if had(hasName.of(f.name, anySize)) && (isNamed || isOrphan || f.keepsName || f.isLasting && !reusesIDs()) {
 		return !isAllHere(hasName, f.name)
 	}
 	return isOrphan && len(f.known) == 0
+}
+
+// reusesIDs reports whether the input mostly has new texts under a job's IDs, as another matter does, or a batch that counts afresh.
+func (s *submission) reusesIDs(had func(uint64) bool) bool {
+	lead := 0
+	for row := range s.scanned.Rows() {
+		switch {
+		case !had(hasID.of(s.scanned.Digest(row).ID, anySize)):
+		case s.hasRow[row]:
+			lead--
+		case !s.isListed[row]:
+			lead++
+		}
+	}
+	return lead > 0
 }
 
 // noteListed takes each match of the survey.
@@ -155,6 +177,7 @@ func (s *submission) partedFrom(list sent.List, k keeping, isJudged map[uint32]b
 		return nil, err
 	}
 	isMember, isCopy, namesParents := setOfRows(k.members), setOfRows(k.copies), s.scanned.NamesParents()
+	reusesIDs := sync.OnceValue(func() bool { return s.reusesIDs(had) })
 	err = s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
 		copies, isNamed, hasNew := 0, false, false
 		for _, row := range rows {
@@ -162,7 +185,7 @@ func (s *submission) partedFrom(list sent.List, k keeping, isJudged map[uint32]b
 				copies++
 			}
 		}
-		if hasNew && !isJudged[rows[0]] && s.batchFamilyOf(name, rows, namesParents).isPartOf(had, isNamed, copies > intake.DefaultDocsPerGroup) &&
+		if hasNew && !isJudged[rows[0]] && s.batchFamilyOf(name, rows, namesParents).isPartOf(had, reusesIDs, isNamed, copies > intake.DefaultDocsPerGroup) &&
 			!had(digestsOf(s.scanned, []intake.Family{{Rows: rows}})[0]) { // Otherwise its members are the same, with other texts.
 			parted = append(parted, rows[0])
 		}

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -26,21 +27,33 @@ func (s *submission) checkFamiliesAreWhole(ctx context.Context, withheld map[ide
 		return err
 	}
 	earlier, isJudged := sync.OnceValue(func() keptBefore { return s.keptBy(withheld) }), map[ident.Job]map[uint32]bool{}
+	parted := map[ident.Job][]uint32{}
 	for job, k := range withheld {
 		if !k.isOfKnown && !slices.Contains(o.OtherMatters, job) {
 			isJudged[job] = map[uint32]bool{}
-			if parted, err := s.partedFromKept(job, k, fates, earlier, isJudged[job]); err != nil || len(parted) > 0 {
-				return cmp.Or(err, error(&Refusal{Parted{job, parted}}))
+			if parted[job], err = s.partedFromKept(job, k, fates, earlier, isJudged[job]); err != nil {
+				return err
 			}
 		}
 	}
 	for _, list := range s.withFamilies {
-		parted, err := s.partedFrom(list, withheld[list.Job], isJudged[list.Job])
-		if err = cmp.Or(err, ctx.Err()); err != nil || len(parted) > 0 {
-			return cmp.Or(err, error(&Refusal{Parted{list.Job, parted}}))
+		rows, err := s.partedFrom(list, withheld[list.Job], isJudged[list.Job])
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		parted[list.Job] = append(parted[list.Job], rows...)
+	}
+	var found Parted // It names every job, or weekly batches would be refused once for each week.
+	for _, job := range slices.SortedFunc(maps.Keys(parted), func(a, b ident.Job) int { return bytes.Compare(a[:], b[:]) }) {
+		if len(parted[job]) > 0 {
+			found.Jobs, found.Rows = append(found.Jobs, job), append(found.Rows, parted[job]...)
 		}
 	}
-	return nil
+	if len(found.Jobs) == 0 {
+		return nil
+	}
+	found.Families = len(setOfRows(found.Rows))
+	return &Refusal{found}
 }
 
 // partedFromKept returns the first row of each family that lacks members which a job kept. It notes in isJudged those of which the job's folder tells.
