@@ -10,6 +10,6 @@
 
 **Test.** `TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile`.
 
-**Cost.** With a family column, 8 bytes a document and 16 a family, and without `each` a pass over the families for each list. Neither was timed.
+**Cost.** With a family column, a list has 8 bytes more for a document and 16 for a family. Without `each` there is a pass over the families for each list. Holding those digests took a submit of 3 million documents from 367 to 446 MiB, so the IDs' are now streamed into the list: 363 MiB.
 
 **Still open,** as `numbered-familys-new-members-look-sound`: to go by a name such as `F7` would stop every export that counts afresh.

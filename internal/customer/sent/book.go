@@ -210,7 +210,8 @@ type Contents struct {
 	// Secret has the rows of the families that no owner may read, and so no later member of them either.
 	Secret []uint32
 	// Families has a digest of the members of each family of the input, and of whatever else a later batch may ask about those.
-	Families []uint64
+	// It is run through twice, and may be nil.
+	Families iter.Seq[uint64]
 }
 
 func (c Contents) fateOf(row uint32) Fate {
@@ -232,8 +233,7 @@ func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Ind
 	if err != nil {
 		return err
 	}
-	entry.Set, t.families = t.set, t.kind.keyedFamilies(c.Families)
-	slices.Sort(t.families)
+	entry.Set, t.families = t.set, c.Families
 	if t.names, err = x.source.namesOf(t.kind, c.Secret); err != nil {
 		return err
 	}

@@ -136,34 +136,44 @@ func (n nameSearch) judge(kin intake.Kin) (isMember bool, doubted *intake.Headin
 	return false, doubted
 }
 
-func (k kind) keyedFamilies(digests []uint64) []uint64 {
-	keyed, all := k.keyer(), make([]uint64, len(digests))
-	for i, digest := range digests {
-		all[i] = keyed('f', digest)
-	}
-	return all
+// asFact keys a digest of Contents.Families.
+const asFact = 'f'
+
+func (l List) eachFact(visit func(keyed uint64)) error {
+	return l.eachRecord(func(s section, record []byte) {
+		if s.part == familiesPart {
+			visit(binary.BigEndian.Uint64(record))
+		}
+	})
 }
 
 // FamilyFacts returns a function, for one goroutine, that reports whether a digest was among the job's Contents.Families.
 func (l List) FamilyFacts() (had func(digest uint64) bool, _ error) {
 	listed, keyed := make([]uint64, 0, l.Families), l.kind().keyer()
-	err := l.eachRecord(func(s section, record []byte) {
-		if s.part == familiesPart {
-			listed = append(listed, binary.BigEndian.Uint64(record))
-		}
-	})
+	err := l.eachFact(func(fact uint64) { listed = append(listed, fact) })
+	slices.Sort(listed)
 	return func(digest uint64) bool {
-		_, found := slices.BinarySearch(listed, keyed('f', digest))
+		_, found := slices.BinarySearch(listed, keyed(asFact, digest))
 		return found
 	}, err
 }
 
-// HasFamilies asks that of each digest.
+// HasFamilies asks that of each digest, without holding the list's.
 func (l List) HasFamilies(digests []uint64) ([]bool, error) {
-	had, err := l.FamilyFacts()
-	has := make([]bool, len(digests))
+	keyed, wanted := l.kind().keyer(), make([]uint64, len(digests))
 	for i, digest := range digests {
-		has[i] = had(digest)
+		wanted[i] = keyed(asFact, digest)
+	}
+	slices.Sort(wanted)
+	isListed, has := make([]bool, len(digests)), make([]bool, len(digests))
+	err := l.eachFact(func(fact uint64) {
+		if at, found := slices.BinarySearch(wanted, fact); found {
+			isListed[at] = true
+		}
+	})
+	for i, digest := range digests {
+		at, _ := slices.BinarySearch(wanted, keyed(asFact, digest))
+		has[i] = isListed[at]
 	}
 	return has, err
 }

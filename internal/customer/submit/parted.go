@@ -3,6 +3,7 @@ package submit
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"regexp"
 	"slices"
 	"sync"
@@ -44,15 +45,12 @@ func textsOf(in *intake.Input, rows []uint32) (texts []uint64) {
 }
 
 // factsOf returns a list's Contents.Families.
-func factsOf(in *intake.Input, secret []uint32) ([]uint64, error) {
+func factsOf(in *intake.Input, secret []uint32) (iter.Seq[uint64], error) {
 	facts, isSecret := digestsOf(in, in.LargeFamilies(1, nil)), setOfRows(secret)
 	if !in.HasFamilyColumn {
-		return facts, nil
+		return slices.Values(facts), nil
 	}
-	facts = slices.Grow(facts, int(in.Rows())+2*len(facts))
-	for row := range in.Rows() {
-		facts = append(facts, hasID.of(in.Digest(row).ID, anySize))
-	}
+	facts = slices.Grow(facts, 2*len(facts))
 	err := in.NamedFamilies(func(name []byte, rows []uint32) error {
 		if len(rows) == 1 && !isLasting(name) {
 			return nil
@@ -67,7 +65,14 @@ func factsOf(in *intake.Input, secret []uint32) ([]uint64, error) {
 		}
 		return nil
 	})
-	return facts, err
+	return func(yield func(uint64) bool) { // Those of the IDs are too many to hold.
+		for row := range in.Rows() {
+			if !yield(hasID.of(in.Digest(row).ID, anySize)) {
+				return
+			}
+		}
+		slices.Values(facts)(yield)
+	}, err
 }
 
 // randomName matches a UUID and a hash.
