@@ -117,7 +117,7 @@ func (s *Store) Put(ctx context.Context, key string, r io.Reader, size int64) er
 	if err := s.Store.Put(ctx, key, d.reader(), size); err != nil {
 		return err
 	}
-	return s.keep(ctx, d)
+	return s.keep(ctx, d, s.stored(ctx, key))
 }
 
 // Create asks the ledgers first, since a store that has lost the first blob would take a second.
@@ -192,7 +192,18 @@ func (s *Store) keepAgain(ctx context.Context, held []holding) error {
 	return s.keepFrom(ctx, held[0].Key, body)
 }
 
+// An opener gives a blob from its start.
+type opener = func() (io.ReadCloser, error)
+
+func (s *Store) stored(ctx context.Context, key string) opener {
+	return func() (io.ReadCloser, error) { return s.Store.Get(ctx, key) }
+}
+
 func (s *Store) keepFrom(ctx context.Context, key string, r io.Reader) error {
+	return s.keepWith(ctx, key, r, s.stored(ctx, key))
+}
+
+func (s *Store) keepWith(ctx context.Context, key string, r io.Reader, again opener) error {
 	d, err := s.shelf.spool(ctx, key, r)
 	if err != nil {
 		return err
@@ -201,13 +212,13 @@ func (s *Store) keepFrom(ctx context.Context, key string, r io.Reader) error {
 	if _, err := io.Copy(io.Discard, d.rest); err != nil {
 		return err
 	}
-	return s.keep(ctx, d)
+	return s.keep(ctx, d, again)
 }
 
-// keep syncs a draft here and on other ledgers, side by side. The store has the blob, which has been read to its end.
-func (s *Store) keep(ctx context.Context, d *draft) error {
+// keep syncs a draft here and on other ledgers, side by side. The blob has been read to its end, so again gives what this disk refused.
+func (s *Store) keep(ctx context.Context, d *draft, again opener) error {
 	if d.refusal != nil {
-		return s.keepElsewhere(ctx, label{Key: d.Key, Digest: ident.Hash(d.sum.Sum(nil))}, d.refusal)
+		return s.keepElsewhere(ctx, label{Key: d.Key, Digest: ident.Hash(d.sum.Sum(nil))}, again, d.refusal)
 	}
 	self, _ := s.ledgers()
 	here := make(chan error, 1)
@@ -216,11 +227,11 @@ func (s *Store) keep(ctx context.Context, d *draft) error {
 	return errors.Join(err, <-here)
 }
 
-// keepElsewhere gives other ledgers what the store has, so that a leader whose disk takes no copy stops nothing.
-func (s *Store) keepElsewhere(ctx context.Context, l label, refusal error) error {
+// keepElsewhere gives the blob to other ledgers alone, so that a leader whose disk takes no copy stops nothing.
+func (s *Store) keepElsewhere(ctx context.Context, l label, open opener, refusal error) error {
 	s.config.Logger.Warn("this ledger's disk takes no copy of a recent blob, so others must", "blob", l.Key, "error", refusal)
 	held := s.ask(ctx, renew, scope(l.Key)) // The key may have been put before.
-	have, err := s.spread(ctx, l, func() (io.ReadCloser, error) { return s.Store.Get(ctx, l.Key) }, holders(held), anyLedger)
+	have, err := s.spread(ctx, l, open, holders(held), anyLedger)
 	if !s.suffice(have) {
 		return fmt.Errorf("too few ledgers take a copy of %s: %w", l.Key, errors.Join(refusal, err))
 	}
@@ -324,7 +335,9 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, er
 	return func(yield func(blob.Info, error) bool) {
 		unlisted := map[string]int64{}
 		for _, h := range s.ask(ctx, look, folderScope(prefix)) {
-			unlisted[h.Key] = h.Size
+			if !h.isIntent() {
+				unlisted[h.Key] = h.Size
+			}
 		}
 		for info, err := range s.Store.List(ctx, prefix) {
 			if size, held := unlisted[info.Key]; held {

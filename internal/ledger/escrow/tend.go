@@ -135,7 +135,7 @@ func (s *Store) own() (held []holding) {
 // A reader or the other holder may have had that copy written back first, so a renewal shows a loss too. It repeats
 // for as long as writing back takes, and so counts once in settleEvery.
 func (t *tender) sample(ctx context.Context) {
-	own := t.own()
+	own := slices.DeleteFunc(t.own(), holding.isIntent)
 	if len(own) == 0 {
 		return
 	}
@@ -222,11 +222,14 @@ func (t *tender) settle(ctx context.Context) {
 }
 
 // tendEach gives the copies whose time is up their last check, and passes on those that have too few holders.
+// It carries out the intents that have outlasted a call.
 func (t *tender) tendEach(ctx context.Context, own []holding, elsewhere map[string][]holding) {
 	for _, h := range own {
 		others := elsewhere[h.Key]
 		t.shelf.each(scope(h.Key), func(it *item) {
 			switch {
+			case h.isIntent() && h.Age >= askWithin:
+				it.due = max(it.due, bySize)
 			case h.Age >= Hold && !slices.ContainsFunc(others, func(other holding) bool { return other.Age < Hold }):
 				t.start(ctx, it, t.finish)
 			case t.isShort(others):
@@ -333,6 +336,10 @@ func (s *Store) finish(ctx context.Context, l label) {
 
 // mend reports whether the store has a blob. If not, it writes the copy back, or leaves that for the next round.
 func (s *Store) mend(ctx context.Context, l label, how check) (found bool) {
+	if l.isIntent() {
+		_ = s.carryOut(ctx, l) // While the intent stays, each round tries again.
+		return false
+	}
 	err := errLost
 	if how == bySize {
 		err = s.checkSize(ctx, l)

@@ -44,8 +44,8 @@ func (s *Sweeper) checkClaim(ctx context.Context, id ident.Job, holder ident.Has
 	return nil
 }
 
-func (s *Sweeper) claim(ctx context.Context, id ident.Job, holder ident.Hash) error {
-	if err := s.Blobs.Create(ctx, claimKey(id), holder[:]); errors.Is(err, blob.ErrExists) {
+func (s *Sweeper) claim(ctx context.Context, id ident.Job, holder ident.Hash, create func(context.Context, string, []byte) error) error {
+	if err := create(ctx, claimKey(id), holder[:]); errors.Is(err, blob.ErrExists) {
 		return s.checkClaim(ctx, id, holder)
 	} else if err != nil {
 		return fmt.Errorf("the blob store did not take the cluster's claim to the job: %w", err)
@@ -61,9 +61,9 @@ func (s *Sweeper) CheckUnclaimed(ctx context.Context, id ident.Job) error {
 	return nil
 }
 
-// ClaimToOpen comes before a job is bound, and keeps every other cluster from it.
+// ClaimToOpen comes before a job is bound, and keeps every other cluster from it. A sweep that is cut off comes again, but a submit may not.
 func (s *Sweeper) ClaimToOpen(ctx context.Context, id ident.Job) error {
-	return s.claim(ctx, id, s.root())
+	return s.claim(ctx, id, s.root(), s.Archives.Escrow.Insist)
 }
 
 // claimToAbandon returns errClaimed unless no other cluster, or incarnation, has a job or can get it.
@@ -72,7 +72,7 @@ func (s *Sweeper) claimToAbandon(ctx context.Context, id ident.Job, ended ...ide
 	if err := s.checkManifestsAreOwn(ctx, id, ended...); err != nil {
 		return err
 	}
-	return s.claim(ctx, id, s.Vault.Incarnation())
+	return s.claim(ctx, id, s.Vault.Incarnation(), s.Blobs.Create)
 }
 
 // checkManifestsAreOwn finds a job that is on its way to another incarnation, or was opened by a release that made no claims.
