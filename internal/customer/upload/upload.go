@@ -21,6 +21,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
+	"capline/internal/worker/function"
 )
 
 const (
@@ -134,7 +135,9 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 				return stored, err
 			}
 		case status/100 == 4:
-			if rejections++; rejections == finalRejections {
+			if rejections++; rejections == finalRejections && status == http.StatusFailedDependency {
+				return stored, api.Errorf(api.Incomplete, "the upload was rejected: %v", err)
+			} else if rejections == finalRejections {
 				return stored, api.Errorf(api.Invalid, "the upload was rejected: %v", err)
 			}
 		}
@@ -272,6 +275,15 @@ func (u *Uploader) Data(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
+	for losses := 0; ; losses++ {
+		if err := u.sendData(ctx, data, file); api.CodeOf(err) != api.Incomplete || losses == MostLosses {
+			return err
+		}
+	}
+}
+
+// sendData fails as Incomplete if the store loses the index meanwhile.
+func (u *Uploader) sendData(ctx context.Context, data function.DataFile, file io.ReaderAt) error {
 	if err := u.Put(ctx, pack.DataIndexes, ident.Hash(data.Index), data.PartHashes.Encode()); err != nil {
 		return err
 	}

@@ -114,7 +114,10 @@ func (c *dataCache) dropUnused() {
 	}
 }
 
-var errNotInIndex = fmt.Errorf("%w: its index of data does not list this part, or the blob store has lost that index", errNoSlot)
+var (
+	errNotInIndex = fmt.Errorf("%w: its index of data does not list this part", errNoSlot)
+	errIndexLost  = errors.New("the job has sent no index of its data, or the blob store has lost that index")
+)
 
 // storedIndex returns the job's one index, its hash, and the home of its data.
 func (u *uploads) storedIndex(ctx context.Context, job ident.Job) (pack.DataHome, ident.Hash, pack.Index, error) {
@@ -151,7 +154,9 @@ func (u *uploads) putData(ctx context.Context, t target, content []byte) error {
 func (u *uploads) admitData(ctx context.Context, t target, content []byte) (pack.DataHome, error) {
 	if t.kind == pack.DataParts {
 		home, _, index, err := u.storedIndex(ctx, t.job)
-		if errors.Is(err, blob.ErrNotFound) || err == nil && !slices.Contains(index, t.hash) {
+		if errors.Is(err, blob.ErrNotFound) {
+			err = errIndexLost
+		} else if err == nil && !slices.Contains(index, t.hash) {
 			err = errNotInIndex
 		}
 		return home, err

@@ -31,7 +31,7 @@ func storeOneIndex(t *testing.T, ticket string) {
 		body   []byte
 		want   int
 	}{
-		{"PUT", pack.DataParts, first, http.StatusUnprocessableEntity},
+		{"PUT", pack.DataParts, first, http.StatusFailedDependency},
 		{"PUT", pack.DataIndexes, index.Encode(), http.StatusOK},
 		{"PUT", pack.DataIndexes, index[:1].Encode(), http.StatusUnprocessableEntity},
 		{"PUT", pack.DataParts, last[1:], http.StatusUnprocessableEntity},

@@ -151,7 +151,9 @@ func (u *uploads) put(w http.ResponseWriter, r *http.Request, t target) (int, er
 	} else {
 		stored, err = u.putHeader(ctx, t, data)
 	}
-	if errors.Is(err, errNotInManifest) || errors.Is(err, errDeleted) || errors.Is(err, errNoSlot) || errors.Is(err, errDamagedCopy) {
+	if errors.Is(err, errIndexLost) {
+		return http.StatusFailedDependency, err
+	} else if errors.Is(err, errNotInManifest) || errors.Is(err, errDeleted) || errors.Is(err, errNoSlot) || errors.Is(err, errDamagedCopy) {
 		return http.StatusUnprocessableEntity, err
 	} else if err != nil {
 		return u.storeFailed(t, err)
