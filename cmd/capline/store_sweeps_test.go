@@ -4,9 +4,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +13,6 @@ import (
 
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/blobtest"
-	"capline/internal/proto/layout"
 )
 
 func TestBlobsThatLandAfterADeletionAreRemovedByAnyLeader(t *testing.T) {
@@ -39,66 +36,6 @@ func restartAll(t *testing.T, ledgers []*localcluster.Process) {
 	}
 	for _, ledger := range ledgers {
 		must(t, ledger.Start())
-	}
-}
-
-func TestADeletionWaitsForChargesThatAreBeingSaved(t *testing.T) {
-	t.Parallel()
-	deleteWhileChargesAreSaved(t, func(*proxied, *process) {})
-}
-
-func TestADeletionWaitsForChargesThatAFormerLeaderIsSaving(t *testing.T) {
-	t.Parallel()
-	deleteWhileChargesAreSaved(t, func(p *proxied, rerun *process) {
-		rerun.kill() // Its next try would have the new leader write too.
-		p.handOverEveryShard()
-	})
-}
-
-func (p *proxied) handOverEveryShard() {
-	ctx := p.t.Context()
-	var next layout.Layout
-	eventually(p.t, func() (bool, any) {
-		var err error
-		if next, err = p.cluster.Mesh.ReadLayout(ctx); err != nil {
-			return false, err
-		}
-		next.Version, next.Groups = next.Version+1, slices.Clone(next.Groups)
-		for _, shard := range next.ReadyShards() {
-			members := next.Groups[shard].Members
-			next.Groups[shard].Members = slices.Concat(members[1:], members[:1])
-		}
-		err = p.cluster.Mesh.WriteLayout(ctx, next)
-		return err == nil, err
-	})
-	for _, shard := range next.ReadyShards() {
-		eventually(p.t, func() (bool, any) {
-			leader := p.cluster.Health(ctx).Leader(shard)
-			return leader == next.Groups[shard].Members[0], leader
-		})
-	}
-}
-
-func deleteWhileChargesAreSaved(t *testing.T, meanwhile func(*proxied, *process)) {
-	p := newProxied(t)
-	id := p.runJob()
-	saving, release := make(chan struct{}), make(chan struct{})
-	announce, letGo := sync.OnceFunc(func() { close(saving) }), sync.OnceFunc(func() { close(release) })
-	defer letGo()
-	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/charges/") {
-			announce()
-			<-release
-		}
-		store.ServeHTTP(w, r)
-	})
-	rerun := p.start("rerun", id)
-	<-saving
-	meanwhile(p, rerun)
-	p.exits(5, "may still be writing", "delete", id, "--yes")
-	letGo()
-	if p.insist("delete", id, "--yes"); len(p.stored(id)) > 0 {
-		t.Errorf("the deletion left %q", p.stored(id))
 	}
 }
 

@@ -63,7 +63,6 @@ func (s *Store) Mount(mux *http.ServeMux) {
 	recordRPC.Mount(mux, s.serveRecord)
 	keepOwnersRPC.Mount(mux, s.serveKeepOwners)
 	archivedRPC.Mount(mux, s.serveArchived)
-	writesRPC.Mount(mux, s.serveWrites)
 	mergesRPC.Mount(mux, s.serveMerges)
 	saveChargesRPC.Mount(mux, s.serveSaveCharges)
 	saveHandoutRPC.Mount(mux, s.serveSaveHandout)

@@ -96,11 +96,7 @@ func (s *Store) serveSaveCharges(ctx context.Context, archive directory.Archive)
 	if err = s.Read(ctx, &archive, archive.Merges, func(j *kernel.Job) { found = chargesIn(j) }); err != nil || found == nil {
 		return false, err
 	}
-	ctx, done := s.noteArchiving(ctx, archive.Job)
-	defer done()
-	if err = s.checkUndeleted(ctx, archive); err == nil {
-		err = s.saveCharges(ctx, found)
-	}
+	err = s.saveUnlessDeleted(ctx, archive, found.order, func(ctx context.Context) error { return s.saveCharges(ctx, found) })
 	if err == nil {
 		s.discardEarlierCharges(ctx, found)
 	}

@@ -148,10 +148,5 @@ func (s *Store) serveSaveHandout(ctx context.Context, archive directory.Archive)
 	if err := s.Read(ctx, &archive, archive.Merges, func(j *kernel.Job) { run, h = j.Order(), handoutIn(j) }); err != nil {
 		return false, err
 	}
-	ctx, done := s.noteArchiving(ctx, archive.Job)
-	defer done()
-	if err := s.checkUndeleted(ctx, archive); err != nil {
-		return false, err
-	}
-	return true, s.saveHandout(ctx, run, h)
+	return true, s.saveUnlessDeleted(ctx, archive, run, func(ctx context.Context) error { return s.saveHandout(ctx, run, h) })
 }

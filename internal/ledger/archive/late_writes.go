@@ -6,40 +6,49 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"capline/internal/base/sleep"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
 )
 
-const writingPatience = 2 * time.Second
+const (
+	// A deletion says that it is held once a write has gone on for writingPatience more.
+	writingPatience, writingLook = 2 * time.Second, 50 * time.Millisecond
+	// silentAfter lets the first call to delete succeed although a ledger is paused.
+	silentAfter = rpc.AwaitWithin - time.Second
+)
 
-// archivedRPC returns once a shard's leader is writing neither a job's archive nor its charges. It cannot begin again if the shard has dropped the job.
-// A leader that is still writing after writingPatience says so, which lets the caller wait longer for one that is silent.
+// archivedRPC fails with a Conflict while a ledger is writing a job's archive or charges. A write goes on when its ledger
+// loses the lead, but none can begin once the shard has dropped the job.
 var archivedRPC = rpc.Path[placedJob, api.None]("/v1/control/await-archiving")
 
 type placedJob struct {
-	Job   ident.Job
+	Job ident.Job
+	// Shard is one that the ledger must lead, or zero if any may answer.
 	Shard ident.Shard
 }
 
-// writesRPC tells whether a ledger is writing a job's archive or charges. A write goes on when its ledger loses the lead.
-var writesRPC = rpc.Path[ident.Job, bool]("/v1/control/is-archiving")
-
 // AwaitWritten returns once nothing is writing the archive or the charges of a job that its shard has dropped.
-// Only the leader must answer, or one dead ledger would hold every deletion. The sweep removes what a silent one writes.
+// Only the leader must answer, or one dead ledger would hold every deletion. A silent one takes back what it writes.
 func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
-	if _, err := archivedRPC.Call(ctx, s.Mesh, j.Shard, placedJob{j.Order.ID, j.Shard}); err != nil {
+	if _, err := awaitIdle(ctx, func() (api.None, error) {
+		return archivedRPC.Call(ctx, s.Mesh, j.Shard, placedJob{j.Order.ID, j.Shard})
+	}); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
+	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
 	var asking errgroup.Group
 	for _, node := range s.Mesh.Layout().Nodes {
 		asking.Go(func() error {
-			if writes, _ := writesRPC.CallAt(ctx, s.Mesh, node.Addr, j.Order.ID); writes {
-				return stillWritten(j.Order.ID)
+			if wrote, err := awaitIdle(ctx, func() (api.None, error) {
+				return archivedRPC.CallAt(ctx, s.Mesh, node.Addr, placedJob{Job: j.Order.ID})
+			}); wrote {
+				return err
 			}
 			return nil
 		})
@@ -47,60 +56,71 @@ func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
 	return asking.Wait()
 }
 
-func stillWritten(id ident.Job) error {
-	return api.Errorf(api.Unavailable, "job %s is still being written", id)
+// awaitIdle returns a ledger's last answer to archivedRPC, and whether any said that it was writing.
+func awaitIdle(ctx context.Context, ask func() (api.None, error)) (wrote bool, _ error) {
+	for began := time.Now(); ; wrote = true {
+		if _, err := ask(); api.CodeOf(err) != api.Conflict {
+			return wrote, err
+		} else if time.Since(began) >= writingPatience || !sleep.For(ctx, writingLook) {
+			return true, err
+		}
+	}
 }
 
-func (s *Store) serveWrites(_ context.Context, id ident.Job) (bool, error) {
-	return len(s.writesOfDeleted(id)) > 0, nil
-}
-
-// writesOfDeleted cuts off the long ones only, since a write that is cut off may land later.
-func (s *Store) writesOfDeleted(deleted ident.Job) (writes []*writing) {
+// serveArchived cuts off the long writes only, since one that is cut off may land later.
+func (s *Store) serveArchived(_ context.Context, q placedJob) (_ api.None, err error) {
+	if q.Shard != layout.Directory {
+		if _, err := s.Shards.Leading(q.Shard); err != nil {
+			return api.None{}, err
+		}
+	}
 	for key, id := range s.archiving.Range {
-		if w := key.(*writing); id == deleted {
+		if w := key.(*writing); id == q.Job {
 			if time.Since(w.began) >= StorePatience {
 				w.cut()
 			}
-			writes = append(writes, w)
+			err = api.Errorf(api.Conflict, "job %s is still being written", q.Job)
 		}
 	}
-	return writes
-}
-
-func (s *Store) serveArchived(ctx context.Context, q placedJob) (api.None, error) {
-	if _, err := s.Shards.Leading(q.Shard); err != nil {
-		return api.None{}, err
-	}
-	giveUp := time.After(writingPatience)
-	for _, w := range s.writesOfDeleted(q.Job) {
-		select {
-		case <-w.ended:
-		case <-giveUp:
-			return api.None{}, stillWritten(q.Job)
-		case <-ctx.Done():
-			return api.None{}, ctx.Err()
-		}
-	}
-	return api.None{}, nil
+	return api.None{}, err
 }
 
 // A writing is that of a job's archive or charges.
 type writing struct {
 	began time.Time
 	cut   context.CancelFunc
-	ended chan struct{}
 }
 
-// noteArchiving makes archivedRPC wait until done is called. That call may end the context, since a write may otherwise take hours.
+// noteArchiving makes archivedRPC fail until done is called. That call may end the context, since a write may otherwise take hours.
 func (s *Store) noteArchiving(ctx context.Context, id ident.Job) (_ context.Context, done func()) {
 	ctx, cut := context.WithCancel(ctx)
-	w := &writing{time.Now(), cut, make(chan struct{})}
+	w := &writing{time.Now(), cut}
 	s.archiving.Store(w, id)
 	return ctx, func() {
 		cut()
 		s.archiving.Delete(w)
-		close(w.ended)
+	}
+}
+
+// saveUnlessDeleted has save write an archived run's charges or handout.
+func (s *Store) saveUnlessDeleted(ctx context.Context, archive directory.Archive, run *job.Order, save func(context.Context) error) error {
+	saving, done := s.noteArchiving(ctx, archive.Job)
+	defer done()
+	if err := s.checkUndeleted(saving, archive); err != nil {
+		return err
+	}
+	defer s.takeBack(ctx, run, StorePatience)
+	return save(saving)
+}
+
+// takeBack follows a write of a run's charges or handout, even one that failed, since a deletion may have passed this ledger over
+// meanwhile. If the directory does not answer in time, its own sweep removes them, as it does a dead ledger's.
+func (s *Store) takeBack(ctx context.Context, run *job.Order, within time.Duration) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
+	defer cancel()
+	unwanted, _ := s.Unwanted(ctx, []string{ChargesOf(run.Input(), run.ID).Key, HandoutOf(run).Key})
+	for _, key := range unwanted {
+		s.discard(ctx, &directory.Archive{Key: key})
 	}
 }
 

@@ -193,6 +193,11 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 		err = s.readBackElsewhere(ctx, archive)
 	}
 	if err == nil && rerun != nil {
+		defer func() {
+			if err != nil { // Otherwise the directory has recorded the archive, so no deletion came first.
+				s.takeBack(ctx, rerun.order, archiveRetry)
+			}
+		}()
 		err = s.saveCharges(ctx, rerun) // They outlast its deletion, for which the store may be too full to take them.
 	}
 	if err != nil {
