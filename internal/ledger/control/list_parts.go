@@ -41,7 +41,7 @@ func (s *Server) storePartHere(ctx context.Context, token api.Secret, part api.L
 	if err != nil {
 		return err
 	}
-	return s.storePart(ctx, key, part.Sealed)
+	return s.storePart(ctx, key, part)
 }
 
 func (s *Server) servePartPlea(ctx context.Context, plea partPlea) (key string, _ error) {

@@ -137,7 +137,7 @@ func (c *caller) markAdded(ctx context.Context) error {
 	mark := fmt.Sprintf("%s%s/%s", c.shelf().heads(), c.Vault.Incarnation(), addedMark)
 	_, err := c.Blobs.Stat(ctx, mark) // Some stores allow a key one write a second.
 	if errors.Is(err, blob.ErrNotFound) {
-		err = c.Blobs.Create(ctx, mark, []byte(addedMark))
+		err = c.Escrow.Insist(ctx, mark, []byte(addedMark))
 	}
 	if err != nil && !errors.Is(err, blob.ErrExists) {
 		return fmt.Errorf("the blob store does not take more of the list of the job's documents: %w", err)
@@ -151,7 +151,7 @@ func (c *caller) keepListKey(ctx context.Context) (ident.Hash, error) {
 	if err != nil || stored || key == (ident.Hash{}) {
 		return key, err
 	}
-	if err = c.Blobs.Create(ctx, c.shelf().key(), key[:]); errors.Is(err, blob.ErrExists) {
+	if err = c.Escrow.Insist(ctx, c.shelf().key(), key[:]); errors.Is(err, blob.ErrExists) {
 		err = c.Blobs.ReadAt(ctx, c.shelf().key(), key[:], 0)
 	}
 	return key, err
@@ -175,7 +175,7 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	bound, _, notBound := c.find(part.Job)
 	key, err := c.admitPart(ctx, part.Job, part.Number, len(part.Sealed))
 	if err == nil {
-		err = c.storePart(ctx, key, part.Sealed)
+		err = c.storePart(ctx, key, part)
 	}
 	if err != nil || part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
 		return api.None{}, err
@@ -208,8 +208,14 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 	return c.shelf().part(c.Vault.Incarnation(), id, number), nil
 }
 
-func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error {
-	if err := s.Escrow.Ensure(ctx, key, sealed); err != nil {
+func (s *Server) storePart(ctx context.Context, key string, part api.ListPart) (err error) {
+	if part.Number == 0 { // The others are of no use without it, and too many to copy twice.
+		err = s.Escrow.Insist(ctx, key, part.Sealed)
+	}
+	if part.Number > 0 || errors.Is(err, blob.ErrExists) {
+		err = s.Escrow.Ensure(ctx, key, part.Sealed)
+	}
+	if err != nil {
 		return fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
 	}
 	return nil
