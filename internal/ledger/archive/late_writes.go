@@ -20,6 +20,8 @@ const (
 	writingPatience, writingLook = 2 * time.Second, 50 * time.Millisecond
 	// silentAfter lets the first call to delete succeed although a ledger is paused.
 	silentAfter = rpc.AwaitWithin - time.Second
+	// A write that was cut off cutPatience ago hangs, as on a disk, and its ledger is as good as silent.
+	cutPatience = 10 * time.Second
 )
 
 // archivedRPC fails with a Conflict while a ledger is writing a job's archive or charges. A write goes on when its ledger
@@ -96,6 +98,7 @@ func (s *Store) noteArchiving(ctx context.Context, id ident.Job) (_ context.Cont
 	ctx, cut := context.WithCancel(ctx)
 	w := &writing{time.Now(), cut}
 	s.archiving.Store(w, id)
+	context.AfterFunc(ctx, func() { time.AfterFunc(cutPatience, func() { s.archiving.Delete(w) }) })
 	return ctx, func() {
 		cut()
 		s.archiving.Delete(w)
