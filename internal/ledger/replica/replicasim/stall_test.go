@@ -37,6 +37,35 @@ func TestALeaderWhoseEntriesDoNotArriveGivesWayThoughNoDiskHasRoomForAResult(t *
 	}
 }
 
+func TestALeaderWhoseEntriesDoNotArriveGivesWayThoughAFollowerHasOtherTrouble(t *testing.T) {
+	resting := wire.Standing{Handicap: wire.Strained}
+	for _, followers := range [][2]wire.Standing{
+		{resting, resting},
+		{{Handicap: wire.Strained, Pace: wire.Strained}},
+		{{Handicap: wire.Slow, Pace: wire.Slow}},
+		{{Handicap: wire.Ailing}},
+	} {
+		f := newPreferring(t, 1)
+		for i, standing := range followers {
+			f.replicas[replica.NodeID(i+2)].replica.SetStanding(standing)
+		}
+		f.Conditions.LosesBulk = func(from, _ replica.NodeID) bool { return from == 1 }
+		if f.Run(10 * time.Second); f.Leader() <= 1 {
+			t.Errorf("with %+v\n%s", followers, f.Describe())
+		}
+	}
+}
+
+func TestTheLeadDoesNotGoRoundWhileNobodysEntriesArrive(t *testing.T) {
+	f := newPreferring(t, 1)
+	f.Conditions.LosesBulk = func(_, _ replica.NodeID) bool { return true }
+	f.Run(25 * time.Second)
+	term := f.Status(1).Term
+	if f.Run(10 * time.Second); f.Status(1).Term != term {
+		t.Fatal(f.Describe())
+	}
+}
+
 func TestALeaderNamesTheVoterThatGetsNoEntries(t *testing.T) {
 	f := newPreferring(t, 1)
 	f.Conditions.LosesBulk = func(_, to replica.NodeID) bool { return to == 3 }

@@ -38,7 +38,7 @@ func (r *Replica[T]) tickStall() {
 		}
 	}
 	s := &r.stall
-	if acknowledged := r.acknowledged(); acknowledged != s.acknowledged || acknowledged >= r.log.Last().Index && r.bulkArrives() || !quorum(r.active.Voters, r.couldTakeEntries) {
+	if acknowledged := r.acknowledged(); acknowledged != s.acknowledged || acknowledged >= r.log.Last().Index && r.bulkArrives() || !r.othersAreNotAtFault() {
 		s.acknowledged, s.movedAt = acknowledged, r.now
 	}
 	if r.now-max(s.movedAt, r.election.changedAt) >= stallsAfter {
@@ -50,16 +50,28 @@ func (r *Replica[T]) tickStall() {
 	}
 }
 
-// couldTakeEntries is true of another voter that knows of no reason of its own to lag.
-func (r *Replica[T]) couldTakeEntries(node wire.NodeID) bool {
-	p := r.peer(node)
-	return node != r.config.Node && r.heardLately(node) && p.fit && p.ApartFromRoom() == wire.Well
+// othersAreNotAtFault reports whether the voters that know of no reason of their own to lag would make a quorum with this leader,
+// and the others could elect one of themselves. A slow one counts for that if it gets no large message, which takes no disk.
+// That is worth one try: a leader that has been elected again would lose its entries' progress each time.
+func (r *Replica[T]) othersAreNotAtFault() bool {
+	answers := func(node wire.NodeID) bool { return node != r.config.Node && r.heardLately(node) && r.peer(node).fit }
+	isCutOff := func(node wire.NodeID) bool {
+		return !r.Stalled() && r.peer(node).Handicap < wire.Unfit && !r.bulkArrivesAt(node)
+	}
+	return quorum(r.active.Voters, func(node wire.NodeID) bool { return node == r.config.Node || answers(node) && r.keepsPace(node) }) &&
+		quorum(r.active.Voters, func(node wire.NodeID) bool { return answers(node) && (r.keepsPace(node) || isCutOff(node)) })
 }
 
-func (r *Replica[T]) bulkArrives() bool {
-	return quorum(r.known.Voters, func(node wire.NodeID) bool {
-		return node == r.config.Node || r.now-r.peer(node).bulkArrivedAt <= 2*tryBulkEvery
-	})
+// keepsPace is false of an Ailing node too, whose own entries may have stalled. The lead would otherwise go round while all lines are slow.
+func (r *Replica[T]) keepsPace(node wire.NodeID) bool {
+	p := r.peer(node)
+	return p.Pace == wire.Well && p.ApartFromRoom() < wire.Slow
+}
+
+func (r *Replica[T]) bulkArrives() bool { return quorum(r.known.Voters, r.bulkArrivesAt) }
+
+func (r *Replica[T]) bulkArrivesAt(node wire.NodeID) bool {
+	return node == r.config.Node || r.now-r.peer(node).bulkArrivedAt <= 2*tryBulkEvery
 }
 
 func (r *Replica[T]) tryBulk() {
