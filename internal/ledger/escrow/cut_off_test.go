@@ -72,8 +72,8 @@ func TestAnIntentIsNotReadAndReplacesNoOtherClustersClaim(t *testing.T) {
 			if _, err := l.running.Load().Stat(t.Context(), key); !errors.Is(err, blob.ErrNotFound) {
 				t.Errorf("a read gives %v", err)
 			}
-			for info := range l.running.Load().List(t.Context(), "kept/") {
-				t.Errorf("%s is listed", info.Key)
+			for info, err := range l.running.Load().List(t.Context(), "kept/") {
+				t.Errorf("%s is listed: %v", info.Key, err)
 			}
 		}
 		s.put(s.store, key, "the winner")
