@@ -1,7 +1,9 @@
-# Downloads are outside `--memory`
+# Downloads were outside `--memory`
 
-**Open.** `TestSeveralDownloadsHoldNoMorePartsThanOne` shows it. Three designs were weighed, and none has been built.
-
-- One pool of four parts for all downloads passes that test, but a stalled download then blocks every other job's.
-- Room set aside in the runner has the same fault: a task that needs all of the memory waits for a stalled download, and a machine whose tasks fill it never downloads.
-- Writing each span to the file as it comes, and hashing on the way, has neither fault. It is the one to try. `datacache.Get` must then take a writer, spans must be written outside the loop's lock, and `Lacks` can no longer go by the file's size.
+- **Found by** a model that read what a worker's memory counts.
+- **Showed:** Each model that was being downloaded held up to four parts of 4 MiB, and twice that while a placer raced a slow mirror.
+- **Cause:** A part was gathered and checked in memory before it was written.
+- **Fix:** Bytes go to their place in the file as they come, and are hashed on the way. Two of a placer's spans may wait for the disk, of all downloads together. In a race the placer's bytes stand, and a part that the mirror wins is read back.
+- **Test:** `TestPartsThatAreOnTheirWayAreNotInMemory` measures the heap. It replaces a test that counted open requests, which no longer cost memory. `TestTheLoserOfARaceLeavesNoFalseBytes`, `TestASlowDiskHoldsBackThePlacersSpans` and `TestAPartThatIsTooLongStaysOutOfTheNext` guard the new ways to go wrong.
+- **Cost:** A file's size can be four parts ahead of what it holds. A placer that lies can spoil a part that a slow mirror is bringing, and the machine then looks for another placer. A job that gives a false size for another job's file is found out by reading that file once more.
+- **Designs that lost:** One pool of parts for all downloads, or room set aside in the runner, lets a stalled download block others. A scratch file for each part would lie outside `--disk`.

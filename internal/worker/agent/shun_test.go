@@ -24,6 +24,8 @@ func (v vanishing) Hold(context.Context, spec.Data, datacache.Get) (string, erro
 	return filepath.Join(string(v), "gone"), nil
 }
 
+func (vanishing) Verify(context.Context, spec.Data) bool { return true }
+
 func (vanishing) Lacks(spec.Data) int64 { return 0 }
 func (vanishing) Doubt(spec.Data)       {}
 func (vanishing) Intact(spec.Data) bool { return true }

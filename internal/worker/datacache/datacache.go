@@ -39,8 +39,8 @@ func (Shortfall) Error() string { return ErrNoRoom.Error() }
 
 func (Shortfall) Unwrap() error { return ErrNoRoom }
 
-// Get returns one of a job's blobs, which it has checked against the hash. Several calls may be open at once.
-type Get func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error)
+// Get writes one of a job's blobs, and returns its length once it has checked it against the hash. Several calls may be open at once.
+type Get func(ctx context.Context, kind pack.Kind, hash ident.Hash, to Place) (length int64, _ error)
 
 // A Cache is a folder that only it uses. It is safe for concurrent use, and the zero value has room for nothing.
 type Cache struct {
@@ -143,6 +143,17 @@ func (c *Cache) isStill(d spec.Data, then fs.FileInfo) bool {
 	return err == nil && then != nil && os.SameFile(now, then) && now.Size() == then.Size() && now.Size() == int64(d.Bytes) && now.ModTime().Equal(then.ModTime())
 }
 
+// Verify reads a held file, which may be in use, and reports whether it is right.
+func (c *Cache) Verify(ctx context.Context, d spec.Data) bool {
+	file, err := os.Open(filepath.Join(c.Dir, nameOf(d)))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	found, err := c.hashParts(ctx, file, d)
+	return err == nil && found.IsOf(d)
+}
+
 // Doubt has the next Hold read the file again. Otherwise it trusts one that is intact.
 func (c *Cache) Doubt(d spec.Data) {
 	c.mu.Lock()
@@ -171,15 +182,15 @@ func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (_
 		if err != nil {
 			return nil, err
 		}
-		c.hashing.Lock()
-		held, err := pack.HashParts(ctx, file, d, c.Cores)
-		c.hashing.Unlock()
+		held, err := c.hashParts(ctx, file, d)
 		if err != nil || held.IsOf(d) && info.Size() == int64(d.Bytes) {
 			return info, err
 		} else if completed {
 			return nil, errChanged
 		} else if unwritable != nil {
 			return nil, unwritable
+		} else if c.hasOtherSize(ctx, file, d, info.Size()) {
+			return nil, fmt.Errorf("%w: it has %d bytes", pack.ErrWrongData, info.Size())
 		}
 		if err := c.complete(ctx, file, d, held, get); err != nil {
 			return nil, err
@@ -187,17 +198,42 @@ func (c *Cache) fetch(ctx context.Context, path string, d spec.Data, get Get) (_
 	}
 }
 
-func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, held pack.Index, get Get) error {
-	writeAt := c.writeAt
-	if writeAt == nil {
-		writeAt = (*os.File).WriteAt
+func (c *Cache) hashParts(ctx context.Context, file *os.File, d spec.Data) (pack.Index, error) {
+	c.hashing.Lock()
+	defer c.hashing.Unlock()
+	return pack.HashParts(ctx, file, d, c.Cores)
+}
+
+// hasOtherSize reports that a file is whole at its present size, so d is false. Parts are written before they are checked, which would spoil it for other jobs.
+func (c *Cache) hasOtherSize(ctx context.Context, file *os.File, d spec.Data, size int64) bool {
+	other := d
+	if other.Bytes = uint64(size); other.Bytes == d.Bytes || other.Parts() != d.Parts() {
+		return false
 	}
-	err := Download(ctx, d, held, get, func(part []byte, offset int64) error {
-		if _, err := writeAt(file, part, offset); err != nil {
-			return fmt.Errorf("%w: %w", ErrDiskFull, err)
-		}
-		return nil
-	})
+	found, err := c.hashParts(ctx, file, other)
+	return err == nil && found.IsOf(other)
+}
+
+// A diskFile takes any failed write for a lack of room.
+type diskFile struct {
+	*os.File
+	writeAt func(file *os.File, part []byte, offset int64) (int, error)
+}
+
+func (f diskFile) WriteAt(data []byte, offset int64) (int, error) {
+	wrote, err := f.writeAt(f.File, data, offset)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return wrote, err
+}
+
+func (c *Cache) complete(ctx context.Context, file *os.File, d spec.Data, held pack.Index, get Get) error {
+	to := diskFile{file, c.writeAt}
+	if to.writeAt == nil {
+		to.writeAt = (*os.File).WriteAt
+	}
+	err := Download(ctx, d, held, get, func(offset, _ int64, fill func(Place, int64) error) error { return fill(to, offset) })
 	if err != nil {
 		return err
 	}

@@ -46,16 +46,17 @@ func newSource(seed byte, size int) *source {
 	return s
 }
 
-func (s *source) get(_ context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+func (s *source) get(_ context.Context, kind pack.Kind, hash ident.Hash, to Place) (int64, error) {
 	s.Lock()
 	defer s.Unlock()
 	if kind == pack.DataParts {
 		if s.sent == s.cutAt {
-			return nil, errCut
+			return 0, errCut
 		}
 		s.sent++
 	}
-	return s.blobs[hash], nil
+	wrote, err := to.WriteAt(s.blobs[hash], 0)
+	return int64(wrote), err
 }
 
 func use(cache *Cache, d spec.Data, get Get) error {
@@ -100,6 +101,25 @@ func TestAFalseNameCannotSpoilAnotherJobsData(t *testing.T) {
 		if err := use(cache, lie, s.get); !errors.Is(err, pack.ErrWrongData) || !bytes.Equal(must(os.ReadFile(filepath.Join(cache.Dir, nameOf(s.Data)))), s.content) {
 			t.Errorf("%d bytes: %v", lie.Bytes, err)
 		}
+	}
+	if !cache.Intact(s.Data) {
+		t.Error("the file was written")
+	}
+}
+
+func TestAPartThatIsTooLongStaysOutOfTheNext(t *testing.T) {
+	cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, spec.DataPartBytes+5)
+	path := filepath.Join(cache.Dir, nameOf(s.Data))
+	must(0, os.WriteFile(path, append(make([]byte, spec.DataPartBytes), s.content[spec.DataPartBytes:]...), 0o600))
+	err := use(cache, s.Data, func(ctx context.Context, kind pack.Kind, hash ident.Hash, to Place) (int64, error) {
+		if kind == pack.DataIndexes {
+			return s.get(ctx, kind, hash, to)
+		}
+		must(to.WriteAt(make([]byte, spec.DataPartBytes+100), 0))
+		return 0, errCut
+	})
+	if tail := must(os.ReadFile(path))[spec.DataPartBytes:]; !errors.Is(err, errCut) || !bytes.Equal(tail, s.content[spec.DataPartBytes:]) {
+		t.Errorf("it got %v, and the file ends in %x", err, tail)
 	}
 }
 
@@ -158,11 +178,11 @@ func TestAFileThatChangesDuringItsDownloadIsNotTakenForRight(t *testing.T) {
 		cache, s := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}, newSource(1, spec.DataPartBytes+5)
 		path := filepath.Join(cache.Dir, nameOf(s.Data))
 		must(0, os.WriteFile(path, s.content[:spec.DataPartBytes], 0o600))
-		err := use(cache, s.Data, func(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+		err := use(cache, s.Data, func(ctx context.Context, kind pack.Kind, hash ident.Hash, to Place) (int64, error) {
 			if err := change(path); err != nil { // Windows replaces no file that is open.
-				return nil, err
+				return 0, err
 			}
-			return s.get(ctx, kind, hash)
+			return s.get(ctx, kind, hash, to)
 		})
 		if err == nil || cache.Intact(s.Data) {
 			t.Errorf("a file that was %s is taken for right", name)

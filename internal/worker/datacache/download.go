@@ -3,6 +3,7 @@ package datacache
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -15,13 +16,18 @@ import (
 // PartsAtOnce keep a gigabit link busy across a round trip of 100 ms.
 const PartsAtOnce = 4
 
-// Download gets and puts each part whose hash in held is not the index's, and then corrects held. It puts them in order, so a file's size tells how far it has come.
-func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put func(part []byte, offset int64) error) error {
-	encoded, err := get(ctx, pack.DataIndexes, ident.Hash(d.Index))
+// A Put stores the part at an offset. fill writes it at a further offset in a Place, and fails unless it is right.
+type Put func(offset, size int64, fill func(to Place, at int64) error) error
+
+// Download gets and puts each part whose hash in held is not the index's, and then corrects held.
+// They end in order, so a file's size tells how far it has come, to within PartsAtOnce.
+func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put Put) error {
+	var encoded Buffer
+	err := fill(ctx, get, pack.DataIndexes, ident.Hash(d.Index), window{Place: &encoded, size: int64(d.Parts()) * sha256.Size})
 	if err != nil {
 		return err
 	}
-	index, err := pack.OpenIndex(d, encoded)
+	index, err := pack.OpenIndex(d, encoded.Bytes)
 	if err != nil {
 		return err
 	}
@@ -45,18 +51,28 @@ func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put fu
 				return nil //nolint:nilerr // The first failure is the one to report.
 			}
 			offset, size := d.Part(number)
-			part, err := get(ctx, pack.DataParts, hash)
-			if err != nil {
+			err := put(offset, size, func(to Place, at int64) error {
+				err := fill(ctx, get, pack.DataParts, hash, window{Place: to, offset: at, size: size})
+				if err == nil {
+					<-before
+				}
 				return err
-			} else if int64(len(part)) != size {
-				return fmt.Errorf("%w: part %d has %d bytes", pack.ErrWrongData, number, len(part))
-			}
-			<-before
-			if err = put(part, offset); err == nil {
+			})
+			if err == nil {
 				held[number] = hash
 			}
 			return err
 		})
 	}
 	return cmp.Or(parts.Wait(), ctx.Err())
+}
+
+func fill(ctx context.Context, get Get, kind pack.Kind, hash ident.Hash, to window) error {
+	ctx, to.fail = context.WithCancelCause(ctx)
+	defer to.fail(nil)
+	length, err := get(ctx, kind, hash, to)
+	if err = cmp.Or(context.Cause(ctx), err); err == nil && length != to.size {
+		return fmt.Errorf("%w: a blob has %d bytes, and not %d", pack.ErrWrongData, length, to.size)
+	}
+	return err
 }

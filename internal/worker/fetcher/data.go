@@ -38,6 +38,8 @@ type Store interface {
 	Lacks(data spec.Data) int64
 	// Intact reports that the copy has not been touched since.
 	Intact(data spec.Data) bool
+	// Verify reads the copy, which stays in use, and reports whether it is right.
+	Verify(ctx context.Context, data spec.Data) bool
 	// Doubt has the next Hold check the copy, even if it seems intact.
 	Doubt(data spec.Data)
 }
@@ -66,6 +68,8 @@ type dataFile struct {
 	// checkedFor are the jobs for which it has been read, and checkedAt the last time.
 	checkedFor []ident.Job
 	checkedAt  loop.Moment
+	// verifyAt is when finished work next waits for it to be read.
+	verifyAt loop.Moment
 	// putOff is set while it is not worth fetching. It then holds no room.
 	putOff bool
 	// rests has the mirrors that have failed to give it.
@@ -262,6 +266,7 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 			declined := err != nil && !unsent
 			if path != "" || declined != file.declined {
 				file.path, file.declined, file.checkedAt = path, declined, f.loop.Now()
+				file.verifyAt = file.checkedAt + verifyAfter(data, 0)
 				file.announce()
 				f.machine.Rebid()
 			}

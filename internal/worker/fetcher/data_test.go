@@ -22,7 +22,7 @@ type slowDisk struct{ whole bool }
 
 func (d slowDisk) Hold(ctx context.Context, _ spec.Data, get datacache.Get) (_ string, err error) {
 	if sleep.For(ctx, time.Hour+time.Second) && !d.whole {
-		_, err = get(ctx, pack.DataParts, ident.Hash{})
+		_, err = get(ctx, pack.DataParts, ident.Hash{}, new(datacache.Buffer))
 	}
 	return "weights", err
 }
@@ -51,3 +51,5 @@ func TestATaskWaitsForTheCheckOfItsDataButNotForADownload(t *testing.T) {
 func (slowDisk) Lacks(spec.Data) int64 { return 0 }
 
 func (slowDisk) Doubt(spec.Data) {}
+
+func (slowDisk) Verify(context.Context, spec.Data) bool { return true }

@@ -7,10 +7,34 @@ import (
 
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/loop"
 )
 
 // A disk can change a file and leave its size and time alone. So a file is read again for each further job, and every checkEvery.
 const checkEvery = time.Hour
+
+// It is also read before work is taken for finished, as often as one part in verifyShare of the time allows.
+// No file counts as quicker than verifySpeed, in bytes a second.
+const verifyShare, verifySpeed = 100, 1e9
+
+func verifyAfter(data spec.Data, took time.Duration) time.Duration {
+	return verifyShare * max(took, time.Duration(float64(data.Bytes)/verifySpeed*float64(time.Second)))
+}
+
+// verify lets go of the loop's lock while it reads a file. Other tasks go on meanwhile. A failure puts the file in doubt, since it may be only the reading's.
+func (f *Fetcher) verify(ctx context.Context, file *dataFile) (right bool) {
+	began, data := f.loop.Now(), file.Data
+	file.verifyAt = loop.Never
+	f.loop.Unlock()
+	right = f.config.Store.Verify(ctx, data)
+	f.loop.Lock()
+	now := f.loop.Now()
+	if file.verifyAt = now + verifyAfter(data, now-began); !right && ctx.Err() == nil {
+		f.recheckData(file)
+		f.loop.Advance(now)
+	}
+	return right
+}
 
 // Recheck follows a sign that the machine's copy of some data may have changed or gone.
 func (f *Fetcher) Recheck(data spec.Data) { f.recheckData(f.findData(data)) }
@@ -57,7 +81,9 @@ func (f *Fetcher) kept(ctx context.Context, file *dataFile) bool {
 				return false
 			}
 		case file.path != "" && f.config.Store.Intact(file.Data):
-			return true
+			if right := f.loop.Now() < file.verifyAt || f.verify(ctx, file); right || !file.doubted {
+				return right
+			}
 		case file.path != "":
 			f.recheckData(file)
 			return false

@@ -100,14 +100,32 @@ func TestARestartEvictsNoDataOfATaskInHand(t *testing.T) {
 	})
 }
 
+func TestWorkThatTookLongerThanReadingItsDataStandsOnlyIfThatIsRight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rigWithData(t)
+		path, kept := r.use(t, 1)
+		if time.Sleep(10 * time.Second); !kept() {
+			t.Error("work on a sound file was thrown away")
+		}
+		rot(path)
+		if time.Sleep(10 * time.Second); kept() {
+			t.Error("work on a damaged file stands")
+		}
+		if _, kept = r.use(t, 1); !kept() || !bytes.Equal(must.Get(os.ReadFile(path)), r.content) {
+			t.Error("the file was not mended")
+		}
+	})
+}
+
 func TestASilentChangeReachesNoResult(t *testing.T) {
 	stands := false
 	synctest.Test(t, func(t *testing.T) {
 		path, kept := rigWithData(t).use(t, 1)
+		kept()
 		rot(path)
 		stands = kept()
 	})
-	knownbugs.Expect(t, "silent-change-between-checks", stands, "a bit changed during a task")
+	knownbugs.Expect(t, "silent-change-between-checks", stands, "a bit changed just after the file was read")
 }
 
 func TestDataThatHasDisplacedOtherDataIsFetched(t *testing.T) {

@@ -60,8 +60,8 @@ type mirrorRest struct {
 // SetMirrors takes the list in an exchange.BeatReply.
 func (f *Fetcher) SetMirrors(list string) { f.mirrors = list }
 
-// fetchPart returns a part or an index, checked, from the first mirror that has it and else from the placer.
-func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+// fetchPart writes and checks a part or an index, from the first mirror that has it and else from the placer.
+func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash, to datacache.Place) (length int64, _ error) {
 	var mirrors []string
 	var path string
 	f.loop.Change(func() {
@@ -72,58 +72,60 @@ func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind,
 			}
 		}
 	})
+	place := &sharedPlace{to: to}
 	if len(mirrors) == 0 {
-		return f.fromPlacer(ctx, file, kind, hash)
+		return f.fromPlacer(ctx, file, kind, hash, placersSide{place})
 	}
 	race, end := context.WithCancelCause(ctx)
 	defer end(errMirrorOutrun)
 	lead, endLead := context.WithTimeout(race, mirrorLead)
-	mirrored := make(chan []byte, 1)
+	mirrored := make(chan int64, 1)
 	f.loop.Go(func() {
 		defer endLead()
-		part := f.fromMirrors(race, mirrors, file, path, hash)
-		if mirrored <- part; part != nil {
+		length := f.fromMirrors(race, mirrors, file, path, hash, mirrorsSide{place})
+		if mirrored <- length; length > 0 {
 			end(nil)
 		}
 	})
 	<-lead.Done()
 	err := race.Err()
 	if err == nil {
-		var part []byte
-		if part, err = f.fromPlacer(race, file, kind, hash); err == nil {
+		if length, err = f.fromPlacer(race, file, kind, hash, placersSide{place}); err == nil {
 			end(errMirrorOutrun)
 			<-mirrored // The mirror's rest must have begun before the next part asks.
-			return part, nil
+			return length, nil
 		}
 	}
-	if part := <-mirrored; part != nil {
-		return part, nil
+	if length = <-mirrored; length == 0 {
+		return 0, err
+	} else if !place.isUnspoiled(length, hash) {
+		return 0, errNoPart
 	}
-	return nil, err
+	return length, nil
 }
 
-// fromMirrors returns nil if none gives the part.
-func (f *Fetcher) fromMirrors(ctx context.Context, mirrors []string, file *dataFile, path string, hash ident.Hash) []byte {
+// fromMirrors returns the part's length, or zero if none gives it.
+func (f *Fetcher) fromMirrors(ctx context.Context, mirrors []string, file *dataFile, path string, hash ident.Hash, to io.WriterAt) int64 {
 	for _, mirror := range mirrors {
 		if !f.awaitTurn(ctx, file, 0) {
-			return nil
+			return 0
 		}
-		began := f.loop.Now()
-		part, err := f.fromMirror(ctx, file, mirror+"/"+path)
-		if err == nil && sha256.Sum256(part) != hash {
+		began, sum := f.loop.Now(), sha256.New()
+		length, err := f.fromMirror(ctx, file, mirror+"/"+path, io.MultiWriter(io.NewOffsetWriter(to, 0), sum))
+		if err == nil && ident.Hash(sum.Sum(nil)) != hash {
 			err = pack.ErrWrongData
 		}
 		f.loop.Change(func() {
-			f.config.Fetched(len(part), true)
+			f.config.Fetched(int(length), true)
 			if err != nil && (ctx.Err() == nil || errors.Is(context.Cause(ctx), errMirrorOutrun)) {
 				f.restMirror(file, mirror, f.loop.Now()-began, err)
 			}
 		})
 		if err == nil {
-			return part
+			return length
 		}
 	}
-	return nil
+	return 0
 }
 
 // restMirror counts the failures of parts that were on their way together as one.
@@ -141,36 +143,36 @@ func (f *Fetcher) restMirror(file *dataFile, mirror string, wasted time.Duration
 	file.rests[mirror] = mirrorRest{rest.failures + 1, now + lasts}
 }
 
-// fromMirror returns what came, unchecked, also with an error.
-func (f *Fetcher) fromMirror(ctx context.Context, file *dataFile, url string) ([]byte, error) {
+// fromMirror writes what comes, unchecked. It returns how much that was, also with an error.
+func (f *Fetcher) fromMirror(ctx context.Context, file *dataFile, url string, to io.Writer) (length int64, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(mirrorPatience, func() { cancel(errMirrorStalled) })
 	defer stall.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil, err
+		return 0, err
 	} else if request.URL.Scheme != "https" {
-		return nil, errors.New("it is not HTTPS")
+		return 0, errors.New("it is not HTTPS")
 	}
 	response, err := f.config.Transport.RoundTrip(request) // Unlike a client, a transport follows no redirect.
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return 0, cmp.Or(context.Cause(ctx), err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("it answered %d", response.StatusCode)
+		return 0, fmt.Errorf("it answered %d", response.StatusCode)
 	}
-	var part bytes.Buffer
-	part.Grow(int(min(max(response.ContentLength, 0), spec.DataPartBytes)) + bytes.MinRead)
+	var piece bytes.Buffer
 	body := io.LimitReader(response.Body, spec.DataPartBytes+1)
 	for {
-		came, err := io.CopyN(&part, body, mirrorPiece)
-		stall.Stop()
-		if errors.Is(err, io.EOF) {
-			return part.Bytes(), nil
+		came, err := io.CopyN(&piece, body, mirrorPiece)
+		stall.Stop() // A slow disk is not the mirror's fault.
+		length += came
+		if _, unwritten := piece.WriteTo(to); unwritten != nil || errors.Is(err, io.EOF) {
+			return length, unwritten
 		} else if err != nil || !f.awaitTurn(ctx, file, came) {
-			return part.Bytes(), cmp.Or(context.Cause(ctx), err)
+			return length, cmp.Or(context.Cause(ctx), err)
 		}
 		stall.Reset(mirrorPatience)
 	}

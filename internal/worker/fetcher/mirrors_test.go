@@ -34,11 +34,13 @@ type rig struct {
 	content []byte
 	blobs   map[string][]byte
 	paused  bool
+	doubts  int
 	// fetched counts bytes by whether a mirror sent them.
 	fetched map[bool]int
 }
 
 func (*rig) Reads() iter.Seq[wire.Need] { return func(func(wire.Need) bool) {} }
+func (r *rig) DoubtPlacer()             { r.doubts++ }
 func (r *rig) TakesData(bool) bool      { return !r.paused }
 
 // A server answers a request for a blob.
@@ -79,11 +81,11 @@ func newRig(t *testing.T, rate int64, mirror server) *rig {
 	}
 	l := &loop.Loop{Born: time.Now(), Log: slog.New(slog.DiscardHandler), Ctx: t.Context(), Advance: func(loop.Moment) {
 		for _, part := range r.parts {
-			part.bytes = r.blobs[part.want.Hash.String()]
-			r.fetched[false] += len(part.bytes)
-			close(part.done)
+			if blob := r.blobs[part.want.Hash.String()]; !part.ended {
+				part.take(blob, len(blob))
+				r.fetched[false] += len(blob)
+			}
 		}
-		r.parts = nil
 	}}
 	r.Fetcher = New(l, r, Config{
 		Store: &datacache.Cache{Dir: t.TempDir(), Limit: datacache.DefaultLimit}, Rate: rate, Forget: func(spec.Data) {},

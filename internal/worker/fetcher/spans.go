@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	LeastSpan = 8 << 10
 	// spanPatience is how long a placer may sit on a request, in case it alone is the trouble.
 	spanPatience = 5 * time.Minute
+	// mostUnwritten spans wait in memory for the disk, of all downloads together.
+	mostUnwritten = 2
 )
 
 var (
@@ -31,10 +34,25 @@ var (
 
 // A partDownload is a part of some data, or its index, on its way. It outlasts connections.
 type partDownload struct {
-	file  *dataFile
-	want  wire.WantSpan
-	bytes []byte
-	done  chan struct{}
+	file *dataFile
+	want wire.WantSpan
+	// taken counts the bytes that have come. unwritten has those that wait for the disk, which nothing touches under the loop's lock.
+	taken     int
+	unwritten [][]byte
+	// ended is set once it is whole, or the placer lacks it.
+	ended, lacking bool
+	news           chan struct{}
+}
+
+// take copies the next span of a blob of some length. An empty one tells that the placer lacks it.
+func (part *partDownload) take(span []byte, whole int) {
+	part.taken, part.unwritten = part.taken+len(span), append(part.unwritten, slices.Clone(span))
+	part.lacking = len(span) == 0
+	part.ended = part.lacking || part.taken >= whole
+	select {
+	case part.news <- struct{}{}:
+	default:
+	}
 }
 
 // spans is how data comes on one connection.
@@ -45,25 +63,50 @@ type spans struct {
 	size    int64
 }
 
-func (f *Fetcher) fromPlacer(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash) ([]byte, error) {
-	part := &partDownload{file: file, want: wire.WantSpan{Index: kind == pack.DataIndexes, Hash: hash}, done: make(chan struct{})}
+func (f *Fetcher) fromPlacer(ctx context.Context, file *dataFile, kind pack.Kind, hash ident.Hash, to io.Writer) (length int64, _ error) {
+	part := &partDownload{file: file, want: wire.WantSpan{Index: kind == pack.DataIndexes, Hash: hash}, news: make(chan struct{}, 1)}
 	f.loop.Change(func() { f.parts = append(f.parts, part) })
-	select {
-	case <-ctx.Done():
-		f.loop.Change(func() { f.forgetPart(part) })
-		return nil, ctx.Err()
-	case <-part.done:
+	defer f.loop.Change(func() { f.forgetPart(part) })
+	sum := sha256.New()
+	if err := f.writeSpans(ctx, part, io.MultiWriter(to, sum)); err != nil {
+		return 0, err
+	} else if part.lacking {
+		return 0, errNoPart
+	} else if ident.Hash(sum.Sum(nil)) != hash {
+		f.loop.Change(func() { f.machine.DropPlacer(errBadPart) }) // A placer checks what it reads, so it is lying.
+		return 0, errNoPart
 	}
-	if sha256.Sum256(part.bytes) == hash {
-		return part.bytes, nil
-	}
-	f.loop.Change(func() {
-		// A placer checks what it reads, so it is lying.
-		if len(part.bytes) > 0 {
-			f.machine.DropPlacer(errBadPart)
+	return int64(part.taken), nil
+}
+
+// writeSpans returns once the part has ended, and then nothing else changes it.
+func (f *Fetcher) writeSpans(ctx context.Context, part *partDownload, to io.Writer) error {
+	for ended := false; !ended; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-part.news:
 		}
-	})
-	return nil, errNoPart
+		f.loop.Lock()
+		spans := part.unwritten
+		ended = part.ended
+		f.loop.Unlock()
+		for _, span := range spans {
+			if _, err := to.Write(span); err != nil {
+				return err
+			}
+		}
+		f.loop.Change(func() { part.unwritten = slices.Delete(part.unwritten, 0, len(spans)) })
+	}
+	return nil
+}
+
+func (f *Fetcher) awaitsDisk() bool {
+	spans := 0
+	for _, part := range f.parts {
+		spans += len(part.unwritten)
+	}
+	return spans >= mostUnwritten
 }
 
 func (f *Fetcher) forgetPart(part *partDownload) {
@@ -74,7 +117,7 @@ func (f *Fetcher) forgetPart(part *partDownload) {
 func (f *Fetcher) AwaitsData() bool { return f.nextPart() >= 0 }
 
 func (f *Fetcher) nextPart() int {
-	return slices.IndexFunc(f.parts, func(part *partDownload) bool { return f.takes(part.file) })
+	return slices.IndexFunc(f.parts, func(part *partDownload) bool { return !part.ended && f.takes(part.file) })
 }
 
 // AskForData appends a request for the next span, if the machine wants one. It returns when it is next due.
@@ -85,7 +128,7 @@ func (f *Fetcher) AskForData(out []byte, wanted bool, now loop.Moment) (_ []byte
 			f.machine.DropPlacer(errLateSpan)
 		}
 		return out, due
-	case !wanted || !f.AwaitsData():
+	case !wanted || !f.AwaitsData() || f.awaitsDisk():
 	case now < f.allowedAt:
 		return out, f.allowedAt
 	default:
@@ -93,7 +136,7 @@ func (f *Fetcher) AskForData(out []byte, wanted bool, now loop.Moment) (_ []byte
 			s.size = min(s.size, max(LeastSpan, f.config.Rate/2))
 		}
 		part := f.parts[f.nextPart()]
-		part.want.Job, part.want.Offset, part.want.Size = part.file.Job, uint32(len(part.bytes)), uint32(s.size)
+		part.want.Job, part.want.Offset, part.want.Size = part.file.Job, uint32(part.taken), uint32(s.size)
 		s.open, s.askedAt = part, now
 		f.Spend(s.size, now)
 		return part.want.Append(out), now + spanPatience
@@ -118,15 +161,8 @@ func (f *Fetcher) TakeSpan(body []byte, roundTrip time.Duration, now loop.Moment
 	} else if took < spanTime/2 && len(span.Data) == int(s.size) {
 		s.size = min(2*s.size, wire.MaxSpan)
 	}
-	if !slices.Contains(f.parts, part) {
-		return nil
+	if slices.Contains(f.parts, part) {
+		part.take(span.Data, int(span.Whole))
 	}
-	if len(span.Data) == 0 {
-		part.bytes = nil
-	} else if part.bytes = append(slices.Grow(part.bytes, max(0, int(span.Whole)-len(part.bytes))), span.Data...); len(part.bytes) < int(span.Whole) {
-		return nil
-	}
-	f.forgetPart(part)
-	close(part.done)
 	return nil
 }

@@ -81,7 +81,7 @@ type transfer struct {
 }
 
 // get implements datacache.Get.
-func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]byte, error) {
+func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash, to datacache.Place) (int64, error) {
 	f, worth := t.fetcher, false
 	lacking := f.config.Store.Lacks(t.data)
 	f.loop.Change(func() {
@@ -91,11 +91,11 @@ func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]
 		}
 	})
 	if !worth {
-		return nil, errNotWorth
+		return 0, errNotWorth
 	}
-	part, err := f.fetchPart(ctx, t.file, kind, hash)
+	length, err := f.fetchPart(ctx, t.file, kind, hash, to)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	f.loop.Change(func() {
 		now := f.loop.Now()
@@ -103,11 +103,11 @@ func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash) ([]
 			t.since = now
 			return
 		}
-		t.arrived += int64(len(part))
+		t.arrived += length
 		if took := now - t.since; took >= timedAfter {
 			const onTheWay = (datacache.PartsAtOnce - 1) * spec.DataPartBytes // These may be all but there.
 			f.speed = speed{float64(t.arrived+onTheWay) / took.Seconds(), now + min(restsPerWait*took, speedLasts)}
 		}
 	})
-	return part, nil
+	return length, nil
 }

@@ -129,12 +129,16 @@ func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (
 	} else if so.held == nil {
 		so.held = make(pack.Index, data.Parts())
 	}
-	err := datacache.Download(ctx, data, so.held, get, func(part []byte, offset int64) (err error) {
+	err := datacache.Download(ctx, data, so.held, get, func(offset, size int64, fill func(datacache.Place, int64) error) (err error) {
+		part := datacache.Buffer{Expected: size} // The slice's machines share the file, so it gets only what has been checked.
+		if err := fill(&part, 0); err != nil {
+			return err
+		}
 		if so.path = m.slice.data.offer.Load().OnHost[data.ID()].Path; so.path == "" {
-			so.path, err = m.slice.data.put(data, part, offset)
+			so.path, err = m.slice.data.put(data, part.Bytes, offset)
 		}
 		if err == nil {
-			so.bytes.Add(int64(len(part)))
+			so.bytes.Add(size)
 		}
 		return err
 	})
@@ -154,6 +158,9 @@ func (m *machine) Lacks(data spec.Data) int64 {
 
 // Intact implements fetcher.Store. Only the slice writes its files.
 func (m *machine) Intact(spec.Data) bool { return true }
+
+// Verify implements fetcher.Store, in the same trust.
+func (m *machine) Verify(context.Context, spec.Data) bool { return true }
 
 // Doubt implements fetcher.Store, and likewise has nothing to do.
 func (m *machine) Doubt(spec.Data) {}
