@@ -10,4 +10,4 @@ Found by a model that tested the ledgers. `rerun --failed` of 1 group of 80 exit
 
 A strict bound was tried first. No server knows a group's documents, so one group could hold nearly all, and the refusal stayed.
 
-**Cost.** A rerun of unusually large groups can pass the quota, by no more than its job's declared results. The order has one more field.
+**Cost.** A rerun of unusually large groups could pass the quota, which was [fixed later](bug-rerun-of-large-groups-passes-quota.md). The order has one more field.

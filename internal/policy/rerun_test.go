@@ -15,12 +15,15 @@ import (
 )
 
 // rerun starts another run of an ended job's input, of the groups that are not skipped. The machines keep one record for all runs.
-func (f *fleet) rerun(before *kernel.Job, skip func(group uint32) bool) *kernel.Job {
+func (f *fleet) rerun(before *kernel.Job, skip func(group uint32) bool, changes ...func(*job.Order)) *kernel.Job {
 	parts, sum := before.Charges(skip)
 	order := *before.Order()
 	order.Rerun = &job.Rerun{Input: order.Input(), After: order.ID, Charges: sum}
 	binary.BigEndian.PutUint64(order.ID[:], f.random.Uint64())
 	binary.BigEndian.PutUint64(order.Seed[:], f.random.Uint64())
+	for _, change := range changes {
+		change(&order)
+	}
 	f.read[order.ID] = f.read[before.Order().ID]
 	f.change(feed.Update{Open: []job.Order{order}})
 	f.p.Admit(order.ID)

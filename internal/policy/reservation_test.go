@@ -51,3 +51,28 @@ func TestOnlyAJobThatUnderstatesItsDocumentsIsCancelledForItsLargeResults(t *tes
 		}
 	}
 }
+
+func TestOnlyARerunThatUnderstatesItsDocumentsIsCancelledForItsLargeResults(t *testing.T) {
+	t.Parallel()
+	const groups, run, documents = 400, 40, 20 // Its groups have 20 documents, and the others one.
+	for declared, wantCancelled := range map[uint64]bool{run: true, run * documents: false, 0: false} {
+		f, large := newFleet(t, 1), terms(groups, groups)
+		large.Documents, large.Combine, large.Function = groups-run+run*documents, false, spec.Spec{Format: spec.Current, Large: true, ResultBytes: 1000}
+		f.scribe.Locate = func(ident.Job, ident.Task, []byte) job.Location { return job.Segment{1}.At(0) }
+		stub := exchange.NewStub(nil, make([]byte, large.Function.ResultSize(1)+16))
+		for _, m := range f.enroll(50, 1) {
+			m.behave = func(r *exchange.Report) bool {
+				r.Sealed = stub
+				return true
+			}
+		}
+		first := f.submit(large)
+		f.runUntil(10*time.Minute, first.Ended)
+		stub = exchange.NewStub(nil, make([]byte, large.Function.ResultSize(documents)+16))
+		j := f.rerun(first, func(group uint32) bool { return group >= run }, func(o *job.Order) { o.Skipped, o.RunDocuments = groups-run, declared })
+		f.runUntil(10*time.Minute, j.Ended)
+		if cancelled, _ := j.Cancelled(); !j.Ended() || cancelled != wantCancelled {
+			t.Errorf("with %d documents declared, the rerun stores %d bytes and is %+v", declared, j.StoredBytes(), f.status(j))
+		}
+	}
+}

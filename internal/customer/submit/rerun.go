@@ -239,7 +239,7 @@ func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *pack.Manifest)
 	return status, j.Settle()
 }
 
-// documentsToRun is zero if a rerun leaves nothing out, or the folder cannot tell. The cluster then goes by the average group.
+// documentsToRun is zero if a rerun leaves nothing out, or the folder cannot tell. The cluster then reserves for the most that there could be.
 func documentsToRun(input *jobdir.Job, m *pack.Manifest) uint64 {
 	if m.Skipped == nil {
 		return 0

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 
@@ -41,13 +42,15 @@ func (t Terms) StoredRoom() int64 {
 	return t.Function.StoredRoom(uint64(t.Groups), t.Documents) + int64(t.Groups)*bytesForSeal
 }
 
-// StoredRoom is that of the groups which the job runs. No server knows a group's documents, so each counts as an average one, unless the customer has declared more.
+// StoredRoom is that of the groups which the job runs. The quota reserves it, and the job is ended if it stores more.
+// No server knows a group's documents. Unless the customer has declared them, they are all but one for each group that is left out.
 func (o *Order) StoredRoom() int64 {
 	run := o.Terms
 	if o.Skipped > 0 {
 		run.Groups -= o.Skipped
-		run.Documents = (run.Documents*uint64(run.Groups) + uint64(o.Terms.Groups) - 1) / uint64(o.Terms.Groups)
-		run.Documents = max(run.Documents, min(o.RunDocuments, o.Terms.Documents))
+		most := run.Documents - min(run.Documents, uint64(o.Skipped))
+		average := (run.Documents*uint64(run.Groups) + uint64(o.Terms.Groups) - 1) / uint64(o.Terms.Groups)
+		run.Documents = max(average, min(cmp.Or(o.RunDocuments, most), most))
 	}
 	return run.StoredRoom()
 }

@@ -129,7 +129,7 @@ type Order struct {
 	InputBytes uint64 `json:"input_bytes"`
 	// HeaderBytes is the size of what was stored for the job before it was submitted: its manifests, module and data.
 	HeaderBytes uint64 `json:"header_bytes,omitempty"`
-	// Skipped counts the groups that a rerun leaves out. Only the quota goes by it.
+	// Skipped counts the groups that a rerun leaves out. Only its StoredRoom goes by it.
 	Skipped uint32 `json:"skipped_groups,omitempty"`
 	// RunDocuments is the customer's word for how many documents the other groups have, or zero.
 	RunDocuments uint64 `json:"run_documents,omitempty"`
