@@ -14,4 +14,4 @@ The command dials, and not the ledgers, whose network is the likeliest to be clo
 
 **Costs.** Behind such a gateway, a placer that has just started counts as a problem until a machine or a customer comes to it.
 
-**What stays.** A placer that is cut off after its first visitor is not reported. Nor is any, with an earlier release's config and no token in the profile, since no address is then known but those added.
+**What stays.** A visit [now lapses](bug-placer-cut-off-after-its-first-visitor.md). No placer is reported with an earlier release's config and no token in the profile, since no address is then known but those added.

@@ -24,7 +24,7 @@ func (a *app) publicPlacers(config setup.LedgerConfig) []string {
 	return slices.Concat(config.PublicPlacers, token.Addrs)
 }
 
-// visitPlacers calls the given addresses and the added ones as a customer would, if some placer has had no visitor yet.
+// visitPlacers calls the given addresses and the added ones as a customer would, if some placer has lately had no visitor.
 func visitPlacers(ctx context.Context, health layout.Health, cluster pki.Root, addrs []string) []layout.Visit {
 	if len(health.Unvisited()) == 0 {
 		return nil

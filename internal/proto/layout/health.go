@@ -61,7 +61,7 @@ type NodeHealth struct {
 	PlacerZones []string `json:"placer_zones,omitempty"`
 	// ZoneOfPlacer has the zone that each placer of the Attendance last named, if any.
 	ZoneOfPlacer map[netip.AddrPort]string `json:"zone_of_placer,omitempty"`
-	// Unvisited has those of the Reach that no customer or machine has reached since they started.
+	// Unvisited has those of the Reach that no customer or machine has lately reached.
 	Unvisited []string `json:"unvisited,omitempty"`
 }
 

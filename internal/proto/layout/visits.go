@@ -14,7 +14,7 @@ type Visit struct {
 	Error  string `json:"error,omitempty"`
 }
 
-// Unvisited names the linked placers that nobody is known to have reached since they started.
+// Unvisited names the linked placers that nobody is known to have reached lately.
 func (h Health) Unvisited() (placers []string) {
 	for _, node := range h.Nodes {
 		placers = append(placers, node.Unvisited...)
@@ -25,12 +25,12 @@ func (h Health) Unvisited() (placers []string) {
 	})
 }
 
-// visitProblems needs both a silent address and a placer that nobody has reached. An address alone may be a retired placer's,
+// visitProblems needs both a silent address and a placer that nobody reaches. An address alone may be a retired placer's,
 // or lie behind a gateway that only outsiders can pass. A placer alone may be one of many behind one name.
 func (h Health) visitProblems() (problems []string) {
 	for _, visit := range h.Visits {
 		if visit.Error != "" && len(h.Unvisited()) > 0 && !h.SignedOff(visit.Addr) {
-			problems = append(problems, fmt.Sprintf("no placer answers at %s (%s), and one that is running has had no customer or machine since it started: "+
+			problems = append(problems, fmt.Sprintf("no placer answers at %s (%s), and one that is running has lately had no customer or machine: "+
 				"make it answer at its address, or, if only outsiders can reach that, run `capline login` outside", visit.Addr, visit.Error))
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -38,7 +37,7 @@ type Attendance struct {
 	due map[netip.AddrPort]time.Time
 	// reach is the same by the names that placers draw as they start. Unlike an address, a name is the same at every ledger.
 	reach map[string]time.Time
-	// unvisited tells, of each in reach, whether it has yet to see a customer or a machine.
+	// unvisited tells, of each in reach, whether it has lately seen no customer or machine.
 	unvisited map[string]bool
 	zones     map[string]string
 	// zoneAt is zones by address, and outlasts a placer's link.
@@ -155,7 +154,7 @@ func (a *Attendance) Reach() []string {
 	return slices.Sorted(maps.Keys(a.reach))
 }
 
-// Unvisited names those of the placers that are here which no customer or machine has reached.
+// Unvisited names those of the placers that are here which no customer or machine has lately reached.
 func (a *Attendance) Unvisited() []string {
 	here := a.Reach()
 	a.mu.Lock()
@@ -200,12 +199,12 @@ func (a *Attendance) saveList() {
 }
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
-// hearDate is told what the ledger's clock says. visited tells whether a customer or a machine has reached the placer.
-func Attend(ctx context.Context, client *http.Client, ledger, name, zone string, port uint16, visited *atomic.Bool, lastUpload func() *Upload, storeProblem func() string, hearDate func(time.Time)) {
+// hearDate is told what the ledger's clock says. visited tells whether a customer or a machine has lately reached the placer.
+func Attend(ctx context.Context, client *http.Client, ledger, name, zone string, port uint16, visited func() bool, lastUpload func() *Upload, storeProblem func() string, hearDate func(time.Time)) {
 	for ctx.Err() == nil {
 		began := time.Now()
 		query := url.Values{"name": {name}, "zone": {zone}}
-		if !visited.Load() {
+		if !visited() {
 			query.Set("unvisited", "")
 		}
 		if storeProblem != nil {
