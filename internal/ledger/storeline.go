@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
 	"capline/internal/base/must"
 	"capline/internal/base/sleep"
 	"capline/internal/proto/layout"
@@ -67,6 +68,34 @@ var trialSizes = []struct {
 }
 
 const onePacket, largestTrial = 512, blob.MaxWhole + 1
+
+// A trial that still moves after longestTrial has shown only that its line is thin.
+const longestTrial = 30 * time.Second
+
+// patience is how long a caller waits for a trial.
+func (t trial) patience() time.Duration {
+	if t.Bytes > onePacket {
+		return longestTrial + 2*probeTimeout
+	}
+	return 2 * probeTimeout
+}
+
+// time gives probeTimeout or more for a large request only if it stalls or fails, since a sound line may be too thin to carry it in that time.
+func (t trial) time(ctx context.Context, request func(context.Context) error) (time.Duration, error) {
+	began := time.Now()
+	if t.Bytes <= onePacket {
+		err := request(ctx)
+		return time.Since(began), err
+	}
+	ctx, cancel := context.WithTimeout(ctx, longestTrial)
+	defer cancel()
+	moving, stop := headway.Within(ctx, probeTimeout)
+	defer stop()
+	if err := request(moving); err != nil && time.Since(began) < longestTrial {
+		return time.Since(began), err
+	}
+	return min(time.Since(began), probeTimeout-1), nil
+}
 
 // A storeLine finds out whether another ledger has a much better line to the blob store. A ledger's own failures do not
 // show that, since a follower writes nothing, and so never fails. So it has the others make the very request that went badly.
@@ -227,27 +256,27 @@ func (n *node) proveStore(ctx context.Context) error {
 // is about that slow for all, no ledger has a much better opinion than another.
 func (n *node) tryStore(ctx context.Context, t trial) time.Duration {
 	took := n.line.trying.DoChan(fmt.Sprint(t), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*probeTimeout) // Others may share it, and an asker that leaves is no failure.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), t.patience()+probeTimeout) // Others may share it, and an asker that leaves is no failure.
 		defer cancel()
 		return n.timeRequest(ctx, t), nil
 	})
 	select {
 	case result := <-took:
 		return result.Val.(time.Duration)
-	case <-time.After(2 * probeTimeout): // A hung mount ignores contexts.
+	case <-time.After(t.patience()): // A hung mount ignores contexts.
 	case <-ctx.Done():
 	}
 	return probeTimeout
 }
 
 func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
-	began, err := time.Now(), error(nil)
 	var took time.Duration
+	var err error
 	switch {
 	case t.Key != "":
-		err, took = tryReading(ctx, n.store.Store, t.Key, t.Bytes), time.Since(began)
+		took, err = t.time(ctx, func(ctx context.Context) error { return tryReading(ctx, n.store.Store, t.Key, t.Bytes) })
 	case t.Folder == reading:
-		err, took = n.store.Check(ctx), time.Since(began)
+		took, err = t.time(ctx, n.store.Check)
 	default:
 		key := fmt.Sprintf("%s/trial-%.16s-%d", t.Folder, n.config.Incarnation, n.config.Node)
 		content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, largestTrial))-len(key)))
@@ -255,7 +284,7 @@ func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 		if t.InParts {
 			size = blob.UnknownSize
 		}
-		err, took = n.store.Put(ctx, key, strings.NewReader(content), size), time.Since(began)
+		took, err = t.time(ctx, func(ctx context.Context) error { return n.store.Put(ctx, key, strings.NewReader(content), size) })
 		// A write that fails may have been carried out. A blob that stays holds only its name, and goes with the next trial.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 		defer cancel()

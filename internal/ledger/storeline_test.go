@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
+	"capline/internal/base/sleep"
 )
 
 func TestALedgerAilsOnlyWhileAPeersStoreIsMuchBetter(t *testing.T) {
@@ -143,5 +145,42 @@ func TestALedgerAilsIfOnlyItsWritesInPartsFail(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestALineThatIsOnlyThinDoesNotAilAfterALargeWriteHasFailed(t *testing.T) {
+	const piece = 32 << 10
+	for _, c := range []struct {
+		bytesASecond, stallsAt int64
+		ails                   bool
+	}{
+		{30e6 / 8, largestTrial, false},
+		{1e6 / 8, largestTrial, false},
+		{30e6 / 8, blob.MaxWhole - piece, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var trials atomic.Int64
+			l := &storeLine{tryPeers: func(context.Context, trial) time.Duration { return time.Millisecond }}
+			l.try = func(ctx context.Context, request trial) time.Duration {
+				trials.Add(1)
+				took, _ := request.time(ctx, func(ctx context.Context) error {
+					for sent := int64(0); sent < request.Bytes && sleep.For(ctx, piece*time.Second/time.Duration(c.bytesASecond)); sent += piece {
+						if headway.Note(ctx); sent == c.stallsAt {
+							<-ctx.Done()
+						}
+					}
+					return ctx.Err()
+				})
+				return min(took, probeTimeout)
+			}
+			l.suspectSize("archives", 3e6)
+			l.suspect("archives")
+			go l.run(t.Context())
+			time.Sleep(5 * time.Minute)
+			trials.Store(0)
+			if time.Sleep(time.Minute); l.ails.Load() != c.ails || trials.Load() > 0 != c.ails {
+				t.Errorf("with %+v it ails: %v, and made %d more trials", c, l.ails.Load(), trials.Load())
+			}
+		})
 	}
 }
