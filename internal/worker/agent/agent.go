@@ -178,7 +178,9 @@ type Agent struct {
 	// haltAt is when a pause halts the work in hand.
 	haltAt    moment
 	suspended bool
-	stats     Stats
+	// shutOut is set while a suspension keeps the machine from enrolling again, and so from any heartbeat.
+	shutOut bool
+	stats   Stats
 	// finish ends Run.
 	finish context.CancelCauseFunc
 	// link is nil between connections.
@@ -336,6 +338,8 @@ func (a *Agent) state() State {
 		return Paused
 	case a.held() > 0:
 		return Working
+	case a.shutOut:
+		return Suspended
 	case a.link == nil || !a.link.online || !a.link.serving:
 		return Connecting
 	case a.suspended:

@@ -218,5 +218,5 @@ func (a *Agent) noteOnline() {
 		a.log.Info("connected", "placer", a.link.address)
 		call(a.config.Hooks.Online)
 	}
-	a.troubles, a.link.stay = 0, shortestStay
+	a.troubles, a.link.stay, a.shutOut = 0, shortestStay, false
 }
