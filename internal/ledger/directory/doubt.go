@@ -224,7 +224,8 @@ func (s *State) vouch(c *Vouch) Outcome {
 		return Outcome{Version: s.Vouched}
 	}
 	s.Vouched = s.nextPressingVersion()
-	s.Noting, s.Doubting.Needed, s.Doubting.Witnesses, s.Inquiry.Needed = s.Vouched, 0, nil, 0
+	s.Noting, s.Inquiry.Needed = s.Vouched, 0
+	s.Doubting.Needed, s.Doubting.Witnesses, s.Doubting.Former = 0, nil, nil
 	return Outcome{Version: s.Vouched}
 }
 
