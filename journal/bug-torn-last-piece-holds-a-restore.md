@@ -9,3 +9,6 @@
 **Tests.** `TestADamagedPieceIsPassedOverOnlyIfTheBackupHasAllItsFacts`. `TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks` empties every piece again, and now demands that copies of the register are written back.
 
 **Open.** A torn piece that is newer than the backup. If it was acknowledged, and the same power cut took the register's head back, the store is byte for byte the same. To open would lose a revocation with no word.
+
+**Tried, and dropped.** The restore passed over a damaged piece beyond the register's head. The expected failure passed, and `TestAnAcknowledgedPieceThatIsEmptiedWithItsHeadHoldsARestore`, which was written for that attempt and stays, opened without an acknowledged piece.
+No further write before the acknowledgement can tell the two apart, since the same power cut can take it. Nor can watermarks, which reach machines only afterwards. A lost merge would pass the cap, so the wait stays.

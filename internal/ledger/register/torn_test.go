@@ -39,3 +39,19 @@ func TestADamagedPieceIsPassedOverOnlyIfTheBackupHasAllItsFacts(t *testing.T) {
 		}
 	}
 }
+
+// The store is then just as the one above whose piece was never acknowledged.
+func TestAnAcknowledgedPieceThatIsEmptiedWithItsHeadHoldsARestore(t *testing.T) {
+	store := newStore(t)
+	old := registerOf(store, 1, 1)
+	save(t, old, 0, 3)
+	before, _, err := old.head().load(t.Context())
+	check(t, err)
+	save(t, old, 3, 4)
+	check(t, store.Put(t.Context(), old.key(3, 4), strings.NewReader(""), 0))
+	_, err = old.head().update(t.Context(), func(head) (head, error) { return before, nil })
+	check(t, err)
+	if got, err := earlier(t, registerOf(store, 1, 2), directory.Expected{Version: 3}); err == nil {
+		t.Errorf("the cluster opens with %q, and so without what was acknowledged", got)
+	}
+}
