@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"capline/internal/lab/functiontest"
 )
 
 func TestABackupOutlastsTheStoresLastWritesAndALaterJobCanBeFinished(t *testing.T) {
@@ -22,6 +24,32 @@ func TestABackupOutlastsTheStoresLastWritesAndALaterJobCanBeFinished(t *testing.
 	e.ok("audit", ended)
 	if rows := e.ok("finish", lost, later); strings.Count(rows, "\n") != 10 {
 		t.Errorf("the job that the backup lacks gives\n%s", rows)
+	}
+}
+
+func TestFinishMakesTheRowsOfALostArchiveAndAdmitsWhatAMergeLeavesUnknown(t *testing.T) {
+	t.Parallel()
+	e, input := newEstate(t), folderOf(t, numbered(0, 10))
+	e.addWorkers("owner", 5)
+	backup := e.backup()
+	id := e.ok("submit", input, "--cap", "100%")
+	want := e.ok("results", id, "--wait")
+	e.awaitJob(id, archived)
+	e.ok("owners", "suspend", "owner4") // It returns once the register has it, and so the archive's name.
+	e.up.interrupt()
+	must(t, os.RemoveAll(filepath.Join(e.founded, "blobs", "archives", id)))
+
+	e.restoreAndWait(backup)
+	e.exits(1, "`capline finish", "results", id)
+	e.exits(6, "only the job's own function", "finish", id, input, "--function", fileOf(t, "probe.wasm", string(functiontest.Build(t, functiontest.Probe))))
+	if got := e.ok("finish", id, input); got != want || e.ok("results", id) != want {
+		t.Errorf("finishing gave\n%s\nand the cluster\n%s", got, want)
+	}
+	e.ok("owners", "merge", "owner0", "owner1", "owner2", "owner3", "owner4")
+	for _, command := range [][]string{{"results", id}, {"finish", id, input}} {
+		if got := e.exits(7, "cannot tell whether a merge", command...).stdout; strings.TrimSpace(got) != want {
+			t.Errorf("after a merge, %s gave\n%s", command[0], got)
+		}
 	}
 }
 

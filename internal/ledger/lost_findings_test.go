@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -167,19 +168,32 @@ func TestAJobWhoseArchiveAnOldStoreLacksCanBeFinished(t *testing.T) {
 	m.enroll(true)
 	backup := m.backUp()
 	run := m.run(job.Readers{})
+	read := func() (labels []client.Label, err error) {
+		_, err = m.customer.Read(t.Context(), run.Job, func(l client.Label) error { labels = append(labels, l); return nil })
+		return labels, err
+	}
+	accepted := must.Get(read())
+	m.tag(1, true) // It returns once the register has it, and so the archive's name.
 	for _, p := range m.Ledgers {
 		p.Kill()
 	}
+	putBack := m.keep(filepath.Join(m.blobs, "archives", run.ID().String()))
 	m.loseFolder("archives", run.ID().String())
 	m.restore(backup)
+	if _, err := read(); client.CodeOf(err) != api.Damaged {
+		t.Fatalf("a read with no rows to stand in gives %v", err)
+	}
+
 	var groups [][]client.Document
 	for docs, err := range documents(30).All {
 		check(t, err)
 		groups = append(groups, docs)
 	}
-	_, err := m.customer.Finish(t.Context(), run.Job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }})
-	if client.CodeOf(err) != api.Damaged {
-		check(t, err)
+	must.Get(m.customer.Finish(t.Context(), run.Job, client.FinishOptions{Documents: func(group uint32, _ []string) ([]client.Document, error) { return groups[group], nil }}))
+	standsIn := func(a, b client.Label) bool { return a.ID == b.ID && a.Label == b.Label && a.State == client.Local }
+	if got := must.Get(read()); !slices.EqualFunc(got, accepted, standsIn) {
+		t.Errorf("the rows are %v, and were %v", got, accepted)
 	}
-	knownbugs.Expect(t, "finish-needs-a-lost-archive", err != nil, fmt.Sprint(err))
+	putBack()
+	m.await("the accepted rows", func() bool { got, _ := read(); return reflect.DeepEqual(got, accepted) })
 }

@@ -24,6 +24,8 @@ const (
 	// LocalDir has results that were computed on this machine, some in each file.
 	LocalDir  = "local"
 	sizesFile = "sizes"
+	// standInsFile lies in LocalDir.
+	standInsFile = "stand-ins"
 )
 
 // SaveValue writes a file of the job's as JSON with a checksum.
@@ -75,6 +77,8 @@ type LocalResult struct {
 	Behind []ident.Job `json:"behind,omitempty"`
 	// Marked is unset in what earlier releases saved, whose records do not say if they were made apart.
 	Marked bool `json:"marked,omitempty"`
+	// StandsIn is set if the cluster had lost the job's results.
+	StandsIn bool `json:"stands_in,omitempty"`
 }
 
 // SaveLocal must be called with the folder locked. A file's name is its number, which follows all that are there,
@@ -91,6 +95,15 @@ func (j *Job) SaveLocal(results []LocalResult) error {
 		next = max(next, number+1)
 	}
 	return j.SaveValue(results, LocalDir, fmt.Sprintf("%0*d%09d", numberDigits, next, rand.N(1_000_000_000)))
+}
+
+// NoteStandIns records that every group was run here, or had its rows, while the cluster had lost the job's results.
+func (j *Job) NoteStandIns() error { return safefile.Write(j.Path(LocalDir, standInsFile), nil) }
+
+// HasStandIns reports whether NoteStandIns was called.
+func (j *Job) HasStandIns() bool {
+	_, err := os.Stat(j.Path(LocalDir, standInsFile))
+	return err == nil
 }
 
 // HasLocalResults reports whether any of the job's groups has been run on this machine.

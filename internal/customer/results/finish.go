@@ -46,8 +46,9 @@ type FinishOptions struct {
 // reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
 // and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
 func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
+	rd = &Reader{rd.caller, rd.tried, j.ID()}
 	status, err := rd.caller.Status(ctx, j.ID())
-	if err != nil {
+	if err := rd.doWithout(j, err); err != nil {
 		return 0, err
 	}
 	return rd.finish(ctx, j, options, standing{
@@ -95,6 +96,10 @@ func (rd *Reader) settledInLaterRuns(ctx context.Context, j *jobdir.Job) (map[ui
 			if err == nil {
 				place := j.InputGroup(result.Task.Index())
 				ahead[place] = append(ahead[place], later.ID())
+			} else if IsLoss(err) { // It may have had any.
+				for place := range j.Terms().Groups {
+					ahead[place] = append(ahead[place], later.ID())
+				}
 			} else if api.CodeOf(err) != api.NotFound {
 				return nil, err
 			}
@@ -128,23 +133,26 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 		return 0, err
 	}
 	// Saved rows stay for good, so an input is refused before any is made.
-	if err := rows.eachLacking(ctx, func(_ context.Context, o outcome) error { _, err := f.check(o.Group); return err }); err != nil {
+	if _, err := rows.eachLacking(ctx, f.admit); err != nil {
 		return 0, err
 	}
 	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
 		f.check = rd.withTrial(ctx, j.Input(), f.program, f.check)
 	}
 	f.split = sync.OnceValues(f.findSplit)
-	err = rows.eachLacking(ctx, f.run)
-	return f.ran, errors.Join(err, f.save(ctx))
+	lost, err := rows.eachLacking(ctx, f.run)
+	if err = errors.Join(err, f.save(ctx)); err == nil && lost {
+		err = j.NoteStandIns()
+	}
+	return f.ran, err
 }
 
-// eachLacking works side by side on the groups that lack a sound row.
-func (s standing) eachLacking(ctx context.Context, work func(context.Context, outcome) error) error {
+// eachLacking works side by side on the groups that lack a sound row, and tells whether the cluster has lost the results.
+func (s standing) eachLacking(ctx context.Context, work func(context.Context, outcome) error) (lost bool, _ error) {
 	runs, running := errgroup.WithContext(ctx)
 	runs.SetLimit(localRuns)
 	err := s.each(ctx, func(o outcome) error {
-		if o.unlabelled() > 0 {
+		if lost = lost || o.lost; o.unlabelled() > 0 {
 			o.IDs = slices.Clone(o.IDs)
 			runs.Go(func() error {
 				if err := work(running, o); !s.isStranded || !errors.Is(err, jobdir.ErrChanged) {
@@ -155,7 +163,7 @@ func (s standing) eachLacking(ctx context.Context, work func(context.Context, ou
 		}
 		return running.Err()
 	})
-	return cmp.Or(runs.Wait(), err)
+	return lost, cmp.Or(runs.Wait(), err)
 }
 
 // withTrial gives out no documents until a module has passed its trial. That takes in the first group, since a folder may have no sample.
@@ -203,6 +211,14 @@ func (f *finisher) isAnotherFunction() bool {
 	return f.function.Module != own.Module || f.function.Data != own.Data || f.params != jobdir.HashOfParams(f.job.Record().Params)
 }
 
+func (f *finisher) admit(_ context.Context, o outcome) error {
+	if o.lost && f.isAnotherFunction() && !f.job.HasStandIns() {
+		return errStandInsDiffer
+	}
+	_, err := f.check(o.Group)
+	return err
+}
+
 func (f *finisher) run(ctx context.Context, before outcome) error {
 	docs, err := f.check(before.Group)
 	if err != nil {
@@ -215,7 +231,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result.Group, result.IDs, result.Marked = before.Place, checksumOfIDs(before.IDs), true
+	result.Group, result.IDs, result.Marked, result.StandsIn = before.Place, checksumOfIDs(before.IDs), true, before.lost
 	result.Module, result.Data, result.Params = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256), f.params
 	if err := f.job.NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
 		return err

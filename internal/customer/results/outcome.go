@@ -26,6 +26,8 @@ type outcome struct {
 	records  []function.Record
 	// settled tells that the job's own run has accepted the group, or given it up.
 	settled bool
+	// lost tells that the group was sent, and that the cluster cannot say what became of it.
+	lost bool
 }
 
 // A row is what is known of one document.
@@ -42,8 +44,8 @@ type maker struct {
 	module, data, params ident.Hash
 	// behind has the later runs that had a result for the group before this was made.
 	behind []ident.Job
-	// here tells that this machine made the record.
-	here bool
+	// here tells that this machine made the record, and standsIn that the cluster had lost the run's results then.
+	here, standsIn bool
 }
 
 // elsewhere is the state of a document whose row is in another job.
@@ -106,7 +108,7 @@ func (o *outcome) join(others []row, isOlder func(row) bool) {
 		return
 	}
 	for i, other := range others {
-		if own := o.rows[i]; own.state != elsewhere && (other.worth() > own.worth() || other.isSound() && isOlder(other)) {
+		if own := o.rows[i]; own.state != elsewhere && (other.worth() > own.worth() || other.isSound() && isOlder(other) && !other.by.standsIn) {
 			o.rows[i] = other
 		}
 	}
@@ -120,12 +122,18 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 	}
 	began := time.Now()
 	status, err := rd.caller.Status(ctx, j.ID())
-	if err != nil {
+	if err := rd.doWithout(j, err); err != nil {
 		return err
 	}
+	lost := err != nil
 	next, stop := iter.Pull2(rd.opened(ctx, j, ident.GroupTask(0), program))
 	defer stop()
 	result, resultErr, more := next() // That fetches them all, which must come before the folder is read.
+	if err := rd.doWithout(j, resultErr); err != nil {
+		return err
+	} else if lost = lost || resultErr != nil; lost {
+		resultErr, more = nil, false
+	}
 	own, err := runAfter(ctx, j, status, began)
 	if err != nil {
 		return err
@@ -141,6 +149,7 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 		if err != nil {
 			return err
 		}
+		o.lost = lost && !g.Kept
 		return visit(o)
 	}
 	numbers := sync.OnceValue(j.ClusterGroups)
@@ -229,7 +238,7 @@ func eachKept(ctx context.Context, j *jobdir.Job, visit func(outcome) error) err
 func checksumOfIDs(ids []string) uint32 { return crc32.ChecksumIEEE([]byte(strings.Join(ids, "\x00"))) }
 
 func localRows(l jobdir.LocalResult, run ident.Job) []row {
-	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Params, l.Behind, true}
+	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Params, l.Behind, true, l.StandsIn}
 	for i, record := range l.Records {
 		if rows[i].state = Pending; record.Label != "" || record.Failure != exchange.NoFailure {
 			rows[i] = rowOf(record, Local, by)

@@ -20,10 +20,14 @@ import (
 type Reader struct {
 	caller *api.Caller
 	tried  func(documents int)
+	// finishing is the job that Finish works on, if it made this Reader.
+	finishing ident.Job
 }
 
 // NewReader returns a Reader. tried is as for [jobdir.TryOn], when Finish is given another module.
-func NewReader(caller *api.Caller, tried func(documents int)) *Reader { return &Reader{caller, tried} }
+func NewReader(caller *api.Caller, tried func(documents int)) *Reader {
+	return &Reader{caller: caller, tried: tried}
+}
 
 // reorderedPage is about how many bytes of results are opened at a time.
 const reorderedPage = 256 << 10

@@ -67,9 +67,10 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 		groups, show = j.GroupsSoFar(), rows.add
 	}
 	var summary Summary
+	var lost bool
 	err = rd.eachOutcome(ctx, j, groups, func(o outcome) error {
 		summary.count(o)
-		if int(o.Place) < len(isCovered) && isCovered[o.Place] {
+		if lost = lost || o.lost; !lost && int(o.Place) < len(isCovered) && isCovered[o.Place] {
 			summary.Combined++
 			if o.combined != nil {
 				covered.add(ctx, outcome{combined: o.combined, records: o.records})
@@ -94,7 +95,7 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 	if summary.Text = whole.Text; shown.err != nil {
 		summary.TextProblem = shown.err.Error()
 	}
-	summary.CombinesDiffer = covered.err == nil && (claimed.err != nil || told.Text != actual.Text || !maps.Equal(told.Counts, actual.Counts))
+	summary.CombinesDiffer = !lost && covered.err == nil && (claimed.err != nil || told.Text != actual.Text || !maps.Equal(told.Counts, actual.Counts))
 	return summary, nil
 }
 
@@ -131,7 +132,9 @@ func (rd *Reader) ClaimedSummary(ctx context.Context, j *jobdir.Job) (string, er
 	}
 	claims := foldOfBytes(program.Summarize)
 	err = rd.eachOutcome(ctx, j, j.BareOrNamedGroups(), func(o outcome) error {
-		if o.combined != nil {
+		if o.lost {
+			return api.Errorf(api.Damaged, "the volunteers' summaries were lost with the results of job %s", j.ID())
+		} else if o.combined != nil {
 			claims.add(ctx, o.combined)
 		}
 		return nil
@@ -182,7 +185,7 @@ func (rd *Reader) foldCombines(ctx context.Context, j *jobdir.Job, program funct
 	isCovered = make([]bool, j.Record().Terms.Groups)
 	for combine, err := range rd.Results(ctx, j, ident.CombineTask(0)) {
 		if err != nil {
-			return nil, err
+			return isCovered, rd.doWithout(j, err)
 		}
 		if combine.Failure == exchange.NoFailure && !combine.Disputed && program.CheckPartial(combine.Plain) == nil && claim(isCovered, combine.Inputs) {
 			claimed.add(ctx, combine.Plain)
