@@ -8,4 +8,6 @@
 
 **Test.** `test_a_template_that_capline_cannot_follow_is_refused`.
 
-**Still open** for a condition on one place in the message, or on a count. No set of probes is a proof. To refuse every template that looks into a message would bar Qwen 3, which does so to no effect.
+**Second fix.** Each text is also tried at each distance from either end that the template names, and that many times. The 19 published templates that were tried are described as before. Qwen 3's could not be downloaded, so a test imitates its look into a message.
+
+**Still open** for a condition on several places at once, or on arithmetic. No set of probes is a proof. To refuse every template that looks into a message would bar Qwen 3, which does so to no effect.

@@ -27,6 +27,16 @@ class Message:
         return {"TrimsLeft": self.left, "TrimsRight": self.right, "Switches": self.switches, "NeedsText": self.needs_text}
 
 
+def filler(length: int) -> str:
+    return WORD.ljust(length, "x")[:length]
+
+
+def placings(text: str, number: int) -> list[str]:
+    """Returns messages that have a text so far from either end, or so many times."""
+    from_ends = [filler(number) + text + WORD, WORD + text + filler(number), WORD + (text + filler(number))[: max(number, len(text))]]
+    return [*from_ends, WORD + (text + WORD) * min(number, LONGEST // len(text + WORD))]
+
+
 def probe(render: Callable[[str], str], literals: Iterable[str], sought: set[str | int]) -> Message | None:
     """Takes the conversation for any text of one message, the template's texts, and what it was seen to look for. Returns None if it edits ordinary text."""
     before, _, after = render(WORD).partition(WORD)
@@ -36,11 +46,13 @@ def probe(render: Callable[[str], str], literals: Iterable[str], sought: set[str
     def kept(*texts: str) -> bool:
         return all(render(text) == before + text.lstrip(left).rstrip(right) + after for text in texts)
 
-    lengths = [abs(number) + 1 for number in sought if isinstance(number, int) and abs(number) < LONGEST]
-    if not kept(*SAMPLES, WORD.join([SPACES * 2] * 3), *(WORD.ljust(length, "x") for length in lengths)):
+    numbers = {abs(number) for number in sought if isinstance(number, int) and abs(number) < LONGEST}
+    lengths = {*numbers, *(number + 1 for number in numbers)} - {0}
+    if not kept(*SAMPLES, WORD.join([SPACES * 2] * 3), *(filler(length) for length in lengths)):
         return None
     texts = {text for text in sought if isinstance(text, str)}
     switches = [text for text in sorted({*literals, *texts}) if not kept(text + WORD, WORD + text, WORD + text + WORD, text if text.strip() else WORD)]
+    switches += [text for text in sorted(texts.difference(switches)) if not all(kept(*placings(text, number)) for number in lengths)]
     # Where it takes several texts together, to bar one is enough. The longest is the least likely in a message.
     others = sorted(texts.difference(switches), key=lambda text: (len(text), text))
     switches += sorted({max(pair, key=len) for pair in product(others, repeat=2) if not kept(WORD.join(pair))})

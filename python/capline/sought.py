@@ -37,7 +37,7 @@ def sought(tokenizer: Any, roles: tuple[str, ...]) -> set[str | int]:
 
 
 def watch(tree: Any) -> None:
-    """Passes each side of a comparison, and each argument, through capline_note."""
+    """Passes each side of a comparison, each argument and each index through capline_note."""
 
     def noted(value: Any) -> Any:
         return nodes.Call(nodes.Name("capline_note", "load"), [value], [], None, None)
@@ -49,3 +49,6 @@ def watch(tree: Any) -> None:
             node.args = list(map(noted, node.args))
     for node in list(tree.find_all(nodes.Slice)):
         node.start, node.stop = (end and noted(end) for end in (node.start, node.stop))
+    for node in list(tree.find_all(nodes.Getitem)):
+        if not isinstance(node.arg, nodes.Slice) and not isinstance(getattr(node.arg, "value", None), str):
+            node.arg = noted(node.arg)

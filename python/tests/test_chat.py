@@ -118,6 +118,12 @@ def test_a_message_that_the_template_acts_on_is_refused(tmp_path, run):
         ({"user": "m.content | upper if '/loud' in m.content and '/now' in m.content else m.content"}, "message that has '/loud'"),
         ({"user": "'' if '/a' in m.content and '/bb' in m.content and '/ccc' in m.content else m.content"}, "message that has '/ccc'"),
         ({"user": "m.content.replace('/' ~ m.role ~ '/', '')"}, "message that has '/user/'"),
+        ({"user": "m.content | upper if m.content[7:9] == 'zq' else m.content"}, "message that has 'zq'"),
+        ({"user": "m.content | upper if m.content[-9:-7] == 'zq' else m.content"}, "message that has 'zq'"),
+        ({"user": "m.content | upper if m.content[30] == '\u00a7' else m.content"}, "message that has '\u00a7'"),
+        ({"user": "m.content | upper if m.content.count('zq') > 4 else m.content"}, "message that has 'zq'"),
+        ({"user": "m.content.split('zq')[:5] | join('zq')"}, "message that has 'zq'"),
+        ({"user": "'' if m.content | length == 7777 else m.content"}, "edits a user's message"),
         ({"reply": "assistant <think>\n\n"}, "begins every reply with <think>"),
     ],
 )
@@ -128,3 +134,8 @@ def test_a_template_that_capline_cannot_follow_is_refused(parts, words, tmp_path
 
 def test_reasoning_that_the_template_closes_is_kept(tmp_path):
     assert prompter(tmp_path, tiny.byte_tokenizer(template(reply="<think> </think>"))).template["BeforeAnswer"].endswith("</think>")
+
+
+def test_a_template_may_look_into_a_message_to_no_effect(tmp_path):
+    looks = "{% set mark = '<tool_response>' %}{% set is_reply = messages[-1].content[:mark | length] == mark and messages[-1].content[-16:] == '</tool_response>' %}"
+    assert not prompter(tmp_path, tiny.byte_tokenizer(looks + template())).template["User"]["Switches"]
