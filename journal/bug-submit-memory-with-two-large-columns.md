@@ -1,14 +1,11 @@
-# submit took 520 MiB for four large rows
+# The largest rows took `submit` past its memory on a busy machine
 
-**Found by** a model that tested input files.
+**Found by** a rerun of the bug's script: one run in eight took 443 MiB, against 430.
 
-**Cause.** A document kept the memory of its whole row.
+**Cause.** A trace of the collector showed a new buffer of 122 MiB being taken beside the last row's, which was garbage and had not been given back. How much lay there depended on timing.
 
-**Fix.** In a huge row, only 64 KiB of each field but the text is copied.
+**Fix.** Garbage is given back before a huge line gets its buffer. Four runs took 404 to 406 MiB before, and six took 373 or 374 after. The 443 did not recur in either.
 
-**First try.** Keeping 8 MiB of such a field made `append` copy the text again, and gave 444 MiB. It is now 375.
+**Test.** `TestAHugeLineIsNotReadBesideGarbage`, and the script in `scripts/bugs/files`.
 
-**Test.** `TestMemoryFollowsNeitherFamiliesNamesNorUnusedCells`.
-
-**Still open,** since a busy machine once took 443 MiB. Seven later runs took 405 or 406. The peak comes while the record of sent documents is made, whose buffers for one text lie beside the next row.
-A new visitor for each huge row made that 725 to 758 MiB, since the list's visitors are all kept to the end. They would have to drop their buffers instead.
+**Cost.** A collection for each line of over 8 MiB.
