@@ -116,6 +116,7 @@ func mayBeAnID(key string) bool {
 // otherFamilies is what the scan has seen of such columns.
 type otherFamilies struct {
 	relatives column[claim]
+	keys      keyCounts
 	// alone has the first row of an export that fills a column that is named for families, if none fills it beside the family column.
 	alone map[exportColumn]int64
 	files []fileColumns
@@ -139,7 +140,8 @@ const filledBeside = -1
 
 // noteOthers takes each sound row in turn.
 func (s *scanner) noteOthers(row uint32, r *record) {
-	for _, named := range r.relatives {
+	s.others.keys.count(r)
+	for _, named := range s.others.keys.relativesOf(r) {
 		s.others.relatives.add(claim{named.id, row})
 	}
 	if r.section == nil {
@@ -177,11 +179,14 @@ func (s *scanner) checkOthers(byID []uint32) error {
 			continue
 		}
 		r, err := s.in.recordOf(s.reader, c.row)
-		named := slices.IndexFunc(r.relatives, func(named relative) bool { return named.id == c.id })
-		if err != nil || named < 0 {
+		relatives, isNamed := s.others.keys.relativesOf(&r), func(named relative) bool { return named.id == c.id }
+		named := slices.IndexFunc(relatives, isNamed)
+		if err == nil && named < 0 && slices.ContainsFunc(r.plainKeys, isNamed) { // A later row had one of its keys.
+			continue
+		} else if err != nil || named < 0 {
 			return cmp.Or(err, ErrChanged)
 		}
-		s.askAboutOther(r.offset, r.relatives[named].column, fmt.Sprintf("names the document at %s, which would be parted from this one: export a column that has the family on every row",
+		s.askAboutOther(r.offset, relatives[named].column, fmt.Sprintf("names the document at %s, which would be parted from this one: export a column that has the family on every row",
 			s.in.source.locate(s.in.places.at(other).offset)))
 		return nil
 	}

@@ -34,6 +34,7 @@ func (p *jsonParser) readRelativesWithin(r *record, name string, value jsontext.
 		case slices.Contains(named[:], path): // It has a role.
 		case isForRelatives(plain), isForFamilies && namesRelatives.MatchString(plain):
 			r.addRelatives(path, listOf(members[key]), measuresRelatives.MatchString(plain))
+			r.addPlainKeys(path, members[key], measuresRelatives.MatchString(plain))
 		case isForFamilies && p.options.FamilyColumn != "" && members[key].Kind() != '{':
 			r.addOtherFamily(path, listOf(members[key]))
 		case !namesOtherTies.MatchString(plain):
