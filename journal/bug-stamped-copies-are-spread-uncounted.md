@@ -1,13 +1,11 @@
-# Stamped copies in one upload each had their own readers
+# Copies with worded stamps were spread, and not counted
 
-**Found by** a model that fixed the grouping of copies.
+**Found by** the model that fixed [copies that differ in white space](bug-copies-that-differ-in-white-space-are-spread-uncounted.md).
 
-**How it showed.** 200 copies of one letter, each with its Bates number, counted as 200 texts.
+**Cause.** Only digits and capitals passed for a stamp, and only beside 144 bytes of text.
 
-**Cause.** Copies were told by a hash of all their letters.
-
-**Fix.** They are now told by the text without its Bates numbers, and without digits and capitals at its ends. That depends on case, so exact copies are joined first. The heart of a sketch would not do: it needs three of eight sampled texts to share the stamp, and each custodian has a prefix.
+**Fix.** A line at either end is left out if it has only the words of a legend, as "Page 3 of the production" does. 48 bytes of text are then enough.
 
 **Test.** `TestStampedCopiesWithinAnUploadAreOneText`.
 
-**Cost.** 12 more bytes a row while the input is arranged. Form letters that differ only in such a number share a group too. Texts of under 144 bytes, and stamps with words in lower case, are still spread.
+**Still open** for other words. To drop any short line would put 64 different form letters in one group, and refuse a program that keeps one of them.

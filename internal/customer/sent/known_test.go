@@ -59,8 +59,8 @@ func TestKnownIssueARerunOfAnEarlierUploadMayQuotePartOfAKeptDocument(t *testing
 	knownbugs.Expect(t, "earlier-uploads-rerun-may-quote-a-part", found == "", fmt.Sprintf("found %q", found))
 }
 
-func TestKnownIssueCopiesWithWordedStampsAreNotCounted(t *testing.T) {
-	texts := slices.Compact(must.Get(indexOf(copied(matterRows).matter(1, within("*\nPage # of the production"))...).source.StampedTexts(t.Context())))
+func TestKnownIssueCopiesWithUnusualStampsAreNotCounted(t *testing.T) {
+	texts := slices.Compact(must.Get(indexOf(copied(matterRows).matter(1, within("*\nSeite # der Vorlage"))...).source.StampedTexts(t.Context())))
 	knownbugs.Expect(t, "stamped-copies-are-spread-uncounted", len(texts) > 1, fmt.Sprint("one letter counts as ", len(texts), " texts"))
 }
 

@@ -78,7 +78,7 @@ func isOfBody(r rune) bool { return unicode.IsLetter(r) && !unicode.IsUpper(r) }
 
 // bodyOf is an unstamped text without the numbers and the legends at its ends.
 func bodyOf(text []byte) []byte {
-	text = unstamped(text)
+	text = withoutLegends(unstamped(text))
 	body := bytes.TrimFunc(text, func(r rune) bool { return !isOfBody(r) })
 	if cut := len(text) - len(body); len(body) < leastStamped || cut > 2*longestLegend || 2*cut > len(body) {
 		return text

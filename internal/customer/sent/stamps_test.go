@@ -31,6 +31,8 @@ func copied(rows int) writer {
 func TestStampedCopiesWithinAnUploadAreOneText(t *testing.T) {
 	for i, c := range []change{
 		within("* PRD#"), within("*", "*\nSMITH-000#", "JONES_#.002 *", "*\n\nHIGHLY CONFIDENTIAL LEE 000#\n", "* prd#"), onEachPage("\nCONFIDENTIAL ACME%07d\n"),
+		within("*\nPage # of the production"), within("*", "Confidential - Attorneys' Eyes Only\r\n*\r\nSMITH-000#", "*\nProduced by Smith & Co, no. #\fPage 1 of 1\n", "*\nConfidential SMITH-000#"),
+		func(row int, text string) string { return text[:60] + fmt.Sprint("\nConfidential, page ", row) },
 		func(row int, text string) string { return []string{text, strings.ToUpper(text)}[row%2] + " AB 17" },
 	} {
 		if texts := slices.Compact(must.Get(indexOf(copied(10).matter(1, c)...).source.StampedTexts(t.Context()))); len(texts) != matterRows/10 {
@@ -39,6 +41,11 @@ func TestStampedCopiesWithinAnUploadAreOneText(t *testing.T) {
 	}
 	if texts := slices.Compact(must.Get(indexOf(prose(0).matter(1, within("Please pay invoice INV-000#"))...).source.StampedTexts(t.Context()))); len(texts) != matterRows {
 		t.Errorf("short texts count as %d", len(texts))
+	}
+	for _, line := range []string{"Confidential memo #\n*", "*\nSee page # for your dose", "*\n# of the order"} {
+		if texts := slices.Compact(must.Get(indexOf(copied(10).matter(1, within(line))...).source.StampedTexts(t.Context()))); len(texts) != matterRows {
+			t.Errorf("with %q there are %d texts", line, len(texts))
+		}
 	}
 }
 
