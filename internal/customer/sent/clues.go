@@ -11,6 +11,8 @@ type clue uint8
 
 const (
 	noClue clue = iota
+	// quotedClue is a quoted run. It is weighed apart.
+	quotedClue
 	// trace is one run of two, which a quotation or a signature may share, or a few words in a short row.
 	trace
 	// faintClue may be chance in one row, and is none in most of an export.
@@ -38,8 +40,10 @@ func textOf(core, heart piece) piece { return cmp.Or(heart&^widthMask, core) }
 
 // findings are those for the texts of one list and one fate. They leave out the rows that have the exact letters of one that was sent.
 type findings struct {
-	all   []find
-	exact *rowSet
+	all, quoted []find
+	// changed counts the rows that have come back changed under their own IDs.
+	changed int
+	exact   *rowSet
 }
 
 // finds yields what the last look has shown.
@@ -63,7 +67,11 @@ func (r *rowSearch) finds(row uint32) iter.Seq2[*findings, find] {
 					}
 				}
 			}
-			if c := r.judge(w, r.seen[number], core); c != noClue && !yield(w.into, find{textOf(w.parts[corePart], w.parts[heartPart]), bearer, row, c}) {
+			f := find{textOf(w.parts[corePart], w.parts[heartPart]), bearer, row, r.judge(w, r.seen[number], core)}
+			if f.clue != noClue && !yield(w.into, f) {
+				return
+			}
+			if f.clue = quotedClue; w.isQuotedIn(s, core) && !yield(w.into, f) {
 				return
 			}
 		}
@@ -76,9 +84,11 @@ func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
 	if width == 0 {
 		listed := w.parts[corePart].width()
 		switch {
+		case s.parts&^w.quoted == 0:
+			return noClue
 		case s.has(firstRunPart) && s.has(secondRunPart) && 4*max(listed-core.width(), core.width()-listed) <= listed:
 			return sureClue
-		case s.has(firstRunPart) && (s.has(secondRunPart) || w.parts[secondRunPart] == 0 && listed < 4*runBytes):
+		case s.has(firstRunPart) && (s.has(secondRunPart) || (w.parts[secondRunPart] == 0 || w.quoted != 0) && listed < 4*runBytes):
 			return faintClue
 		}
 		return trace
@@ -150,10 +160,13 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 		rest = rest[n:]
 	}
 	sure := texts[formClue] + texts[sureClue] + texts[mainClue] + texts[wholeClue] + texts[bareClue]
-	if all := sure + texts[faintClue]; sure >= leastChanged || all >= leastChanged && 4*all > min(listed, rows) {
-		return counted
+	if all := sure + texts[faintClue]; sure < leastChanged && (all < leastChanged || 4*all <= min(listed, rows)) {
+		counted = slices.DeleteFunc(counted, func(one find) bool { return one.clue < formClue })
 	}
-	return slices.DeleteFunc(counted, func(one find) bool { return one.clue < formClue })
+	if sure+f.changed >= leastChanged {
+		counted = append(counted, f.weighQuoted()...)
+	}
+	return counted
 }
 
 // longestThread is how many rows may have a text that is no boilerplate.

@@ -14,7 +14,7 @@ import (
 // letters are a text in NFKC, without what formats add and take away: white space, quotes, and backslashes with what they spell.
 // Lists keep their digests, so any change in how they are made needs a new version.
 type letters struct {
-	// isCaseless is set for today's lists, which have all in lower case.
+	// isCaseless is set for today's lists, which have all in lower case, and unescaped.
 	isCaseless bool
 	text       []byte
 	// follows is 1 at each place of text that comes straight after the one before, and 0 after white space.
@@ -41,6 +41,9 @@ func isLeftOut(r rune) bool {
 
 // set writes over l. Bytes that are not UTF-8 stay as they are.
 func (l *letters) set(content []byte) {
+	if l.isCaseless {
+		content = unescaped(content)
+	}
 	l.isASCII, l.isFolded = isASCII(content), false
 	if !l.isASCII {
 		folded := norm.NFKC.Bytes(content)

@@ -27,6 +27,8 @@ type search struct {
 type wanted struct {
 	parts [anchorPart + 1]piece
 	into  *findings
+	// quoted has a bit for each part that is a quoted run.
+	quoted uint8
 }
 
 const (
@@ -92,9 +94,11 @@ func (s *rowSet) add(row uint32, rows int) {
 func (s *rowSet) has(row uint32) bool { return s != nil && *s != nil && (*s)[row/64]>>(row%64)&1 == 1 }
 
 func (s *search) want(ctx context.Context, k sketched, into *findings) error {
-	w := wanted{[...]piece{k.sketch[0], k.heart, k.sketch[1], k.sketch[2], piece(k.anchor)}, into}
+	w := wanted{parts: [...]piece{k.sketch[0], k.heart, k.sketch[1], k.sketch[2], piece(k.anchor)}, into: into}
 	for part := firstRunPart; part <= secondRunPart; part++ {
-		if w.parts[part].width() != runBytes {
+		if w.parts[part].isQuoted() {
+			w.parts[part], w.quoted = w.parts[part].withWidth(runBytes), w.quoted|1<<part
+		} else if w.parts[part].width() != runBytes {
 			w.parts[part] = 0
 		}
 	}
@@ -124,7 +128,11 @@ func (s *search) run(ctx context.Context) error {
 			r.look(doc.Text)
 			for into, f := range r.finds(row) {
 				mu.Lock()
-				into.all = append(into.all, f)
+				if f.clue == quotedClue {
+					into.quoted = append(into.quoted, f)
+				} else {
+					into.all = append(into.all, f)
+				}
 				mu.Unlock()
 			}
 			return nil
@@ -170,7 +178,9 @@ func (s *search) index() {
 		number, part := splitEntry(entry)
 		w := &s.wanted[number]
 		l := lead{[...]piece{w.parts[part], piece(part), 0}, w.into}
-		if part == anchorPart {
+		if w.quoted>>part&1 == 1 { // Each text of a thread has a length of its own.
+			l.parts[2] = w.parts[corePart] & widthMask
+		} else if part == anchorPart {
 			l = lead{parts: [...]piece{w.parts[part], w.parts[corePart] & widthMask, w.parts[heartPart] & widthMask}}
 		}
 		if entry&^entryMask != hash {

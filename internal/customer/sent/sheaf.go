@@ -94,7 +94,8 @@ func (s *sheaf) each(visit func(row uint32, record []byte)) error {
 }
 
 // common returns, in order, the runs and short hearts that several texts chose, which the sample was too small to show.
-func (s *sheaf) common() (common []piece, _ error) {
+// More texts than a thread has chose those that are also in boilerplate.
+func (s *sheaf) common() (common, boilerplate []piece, _ error) {
 	// A share of the runs at a time takes that share of the memory.
 	shares := piece(min(8, s.rows/sketchesAtOnce+1))
 	runs := make([]piece, 0, 2*s.rows/int(shares))
@@ -108,12 +109,15 @@ func (s *sheaf) common() (common []piece, _ error) {
 				}
 			}
 		}); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		common = append(common, sharedBy(mostSharers+1, runs)...)
+		slices.Sort(runs)
+		runs = slices.Compact(runs)
+		common, boilerplate = append(common, sharedBy(mostSharers+1, runs)...), append(boilerplate, sharedBy(longestThread+1, runs)...)
 	}
 	slices.Sort(common)
-	return common, nil
+	slices.Sort(boilerplate)
+	return common, boilerplate, nil
 }
 
 // eachSettled visits the sketches of some rows, in the order given, without what is common.
@@ -121,7 +125,7 @@ func (s *sheaf) eachSettled(rows []uint32, visit func(sketched)) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	common, err := s.common()
+	common, boilerplate, err := s.common()
 	if err != nil {
 		return err
 	}
@@ -143,18 +147,22 @@ func (s *sheaf) eachSettled(rows []uint32, visit func(sketched)) error {
 		}
 		for place, row := range share {
 			sketches[place].row = row
-			visit(sketches[place].without(common))
+			visit(sketches[place].without(common, boilerplate))
 		}
 	}
 	return nil
 }
 
-func (s sketched) without(common []piece) sketched {
+func (s sketched) without(common, boilerplate []piece) sketched {
 	if heart := s.shortHeart(); heart != 0 && heart.isAmong(common) {
 		s.heart &= widthMask
 	}
 	for i, run := range s.sketch[1:] {
-		if run.isAmong(common) {
+		switch {
+		case !run.isAmong(common):
+		case (run.width() == runBytes || run.isQuoted()) && run != s.sketch[0] && !run.isAmong(boilerplate):
+			s.sketch[1+i] = run.withWidth(quotedWidth)
+		default:
 			s.sketch[1+i] = 0
 		}
 	}

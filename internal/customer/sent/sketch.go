@@ -15,7 +15,7 @@ import (
 //
 // The first piece is the core: all but what many documents of the input start or end with. It outlasts any prompt or stamp that is
 // added, changed or taken away, however short the text. The others are the runs with the least hashes, which outlast edits.
-// No run is common in the input, since another matter may have the same boilerplate under the same ID.
+// No run is common in the input, unless it isQuoted, since another matter may have the same boilerplate under the same ID.
 // A text with too little of its own for two runs ends in a hint, which is any last piece narrower than a phrase.
 type sketch [3]piece
 
@@ -97,7 +97,7 @@ func (base roller) finds(s sketch, in *letters) (found sign) {
 		s[2] = 0
 	}
 	for _, p := range s[1:] {
-		if !base.has(in.text, p) && (in.isASCII || !base.has(appendASCII(nil, in.text), p)) {
+		if p.isQuoted() || !base.has(in.text, p) && (in.isASCII || !base.has(appendASCII(nil, in.text), p)) {
 			continue
 		} else if p.width() >= phraseBytes {
 			return sureSign
@@ -122,7 +122,8 @@ type boilerplate struct {
 	// models are a few different texts, against which a core is trimmed.
 	models [][]byte
 	// The digits of phrases count as zeros, since boilerplate often has the document's number in it.
-	phrases map[piece]bool
+	phrases    map[piece]bool
+	quotations map[piece]sharing
 	// rowDigits is how many it takes to count the input's rows.
 	rowDigits int
 	// dropsStamps is never set for a list: what passes for a stamp depends on a layout that the next export may not have.
@@ -141,6 +142,7 @@ func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) 
 		}
 	}
 	var all []piece
+	var lengths []int
 	// Rows rise, so each takes a stride that spreads what is left of the sample over what is left of the input.
 	for row, taken := 0, 1; row < s.Rows; taken++ {
 		doc, err := read(uint32(row))
@@ -152,7 +154,7 @@ func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) 
 		}
 		l.setBare(b.toSketch(doc.Text))
 		if whole := base.pieceOf(l.text); whole != 0 && doc.ID != noID && !seen[whole] {
-			seen[whole], b.models = true, append(b.models, bytes.Clone(l.text))
+			seen[whole], b.models, lengths = true, append(b.models, bytes.Clone(l.text)), append(lengths, len(l.text))
 			for _, phrase := range base.windows(zeroDigits(l.text), phraseBytes) {
 				all = append(all, phrase&^widthMask|piece(len(seen)))
 			}
@@ -160,7 +162,9 @@ func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) 
 		room := min(mostDocuments-taken, (mostBytes-len(all))/(len(all)/taken+1))
 		row += max(1, (s.Rows-row)/max(1, room, mostModels-taken))
 	}
-	b.phrases = map[piece]bool{}
+	slices.Sort(all)
+	all = slices.Compact(all)
+	b.phrases, b.quotations = map[piece]bool{}, quotationsIn(all, lengths)
 	for _, phrase := range sharedBy(2, all) {
 		b.phrases[phrase|phraseBytes] = true
 	}
@@ -173,10 +177,8 @@ func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) 
 	return b, nil
 }
 
-// sharedBy takes hashes that have a document's tag in place of a width, and returns in order those that have so many tags.
+// sharedBy takes different hashes in order, which have a document's tag in place of a width, and returns those that have so many tags.
 func sharedBy(documents int, tagged []piece) (shared []piece) {
-	slices.Sort(tagged)
-	tagged = slices.Compact(tagged)
 	for i := documents - 1; i < len(tagged); i++ {
 		if hash := tagged[i] &^ widthMask; hash == tagged[i-documents+1]&^widthMask && (len(shared) == 0 || shared[len(shared)-1] != hash) {
 			shared = append(shared, hash)
@@ -315,16 +317,26 @@ func (b *boilerplate) touches(run []byte) bool {
 	return b.startsCommon(run) || b.startsCommon(run[last/2:]) || b.startsCommon(run[last:])
 }
 
+// isIsland reports whether the run at some place has common text on both sides. It may be no more than a page's stamp within a quotation.
+func (b *boilerplate) isIsland(text []byte, at int) bool {
+	before, after := at-runBytes, at+runBytes+phraseBytes
+	return before >= 0 && after < len(text) && b.startsCommon(text[before:]) && b.startsCommon(text[after:])
+}
+
 // A sketcher makes sketches for one goroutine.
 type sketcher struct {
 	*boilerplate
 	candidates []candidate
+	// places has where the last runs start, and hasTouched tells that a common one was passed over for them.
+	places     [2]int
+	hasTouched bool
 }
 
 // A candidate is the run with the least hash of those that start near each other.
 type candidate struct {
-	piece piece
-	at    int
+	piece   piece
+	at      int
+	quoters int32
 }
 
 func (k *sketcher) of(l *letters, id, row uint32) sketched {
@@ -339,6 +351,9 @@ func (k *sketcher) of(l *letters, id, row uint32) sketched {
 	if s.sketch = k.ofCore(forRuns.of(l.text)); forRuns != core {
 		s.sketch[0] = k.base.pieceOf(core.of(l.text))
 	}
+	if l.isCaseless {
+		k.addQuoted(&s.sketch, forRuns.of(l.text), len(l.text))
+	}
 	if last := &s.sketch[len(s.sketch)-1]; *last == 0 {
 		*last = k.base.pieceOf(k.hint(own))
 	}
@@ -349,32 +364,38 @@ func (k *sketcher) of(l *letters, id, row uint32) sketched {
 }
 
 func (k *sketcher) ofCore(core []byte) (s sketch) {
-	if s[0] = k.base.pieceOf(core); len(core) < phraseBytes {
+	if s[0], k.hasTouched = k.base.pieceOf(core), false; len(core) < phraseBytes {
 		return s
 	}
 	width, all := min(runBytes, len(core)), k.candidates[:0]
 	least, blockEnd := candidate{piece: math.MaxUint64}, runBytes
 	for at, p := range k.base.windows(core, width) {
 		if at == blockEnd {
-			all, least, blockEnd = append(all, least), candidate{p, at}, at+runBytes
+			all, least, blockEnd = append(all, least), candidate{piece: p, at: at}, at+runBytes
 		} else if p < least.piece {
-			least = candidate{p, at}
+			least = candidate{piece: p, at: at}
 		}
 	}
 	k.candidates = append(all, least)
 	slices.SortFunc(k.candidates, func(a, b candidate) int { return cmp.Compare(a.piece, b.piece) })
 	next, taken := 1, -2*runBytes
-	for _, c := range k.candidates {
-		run := core[c.at : c.at+width]
-		// Runs lie apart, so that one edit spoils at most one.
-		if next == len(s) || max(c.at-taken, taken-c.at) < 2*runBytes || k.touches(run) {
-			continue
+	for _, takesIslands := range [...]bool{false, true} {
+		for _, c := range k.candidates {
+			run := core[c.at : c.at+width]
+			// Runs lie apart, so that one edit spoils at most one.
+			if next == len(s) || max(c.at-taken, taken-c.at) < 2*runBytes {
+				continue
+			} else if k.touches(run) || !takesIslands && k.isIsland(core, c.at) {
+				k.hasTouched = true
+				continue
+			}
+			// Without its few accents, a run outlasts a wrong encoding too.
+			if ascii := appendASCII(make([]byte, 0, runBytes), run); len(ascii) >= max(phraseBytes, 2*width/3) {
+				run = ascii
+			}
+			k.places[next-1] = c.at
+			s[next], next, taken = k.base.pieceOf(run), next+1, c.at
 		}
-		// Without its few accents, a run outlasts a wrong encoding too.
-		if ascii := appendASCII(make([]byte, 0, runBytes), run); len(ascii) >= max(phraseBytes, 2*width/3) {
-			run = ascii
-		}
-		s[next], next, taken = k.base.pieceOf(run), next+1, c.at
 	}
 	return s
 }

@@ -1,0 +1,67 @@
+package sent
+
+import (
+	"bytes"
+	"html"
+	"regexp"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// escapeAt matches what JSON, Python or HTML writes for a character, however often it has been escaped again, and in either case.
+var escapeAt = regexp.MustCompile(`^(?i:\\+u(d[89ab][\da-f]{2})\\+u(d[c-f][\da-f]{2})|\\+(?-i:U)(00(?:0[\da-f]|10)[\da-f]{4})|\\+u([\da-f]{4})|\\+x([\da-f]{2})|&(?:amp;)*(#?[\da-z]{2,8};))`)
+
+func mayHaveEscapes(text []byte) bool {
+	return bytes.IndexByte(text, '\\') >= 0 || bytes.IndexByte(text, '&') >= 0
+}
+
+// unescaped has those characters in their place. It returns text itself if there is none.
+func unescaped(text []byte) []byte {
+	const longest = 64
+	if !mayHaveEscapes(text) {
+		return text
+	}
+	var out []byte
+	taken := 0
+	for at := 0; at+2 < len(text); at++ {
+		if text[at] != '\\' && text[at] != '&' {
+			continue
+		}
+		start := at
+		for text[at] == '\\' && at+2 < len(text) && text[at+1] == '\\' {
+			at++
+		}
+		rest := text[at:min(len(text), at+longest)]
+		if text[at] == '&' && bytes.IndexByte(rest, ';') < 0 || text[at] == '\\' && !bytes.ContainsAny(rest[1:2], "uUxX") { // Most are spared the search.
+			continue
+		}
+		if parts := escapeAt.FindSubmatch(rest); parts != nil {
+			out = appendUnescaped(append(out, text[taken:start]...), parts)
+			taken = at + len(parts[0])
+			at = taken - 1
+		}
+	}
+	if taken == 0 {
+		return text
+	}
+	return append(out, text[taken:]...)
+}
+
+func appendUnescaped(dst []byte, parts [][]byte) []byte {
+	number := func(part int) rune {
+		n, _ := strconv.ParseInt(string(parts[part]), 16, 32) // It has matched.
+		return rune(n)
+	}
+	switch {
+	case parts[1] != nil:
+		return utf8.AppendRune(dst, utf16.DecodeRune(number(1), number(2)))
+	case parts[3] != nil:
+		return utf8.AppendRune(dst, number(3))
+	case parts[4] != nil:
+		return utf8.AppendRune(dst, number(4))
+	case parts[5] != nil:
+		return append(dst, byte(number(5)))
+	}
+	return append(dst, html.UnescapeString("&"+string(bytes.ToLower(parts[6])))...)
+}

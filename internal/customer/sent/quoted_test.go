@@ -1,0 +1,91 @@
+package sent
+
+import (
+	"fmt"
+	"html"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+	"unicode/utf16"
+
+	"capline/internal/proto/api"
+)
+
+// threadsOf has each mail quote all the earlier ones of its thread.
+func threadsOf(mails, words int, seed uint64) writer {
+	return func(_ *rand.Rand, row int) (text string) {
+		for earlier := row - row%mails; earlier < row; earlier++ {
+			text = "\n-----Original Message-----\n" + someWords(rand.New(rand.NewPCG(uint64(earlier), seed)), words) + text
+		}
+		return someWords(rand.New(rand.NewPCG(uint64(row), seed)), words) + text
+	}
+}
+
+// onEachLongPage is onEachPage, with at most one stamp in a mail's own part.
+func onEachLongPage(stamp string, words int) change {
+	return func(row int, text string) string {
+		all := strings.Fields(text)
+		for at := words; at < len(all); at += words {
+			all[at] += fmt.Sprintf(stamp, 100*row+at/words)
+		}
+		return strings.Join(all, " ")
+	}
+}
+
+func TestQuotedMailsAreKnownWhateverTheirStampsAndFields(t *testing.T) {
+	withFields := func(row int, text string) string {
+		return fmt.Sprintf("Is this privileged?\nCustodian: %s\nSubject: %s\n\n%s", someWords(rand.New(rand.NewPCG(uint64(row%7), 1)), 1), someWords(rand.New(rand.NewPCG(uint64(row/4), 2)), 4), text)
+	}
+	for i, c := range [][2]change{
+		{onEachLongPage("\nXYZ %07d\n\f", 110), onEachLongPage("\nABC %07d\n\f", 110)},
+		{onEachLongPage("\nConfidential XYZ%07d\n", 110), onEachLongPage("\nConfidential ABC%07d\n", 130)},
+		{unchanged, onEachLongPage("\nCONFIDENTIAL ABC%07d\n", 110)},
+		{onEachLongPage("\nCONFIDENTIAL ABC%07d\n", 110), unchanged},
+		{withFields, within("Which topic has this?\n*")},
+	} {
+		for _, mails := range []int{2, 4} {
+			list := encoded(t, version, api.Secret{1}, nil, threadsOf(mails, 100, 1).matter(1, c[0])...)
+			same, renamed := compare(t, list, threadsOf(mails, 100, 1).matter(1, c[1])...).sure(), compare(t, list, renumbered(threadsOf(mails, 100, 1).matter(1, c[1]))...).sure()
+			if other := compare(t, list, threadsOf(mails, 100, 2).matter(1, c[0])...).Known; same != matterRows || renamed != matterRows || other != 0 {
+				t.Errorf("under change %d, in threads of %d: %d are known, %d under new IDs, and %d of another matter", i, mails, same, renamed, other)
+			}
+		}
+	}
+}
+
+func TestAFewSendersDisclaimersMakeNoNewMailKnown(t *testing.T) {
+	signed := func(dice *rand.Rand, row int) string {
+		return someWords(dice, []int{3, 3, 3, 60}[row%4]) + "\n" + someWords(rand.New(rand.NewPCG(uint64(row/4), 3)), 80)
+	}
+	list := encoded(t, version, api.Secret{1}, nil, writer(signed).matter(1, unchanged)...)
+	if known := compare(t, list, writer(signed).matter(2, unchanged)...).Known; known != 0 {
+		t.Errorf("%d are known", known)
+	}
+}
+
+func TestATextIsKnownWhateverEscapesItsCharacters(t *testing.T) {
+	mixed := func(dice *rand.Rand, _ int) string {
+		return strings.NewReplacer("a", "д", "e", "é", "i", "’", "o", "😀", "u", "<&'", "y", `\u0041&lt;`).Replace(someWords(dice, 40))
+	}
+	asJSON := func(text string) (escaped string) {
+		for _, unit := range utf16.Encode([]rune(strings.ReplaceAll(text, `\`, `\\`))) {
+			escaped += map[bool]string{true: string(rune(unit)), false: fmt.Sprintf(`\u%04x`, unit)}[unit < 0x80]
+		}
+		return escaped
+	}
+	asBytes := func(text string) (escaped string) {
+		for _, b := range []byte(text) {
+			escaped += map[bool]string{true: string(rune(b)), false: fmt.Sprintf(`\x%02x`, b)}[b < 0x80]
+		}
+		return escaped
+	}
+	plain := writer(mixed).matter(1, unchanged)
+	for i, escape := range []func(string) string{asJSON, asBytes, strconv.QuoteToASCII, html.EscapeString, func(text string) string { return "Classify: " + asJSON(asJSON(text)) }} {
+		escaped := renumbered(writer(mixed).matter(1, by(escape)))
+		there, back := compare(t, encoded(t, version, api.Secret{1}, nil, plain...), escaped...).sure(), compare(t, encoded(t, version, api.Secret{1}, nil, escaped...), plain...).sure()
+		if there != matterRows || back != matterRows {
+			t.Errorf("under escape %d, %d are known, and %d the other way round", i, there, back)
+		}
+	}
+}

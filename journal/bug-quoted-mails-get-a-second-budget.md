@@ -1,0 +1,17 @@
+# Quoted mails got a second budget
+
+**Found by** a model that tested the customer's commands, in two ways: with another stamp on each page, and with a prompt that had each row's subject.
+
+**How it showed.** `--only-new` sent the 200 quoted mails of 300 again, and an owner read 184 under a cap of 150.
+
+**Cause.** A phrase that two texts have was boilerplate, so a quoted mail had no runs. [Knowing Bates numbers by their shape](bug-restamped-threads-get-a-second-budget.md) had covered only one form of that.
+
+**Fix.** Such a mail has *quoted* runs, from the part that fewest others share. They count for a row of about its length, once eight other texts have surely come back changed. Without that, each new mail under a known sender's disclaimer would count as sent.
+
+**Missed at first.** A page's stamp within a quotation looks like text of a mail's own, and its runs were chosen there.
+
+**Test.** `TestQuotedMailsAreKnownWhateverTheirStampsAndFields`, `TestAFewSendersDisclaimersMakeNoNewMailKnown`.
+
+**Cost.** In a batch that also has eight changed copies, a new short mail under a rare disclaimer can count as known, and so run on the customer's machine.
+
+**Still open.** Of 6,000 restamped mails of 60 words, in threads of six, 75 to 79 looked new. In threads of three and of 100 words, none did.
