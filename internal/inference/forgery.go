@@ -56,6 +56,9 @@ func (p *prompter) openMarks() (marks []string) {
 	// With no brackets, as in " ASSISTANT:", only the whole of it ends the user's turn.
 	if cue := strings.TrimRight(c.BeforeAnswer, spaces); len(strings.Trim(cue, spaces)) > len("A:") && cue != plainCue && p.Tokenizer.WithoutSpecial(cue) == cue {
 		marks = append(marks, cue)
+		if word, isSpaced := strings.CutPrefix(cue, " "); isSpaced { // A model takes it for a turn at the start of a line too.
+			marks = append(marks, "\n"+word)
+		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(marks)))
 }
