@@ -10,8 +10,8 @@ import (
 // both with and without Bates numbers.
 func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uint32, error) {
 	holders := map[uint32]uint32{}
-	for _, dropsStamps := range []bool{false, true} {
-		found, rowOf, err := s.seekOwn(ctx, originals, dropsStamps)
+	for _, way := range []ownSearch{{}, {dropsStamps: true}, {isApart: true}} {
+		found, rowOf, err := s.seekOwn(ctx, originals, way)
 		if err != nil {
 			return nil, err
 		}
@@ -25,7 +25,7 @@ func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uin
 // Restamped returns the rows that are one of some others, but for a short stamp.
 func (s Source) Restamped(ctx context.Context, originals []uint32) (rows []uint32, _ error) {
 	for _, dropsStamps := range []bool{false, true} {
-		found, _, err := s.seekOwn(ctx, originals, dropsStamps)
+		found, _, err := s.seekOwn(ctx, originals, ownSearch{dropsStamps: dropsStamps})
 		if err != nil {
 			return nil, err
 		}
@@ -39,18 +39,26 @@ func (s Source) Restamped(ctx context.Context, originals []uint32) (rows []uint3
 	return slices.Compact(rows), nil
 }
 
+// An ownSearch that isApart sketches the texts as if they were an input of their own, since their very copies make them look like boilerplate.
+type ownSearch struct{ dropsStamps, isApart bool }
+
 // seekOwn seeks some rows' texts in all the other rows.
-func (s Source) seekOwn(ctx context.Context, originals []uint32, dropsStamps bool) (found *findings, rowOf map[piece]uint32, _ error) {
+func (s Source) seekOwn(ctx context.Context, originals []uint32, way ownSearch) (found *findings, rowOf map[piece]uint32, _ error) {
 	k, found, rowOf := kind{version: version}, &findings{exact: new(rowSet)}, map[piece]uint32{}
 	if len(originals) == 0 {
 		return found, nil, nil
 	}
-	common, err := sampleBoilerplate(ctx, s, k, dropsStamps)
+	common, err := sampleBoilerplate(ctx, s, k, way.dropsStamps)
 	if err != nil {
 		return found, nil, err
 	}
 	search, read, l, sketcher := &search{table: &table{kind: k, common: common}, source: s}, s.Reader(ctx), k.letters(), sketcher{boilerplate: common}
 	originals = slices.Sorted(slices.Values(originals))
+	if way.isApart {
+		if sketcher.boilerplate, err = sampleBoilerplate(ctx, s.Only(originals), k, way.dropsStamps); err != nil {
+			return found, nil, err
+		}
+	}
 	var sketches binder
 	if sketches.sheaf, err = newSheaf(len(originals)); err != nil {
 		return found, nil, err

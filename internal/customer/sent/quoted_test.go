@@ -89,3 +89,28 @@ func TestATextIsKnownWhateverEscapesItsCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyInTheSameInputDoesNotMakeAKeptTextBoilerplate(t *testing.T) {
+	const kept, copies = 100, 30
+	mails := func(dice *rand.Rand, row int) string {
+		return copied(1)(dice, row-map[bool]int{true: kept}[row < kept+copies && row >= kept]) + "\n" + copied(1)(dice, 999)[:300]
+	}
+	originals := make([]uint32, kept)
+	for row := range originals {
+		originals[row] = uint32(row)
+	}
+	withHeaders := func(row int, text string) string {
+		return "X-Folder: " + someWords(rand.New(rand.NewPCG(uint64(row), 5)), 2) + "\n\n" + text
+	}
+	for i, c := range []change{withHeaders, onEachLongPage("\nSMITH %07d\n", 100)} {
+		holders, err := indexOf(writer(mails).matter(1, c)...).source.Holders(t.Context(), originals)
+		for row, original := range holders {
+			if row != kept+original {
+				t.Errorf("under change %d, row %d holds %d", i, row, original)
+			}
+		}
+		if err != nil || len(holders) != copies {
+			t.Errorf("under change %d there are %d holders: %v", i, len(holders), err)
+		}
+	}
+}
