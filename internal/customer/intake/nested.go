@@ -14,7 +14,20 @@ func speaksOfAttachments(text []byte) bool {
 	return slices.ContainsFunc([]string{"ttach", "hildren", "TTACH", "HILDREN"}, func(word string) bool { return bytes.Contains(text, []byte(word)) })
 }
 
-var endsAsAFilesName = regexp.MustCompile(`^.{1,255}\.\w{2,5}$`)
+var (
+	endsAsAFilesName = regexp.MustCompile(`^.{1,255}\.\w{2,5}$`)
+	endsAsASentence  = regexp.MustCompile(`[.!?。]\s*$`)
+	// speaksOfText matches keys such as page_content, and not content_type or alt_text.
+	speaksOfText = regexp.MustCompile(`^(attachment|attached|file|page|raw|plain|parsed|extracted|ocr|body|text|content)+$`)
+)
+
+const longestFileName = 255
+
+// readsAsText tells a text from a file's name and from its type, where the key does not.
+func readsAsText(cell []byte) bool {
+	const longestType = 80
+	return isProse(cell) && !endsAsAFilesName.Match(cell) && (len(cell) > longestType || endsAsASentence.Match(cell))
+}
 
 // nestedIn returns the IDs of the attachments with texts under a line's key. That of one with no ID is empty.
 func (p *jsonParser) nestedIn(key string) [][]byte {
@@ -47,13 +60,18 @@ func (p *jsonParser) nested(ids [][]byte, isAttached, isList bool) [][]byte {
 		}
 		value, _ := d.ReadValue()
 		switch cell, _ := scalar(value); {
-		case !isAttached, name == "", isPlaceholder(cell):
+		case !isAttached, isPlaceholder(cell):
+		case !isObject && len(cell) > longestFileName && isProse(cell):
+			hasText = true
+		case !isObject && !isList && id == nil: // A pair starts with the attachment's name.
+			id = bytes.Clone(cell)
+		case name == "":
 		case slices.Contains(idNames.usual, name), name == plainName(p.options.IDColumn):
 			id = bytes.Clone(cell)
 		case name == "content" && !isProse(cell): // Mail has a file's own bytes there, in base64.
-		case textNames.has(name), slices.Contains(pathNames.usual, name), name == plainName(p.options.TextColumn):
+		case textNames.has(name), slices.Contains(pathNames.usual, name), name == plainName(p.options.TextColumn), speaksOfText.MatchString(name) && readsAsText(cell):
 			hasText = true
-		case isList && mayBeAnID(key) && isProse(cell) && !endsAsAFilesName.Match(cell):
+		case isList && mayBeAnID(key) && readsAsText(cell):
 			ids = append(ids, []byte(key))
 		}
 	}

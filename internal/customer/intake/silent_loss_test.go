@@ -1,0 +1,51 @@
+package intake
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAttachmentsTextsAreToldFromTheirDescriptions(t *testing.T) {
+	const refusal = "a line of its own"
+	long := strings.Repeat("the board met again ", 20)
+	mail := func(attachments string) files {
+		return load(`{"id":"M1","text":"a","attachments":` + strings.ReplaceAll(attachments, "*", long) + "}\n" + `{"id":"A1","family":"M1","text":"b"}`)
+	}
+	all := map[string]reading{}
+	for _, shape := range []string{`["*"]`, `[["a.txt","*"]]`, `{"a.txt":"*"}`, `[{"attachment_text":"*"}]`, `[{"text_content":"Please see the advice."}]`, `[{"page_content":"*"}]`} {
+		all[shape] = reading{files: mail(shape), refusal: refusal}
+	}
+	for _, shape := range []string{
+		`{"a.xls":"Microsoft Excel 97-2003 Worksheet"}`, `["Minutes of the board of Smith and Co."]`, `[["A1","*"]]`, `[{"description":"*","alt_text":"*"}]`,
+		`[{"content_disposition":"attachment; filename=*","content_type":"Microsoft Excel 97-2003 Worksheet"}]`,
+	} {
+		all[shape] = reading{files: mail(shape), want: "M1=a A1=b"}
+	}
+	expectReadings(t, all)
+}
+
+func TestAParentThatIsSpelledAnotherWayIsNotPartedFromItsAttachment(t *testing.T) {
+	const refusal = "another way"
+	table := func(heading, id, parent string) files {
+		return load(fmt.Sprintf("id,%s,text\n1000,,a\n1001,1000,b\n%s,,c\nX1,%s,d\n", heading, id, parent))
+	}
+	const apart = "1000=a 1001=b / 0900=c / X1=d"
+	expectReadingsInGroups(t, map[string]reading{
+		"as a float":        {files: table("parent_id", "0900", "900.0"), refusal: refusal},
+		"the ID as one":     {files: table("parent_id", "900", "0900"), refusal: refusal},
+		"by the flag":       {files: table("parent_id", "0900", "900"), options: Options{FamilyKey: "id"}, want: apart},
+		"one that is away":  {files: table("parent_id", "0900", "901"), want: apart},
+		"a family's number": {files: table("family", "0900", "900"), want: apart},
+	})
+}
+
+func TestDocumentsAboveTheHeaderAreNotTakenForTitles(t *testing.T) {
+	const rest, refusal = "DocID,Text,Family\nJON0001,a,G\n", "above the header"
+	expectReadings(t, map[string]reading{
+		"one":           {files: load("ABC0001," + sentence + ",\n" + rest), refusal: refusal},
+		"short ones":    {files: load("1,a\n2,b\n3,c\n" + rest), refusal: refusal},
+		"by the flag":   {files: load("ABC0001," + sentence + ",\n" + rest), options: Options{IrregularRows: true}, want: "JON0001=a"},
+		"a title block": {files: load("Matter:,Smith v Jones and others,\nBy:,Ann,\n2024-01-05,Export of all the mail,\nPROD001,,\n" + rest), want: "JON0001=a"},
+	})
+}

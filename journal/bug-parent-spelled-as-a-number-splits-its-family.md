@@ -1,0 +1,11 @@
+# A parent that was read as a number was parted from its attachment
+
+**Found by** a model that tested the customer's commands. With the ID `0900` and the parent `900.0`, half of the families were labelled apart.
+
+**Cause.** Parents were questioned only if none of them was an ID.
+
+**Fix.** Up to 20,000 parents that are no ID are sought with other zeros. One that is found is refused, since `900` and `0900` may be two documents.
+
+**Test.** `TestAParentThatIsSpelledAnotherWayIsNotPartedFromItsAttachment`.
+
+**Cost.** Those rows are read again.
