@@ -12,6 +12,6 @@
 
 **Test.** `TestQuotedMailsAreKnownWhateverTheirStampsAndFields`, `TestAFewSendersDisclaimersMakeNoNewMailKnown`.
 
-**Cost.** In a batch that also has eight changed copies, a new short mail under a rare disclaimer can count as known, and so run on the customer's machine.
+**Cost.** With the fixes for families and escapes, a submit of 100,000 mails in threads took 17 s of processor time, against 13. In a batch that also has eight changed copies, a new short mail under a rare disclaimer can count as known, and so run on the customer's machine.
 
 **Still open.** Of 6,000 restamped mails of 60 words, in threads of six, 75 to 79 looked new. In threads of three and of 100 words, none did.

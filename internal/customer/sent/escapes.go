@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"html"
 	"regexp"
+	"slices"
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -37,6 +38,7 @@ func unescaped(text []byte) []byte {
 			continue
 		}
 		if parts := escapeAt.FindSubmatch(rest); parts != nil {
+			out = slices.Grow(out, len(text)-taken) // Growing by steps would double a huge text's memory.
 			out = appendUnescaped(append(out, text[taken:start]...), parts)
 			taken = at + len(parts[0])
 			at = taken - 1
