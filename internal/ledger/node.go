@@ -115,7 +115,7 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n = &node{config: config, log: log, vault: config.Vault(), store: around.Store, hosted: map[ident.Shard]*hosted{}}
 	store := around.Store
 	n.writes.Store, n.writes.suspect, n.writes.suspectSize = store.Store, n.line.suspect, n.line.suspectSize
-	n.writes.suspectRead = n.line.suspectRead
+	n.writes.suspectRead, n.writes.suspectVerb = n.line.suspectRead, n.line.suspectVerb
 	n.line.try, n.line.tryPeers, n.line.load = n.tryStore, n.tryPeersStores, &n.writes.load
 	if around.Wall == nil {
 		around.Wall = time.Now

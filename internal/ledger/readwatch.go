@@ -4,19 +4,35 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"time"
 
 	"capline/internal/base/blob"
 )
 
-// The probe reads one tiny blob, so it passes while larger reads fail or stall.
+// The probe reads one tiny blob, so it passes while listings or larger reads fail or stall.
+
+func wentBadly(began time.Time, err error) bool {
+	if errors.Is(err, context.Canceled) {
+		return time.Since(began) >= probeTimeout // A caller who leaves so late may have given up.
+	}
+	return err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, blob.ErrRange) && !errors.Is(err, blob.ErrExists)
+}
 
 func (w *writeWatch) judgeRead(key string, began time.Time, err error) {
-	switch {
-	case err == nil, w.suspectRead == nil, errors.Is(err, blob.ErrNotFound), errors.Is(err, blob.ErrRange):
-	case errors.Is(err, context.Canceled) && time.Since(began) < probeTimeout: // A caller who leaves later may have given up.
-	default:
+	if w.suspectRead != nil && wentBadly(began, err) {
 		w.suspectRead(key)
+	}
+}
+
+func (w *writeWatch) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, error] {
+	return func(yield func(blob.Info, error) bool) {
+		began := time.Now()
+		for info, err := range w.Store.List(ctx, prefix) {
+			if w.judgeVerb(listing, prefix, began, err); !yield(info, err) {
+				return
+			}
+		}
 	}
 }
 
@@ -47,6 +63,13 @@ func (b watchedBody) Read(p []byte) (int, error) {
 		b.broke(err)
 	}
 	return n, err
+}
+
+func tryListing(ctx context.Context, store blob.Store, prefix string) error {
+	for _, err := range store.List(ctx, prefix) {
+		return err
+	}
+	return nil
 }
 
 // tryReading reads the first bytes of a blob. One that has been deleted meanwhile is no failure.

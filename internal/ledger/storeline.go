@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -50,7 +51,14 @@ type trial struct {
 	InParts bool `json:"in_parts,omitempty"`
 	// Key, if set, is a blob of which it reads as many.
 	Key string `json:"key,omitempty"`
+	// Verb, if set, is made in place of a plain write.
+	Verb verb `json:"verb,omitempty"`
 }
+
+// A verb is a kind of request that a policy or a proxy may fail by itself.
+type verb string
+
+const listing, creating verb = "list", "create"
 
 // A wrong MTU, or a proxy's limit, fails only writes from some size on. Trials climb through these, so that the smallest
 // which shows the fault is the one that is repeated. onePacket passes any.
@@ -100,8 +108,10 @@ func (t trial) time(ctx context.Context, request func(context.Context) error) (t
 // A storeLine finds out whether another ledger has a much better line to the blob store. A ledger's own failures do not
 // show that, since a follower writes nothing, and so never fails. So it has the others make the very request that went badly.
 type storeLine struct {
-	// suspects has the top folders in which a request has gone badly, and none well since.
+	// suspects has the least trial of each verb and top folder in which a request has gone badly, and none well since.
 	suspects sync.Map
+	// unlisted has the suspects that are listings, and were refused.
+	unlisted sync.Map
 	// failedBytes has the size of the largest write that has failed in each of them.
 	failedBytes sync.Map
 	// failedRead is the last blob whose read has failed.
@@ -119,7 +129,11 @@ type storeLine struct {
 	bulkAt    time.Time
 }
 
-func (l *storeLine) suspect(folder string) { l.suspects.Store(folder, true) }
+func (l *storeLine) suspect(folder string) { l.suspectVerb(folder, "") }
+
+func (l *storeLine) suspectVerb(folder string, v verb) {
+	l.suspects.Store(trial{Folder: folder, Verb: v}, true)
+}
 
 func (l *storeLine) suspectSize(folder string, bytes int64) {
 	if bytes == blob.UnknownSize {
@@ -136,9 +150,12 @@ func (l *storeLine) suspectRead(key string) {
 	l.suspect(reading)
 }
 
-func (l *storeLine) acquit(folder any) {
-	l.suspects.Delete(folder)
-	l.failedBytes.Delete(folder)
+func (l *storeLine) acquit(suspect trial) {
+	l.suspects.Delete(suspect)
+	l.unlisted.Delete(suspect)
+	if suspect.Verb == "" {
+		l.failedBytes.Delete(suspect.Folder)
+	}
 }
 
 // run makes no request while there is no suspect.
@@ -182,14 +199,17 @@ func kindest(looks []look) look {
 
 // look also returns the size of its last trial.
 func (l *storeLine) look(ctx context.Context) (worst look, bytes int64) {
-	for folder := range l.suspects.Range {
-		t, own := l.findBad(ctx, folder.(string))
+	for key := range l.suspects.Range {
+		suspect := key.(trial)
+		t, own := l.findBad(ctx, suspect)
 		if own == 0 {
-			l.acquit(folder)
+			l.acquit(suspect)
 		} else if worst, bytes = l.compare(ctx, t, own), t.Bytes; worst.outdone() {
 			break
+		} else if t.Verb == listing && own == never { // Nothing else would tell the status of that.
+			l.unlisted.Store(suspect, true)
 		} else if !l.ails.Load() { // It is as bad for the others. Only a real request raises the question again.
-			l.acquit(folder)
+			l.acquit(suspect)
 		}
 	}
 	return worst, bytes
@@ -214,12 +234,14 @@ func (l *storeLine) compare(ctx context.Context, t trial, own time.Duration) loo
 	return look{min(loaded, probeTimeout), l.peersBulk}
 }
 
-// findBad returns the smallest trial that goes badly here, and its time, or zero. A large one may be slow, so it must fail or stall.
-func (l *storeLine) findBad(ctx context.Context, folder string) (trial, time.Duration) {
-	t := trial{Folder: folder}
-	if own := l.try(ctx, t); own >= slowRequest {
+// findBad returns the smallest trial that goes badly here, and its time, or zero. A large one may be slow, as may a verb's, so those must fail or stall.
+func (l *storeLine) findBad(ctx context.Context, t trial) (trial, time.Duration) {
+	if own := l.try(ctx, t); own >= probeTimeout || own >= slowRequest && t.Verb == "" {
 		return t, own
+	} else if t.Verb != "" {
+		return t, 0
 	}
+	folder := t.Folder
 	if key := l.failedRead.Load(); folder == reading && key != nil {
 		t.Key = *key
 	}
@@ -239,6 +261,9 @@ func (l *storeLine) findBad(ctx context.Context, folder string) (trial, time.Dur
 func (l *storeLine) problem() string {
 	if l.ails.Load() {
 		return "requests that another ledger makes with ease fail here, or are very slow, so it leaves the lead to others"
+	}
+	for range l.unlisted.Range {
+		return "it fails listings: check the right s3:ListBucket, and any proxy"
 	}
 	return ""
 }
@@ -272,19 +297,16 @@ func (n *node) tryStore(ctx context.Context, t trial) time.Duration {
 func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 	var took time.Duration
 	var err error
+	key := fmt.Sprintf("%s/trial-%.16s-%d%s", t.Folder, n.config.Incarnation, n.config.Node, t.Verb)
 	switch {
+	case t.Verb == listing:
+		took, err = t.time(ctx, func(ctx context.Context) error { return tryListing(ctx, n.store, key) })
 	case t.Key != "":
 		took, err = t.time(ctx, func(ctx context.Context) error { return tryReading(ctx, n.store.Store, t.Key, t.Bytes) })
 	case t.Folder == reading:
 		took, err = t.time(ctx, n.store.Check)
 	default:
-		key := fmt.Sprintf("%s/trial-%.16s-%d", t.Folder, n.config.Incarnation, n.config.Node)
-		content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, largestTrial))-len(key)))
-		size := int64(len(content))
-		if t.InParts {
-			size = blob.UnknownSize
-		}
-		took, err = t.time(ctx, func(ctx context.Context) error { return n.store.Put(ctx, key, strings.NewReader(content), size) })
+		took, err = t.time(ctx, func(ctx context.Context) error { return tryWriting(ctx, n.store, key, t) })
 		// A write that fails may have been carried out. A blob that stays holds only its name, and goes with the next trial.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
 		defer cancel()
@@ -296,6 +318,20 @@ func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 		return never
 	}
 	return min(took, probeTimeout)
+}
+
+func tryWriting(ctx context.Context, store blob.Store, key string, t trial) error {
+	content := key + strings.Repeat(" ", max(0, int(min(t.Bytes, largestTrial))-len(key)))
+	size := int64(len(content))
+	if t.InParts {
+		size = blob.UnknownSize
+	}
+	if t.Verb != creating {
+		return store.Put(ctx, key, strings.NewReader(content), size)
+	} else if err := store.Create(ctx, key, []byte(content)); !errors.Is(err, blob.ErrExists) {
+		return err
+	}
+	return nil
 }
 
 func (n *node) serveStoreTrial(ctx context.Context, body []byte) ([]byte, error) {

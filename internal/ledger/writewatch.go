@@ -34,6 +34,8 @@ type writeWatch struct {
 	load        storeLoad
 	// suspectRead, if set, hears of each blob whose read fails.
 	suspectRead func(key string)
+	// suspectVerb, if set, hears of the top folder of each listing or creation that fails.
+	suspectVerb func(folder string, v verb)
 	// throttled is set from a swap that was throttled until the store has taken a burst of them.
 	throttled atomic.Pointer[error]
 }
@@ -103,7 +105,16 @@ func (w *writeWatch) Put(ctx context.Context, key string, r io.Reader, size int6
 }
 
 func (w *writeWatch) Create(ctx context.Context, key string, data []byte) error {
-	return w.watch(key, int64(len(data)), func() error { return w.Store.Create(ctx, key, data) })
+	began := time.Now()
+	err := w.watch(key, int64(len(data)), func() error { return w.Store.Create(ctx, key, data) })
+	w.judgeVerb(creating, key, began, err)
+	return err
+}
+
+func (w *writeWatch) judgeVerb(v verb, key string, began time.Time, err error) {
+	if top, _, _ := strings.Cut(key, "/"); top != "" && w.suspectVerb != nil && wentBadly(began, err) {
+		w.suspectVerb(top, v)
+	}
 }
 
 // Swap notes only throttling, which the next success does not disprove. A replica tells of its mark's other failures.

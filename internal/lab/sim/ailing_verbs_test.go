@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"capline/internal/base/blob"
+	"capline/internal/proto/layout"
+)
+
+// A fussyLine puts each listing and creation to a fault first.
+type fussyLine struct {
+	blob.Store
+	fault func(ctx context.Context, verb string) error
+}
+
+func (l fussyLine) Create(ctx context.Context, key string, data []byte) error {
+	if err := l.fault(ctx, "create"); err != nil {
+		return err
+	}
+	return l.Store.Create(ctx, key, data)
+}
+
+func (l fussyLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, error] {
+	if err := l.fault(ctx, "list"); err != nil {
+		return func(yield func(blob.Info, error) bool) { yield(blob.Info{}, err) }
+	}
+	return l.Store.List(ctx, prefix)
+}
+
+// openFussy founds a cluster in which one verb fails for the hosts that are chosen later.
+func (w *world) openFussy(verb string, stalls bool) (choose func(sick func(*host) bool)) {
+	var chosen atomic.Pointer[func(*host) bool]
+	w.otherStore = func(p *process) blob.Store {
+		return fussyLine{storeLine{p, w.bucket}, func(ctx context.Context, made string) error {
+			if sick := chosen.Load(); made != verb || sick == nil || !(*sick)(p.host) {
+				return nil
+			} else if stalls {
+				select {
+				case <-ctx.Done():
+					return ctx.Err()
+				case <-time.After(10 * time.Second):
+				}
+			}
+			return errStore
+		}}
+	}
+	w.open()
+	return func(sick func(*host) bool) { chosen.Store(&sick) }
+}
+
+func TestALeaderGivesWayWhileOneKindOfItsRequestsFails(t *testing.T) {
+	for name, c := range map[string]struct {
+		verb   string
+		stalls bool
+	}{"listings-refused": {"list", false}, "listings-stalled": {"list", true}, "creations-refused": {"create", false}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(w *world) {
+				choose := w.openFussy(c.verb, c.stalls)
+				leader := w.health().Leader(layout.Directory)
+				choose(func(h *host) bool { return h == w.ledgers[leader-1].host })
+				for began := time.Now(); errorOf(w.submit(w.ctx, w.customer)) != nil; {
+					if time.Since(began) > 90*time.Second {
+						w.failf("no submit succeeds, and ledger %d leads, where %d did", w.health().Leader(layout.Directory), leader)
+					}
+				}
+				w.expectProblem(fmt.Sprintf("ledger %d cannot use the blob store", leader))
+				choose(func(*host) bool { return false })
+				w.awaitWhole()
+			})
+		})
+	}
+}
+
+func TestTheStatusNamesAStoreThatRefusesEverybodysListings(t *testing.T) {
+	play(t, 3, func(w *world) {
+		choose := w.openFussy("list", false)
+		choose(func(*host) bool { return true })
+		time.Sleep(time.Minute)
+		w.expectProblem("fails listings")
+		choose(func(*host) bool { return false })
+		w.awaitWhole()
+	})
+}
