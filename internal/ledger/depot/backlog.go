@@ -90,7 +90,7 @@ func (d *Depot) DiskFailure() error {
 	return nil
 }
 
-// Run forgets the disk's failure once it would take that upload, or any if that one's job has stopped, until ctx ends.
+// Run forgets the disk's failure once it would take that upload, or any if that one's job has ended, until ctx ends.
 // Nothing else would show that, since a ledger with such a disk leaves the lead to others.
 func (d *Depot) Run(ctx context.Context) {
 	for last := d.diskFailure.Load(); sleep.For(ctx, sleep.ToBeat(stuckAfter)); last = d.diskFailure.Load() {
@@ -105,7 +105,7 @@ func (f *diskFailure) wanted() int64 {
 	length := int64(1)
 	if shard := f.of.shard; shard.Hosted() {
 		shard.Inspect(func(k *kernel.Kernel) {
-			if j := k.Job(f.of.job); j != nil && j.Dealing() {
+			if j := k.Job(f.of.job); j != nil && !j.Ended() { // Machines still send the results of one that is held.
 				length = f.length
 			}
 		})

@@ -31,12 +31,13 @@ type rig struct {
 	kernel kernel.Kernel
 	end    context.CancelFunc
 	// takenAt is when the last letter gave up its chunks.
-	takenAt time.Time
+	takenAt  time.Time
+	unhosted bool
 }
 
 func (r *rig) Inspect(read func(*kernel.Kernel)) { read(&r.kernel) }
 func (r *rig) Round() time.Duration              { return 0 }
-func (r *rig) Hosted() bool                      { return true }
+func (r *rig) Hosted() bool                      { return !r.unhosted }
 
 func withRig(t *testing.T, quorum uint32, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
