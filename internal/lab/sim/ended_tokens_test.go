@@ -16,7 +16,6 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger"
 	"capline/internal/ledger/replica"
 	"capline/internal/proto/api"
@@ -213,7 +212,7 @@ func TestNoCallTakesEffectAfterItsTokenHasEndedWhereverItWasStopped(t *testing.T
 }
 
 func TestALaterPartOfAnOpenJobsListIsNotStoredAfterItsTokenHasEnded(t *testing.T) {
-	failure := perform(t, 3, stopAtEachStep(callKind{"put-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
+	play(t, 3, stopAtEachStep(callKind{"put-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
 		id := w.cancelled(s).ID()
 		return func() error {
 				return errorOf(api.PutList.Call(w.ctx, s.Caller(), api.ListPart{Job: id, Number: 1, Sealed: []byte{1}}))
@@ -222,11 +221,6 @@ func TestALaterPartOfAnOpenJobsListIsNotStoredAfterItsTokenHasEnded(t *testing.T
 				return errorOf(api.GetList.Call(w.ctx, cmp.Or(s.heir, s.Client).Caller(), part)) == nil
 			}
 	}, reissued}))
-	_, evidence, shown := strings.Cut(failure, "FAILURE: put-list took effect ")
-	if failure != "" && !shown {
-		t.Fatal(failure)
-	}
-	knownbugs.Expect(t, "list-part-lands-after-its-token-ended", shown, evidence)
 }
 
 func stopAtEachStep(kind callKind) func(*world) {

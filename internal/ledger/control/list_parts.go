@@ -13,7 +13,7 @@ import (
 
 // A large job's list is hundreds of megabytes, which cross a ledger's link three times: in, to the store, and to the keeper of a copy.
 // So a later part is stored by whichever ledger it reaches, and the directory's leader only says whether and where.
-// The first part, which stands for the whole, is the leader's alone.
+// The first part, which stands for the whole, is the leader's alone, as is one that is added to a job that is open.
 
 // A partPlea is a call to store a later part, without its bytes.
 type partPlea struct {
@@ -23,7 +23,7 @@ type partPlea struct {
 	Bytes  int
 }
 
-// partRPC returns the part's key in the store.
+// partRPC returns the part's key in the store, or nothing if the leader must have the part.
 var partRPC = rpc.Path[partPlea, string]("/v1/control/list-part")
 
 // partToStoreHere is false at the leader, which answers all calls itself, and at a ledger that may have handed over its copies.
@@ -36,12 +36,12 @@ func (s *Server) partToStoreHere(call api.Call) (part api.ListPart, here bool) {
 	return part, notLeading != nil && member && !self.Leaving
 }
 
-func (s *Server) storePartHere(ctx context.Context, token api.Secret, part api.ListPart) error {
+func (s *Server) storePartHere(ctx context.Context, token api.Secret, part api.ListPart) (answered bool, _ error) {
 	key, err := partRPC.Call(ctx, s.Mesh, layout.Directory, partPlea{token, part.Job, part.Number, len(part.Sealed)})
-	if err != nil {
-		return err
+	if err != nil || key == "" {
+		return err != nil, err
 	}
-	return s.storePart(ctx, key, part)
+	return true, s.storePart(ctx, key, part.Sealed)
 }
 
 func (s *Server) servePartPlea(ctx context.Context, plea partPlea) (key string, _ error) {
@@ -55,5 +55,9 @@ func (s *Server) servePartPlea(ctx context.Context, plea partPlea) (key string, 
 	if err := c.authenticate(ctx, api.Call{Method: api.PutList.Name, Token: plea.Token}, h); err != nil {
 		return "", err
 	}
-	return c.admitPart(ctx, plea.Job, plea.Number, plea.Bytes)
+	if _, _, notBound := c.find(plea.Job); notBound == nil {
+		return "", nil
+	}
+	key, _, err = c.admitPart(ctx, plea.Job, plea.Number, plea.Bytes)
+	return key, err
 }

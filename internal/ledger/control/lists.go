@@ -173,9 +173,15 @@ func (c *caller) setListKey(ctx context.Context, offered ident.Hash) (ident.Hash
 
 func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, error) {
 	bound, _, notBound := c.find(part.Job)
-	key, err := c.admitPart(ctx, part.Job, part.Number, len(part.Sealed))
-	if err == nil {
-		err = c.storePart(ctx, key, part)
+	key, added, err := c.admitPart(ctx, part.Job, part.Number, len(part.Sealed))
+	switch {
+	case err != nil:
+	case added:
+		err = c.addPart(ctx, directory.Part{Key: key, Sealed: part.Sealed})
+	case part.Number == 0:
+		err = c.storeFirstPart(ctx, key, part.Sealed)
+	default:
+		err = c.storePart(ctx, key, part.Sealed)
 	}
 	if err != nil || part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
 		return api.None{}, err
@@ -184,37 +190,43 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	return api.None{}, err
 }
 
-// admitPart does all that must come before a part is stored, and returns its key.
-func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, _ error) {
+// admitPart does all that must come before a part is stored, and returns its key. It is added if it is a later part of a job that is open.
+func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, added bool, _ error) {
 	if number >= api.MaxListParts || bytes == 0 || bytes > api.ListPartBytes+sealingBytes {
-		return "", api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
+		return "", false, api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
 	}
 	_, _, notBound := c.find(id)
 	if notBound != nil {
 		if err := c.Room.AllowTicket(c.directory, c.id, id); err != nil {
-			return "", err
+			return "", false, err
 		}
 	}
 	if number == 0 {
 		if _, err := c.keepListKey(ctx); err != nil {
-			return "", fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
+			return "", false, fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
 		}
-	} else if notBound == nil {
+	} else if added = notBound == nil; added {
 		if err := c.markAdded(ctx); err != nil {
-			return "", err
+			return "", false, err
 		}
 	}
 	c.Room.AddToLists(c.id, int64(bytes))
-	return c.shelf().part(c.Vault.Incarnation(), id, number), nil
+	return c.shelf().part(c.Vault.Incarnation(), id, number), added, nil
 }
 
-func (s *Server) storePart(ctx context.Context, key string, part api.ListPart) (err error) {
-	if part.Number == 0 { // The others are of no use without it, and too many to copy twice.
-		err = s.Escrow.Insist(ctx, key, part.Sealed)
+// storeFirstPart leaves an intent. The others are of no use without it, and too many to copy twice.
+func (s *Server) storeFirstPart(ctx context.Context, key string, sealed []byte) error {
+	if err := s.Escrow.Insist(ctx, key, sealed); !errors.Is(err, blob.ErrExists) {
+		return listRefused(err)
 	}
-	if part.Number > 0 || errors.Is(err, blob.ErrExists) {
-		err = s.Escrow.Ensure(ctx, key, part.Sealed)
-	}
+	return s.storePart(ctx, key, sealed)
+}
+
+func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error {
+	return listRefused(s.Escrow.Ensure(ctx, key, sealed))
+}
+
+func listRefused(err error) error {
 	if err != nil {
 		return fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
 	}
@@ -222,8 +234,11 @@ func (s *Server) storePart(ctx context.Context, key string, part api.ListPart) (
 }
 
 func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error) {
-	stored, err := c.Blobs.Get(ctx, c.shelf().part(part.StoredBy, part.Job, part.Number))
-	if escrow.IsLost(err) {
+	key, held := c.shelf().part(part.StoredBy, part.Job, part.Number), c.heldPart() // It leaves the directory only once the store has it.
+	stored, err := c.Blobs.Get(ctx, key)
+	if escrow.IsLost(err) && held.Key == key {
+		return held.Sealed, nil
+	} else if escrow.IsLost(err) {
 		return nil, api.Errorf(api.Damaged, "the blob store has lost part %d of the list of job %s: tell the operator", part.Number, part.Job)
 	} else if err != nil {
 		return nil, err

@@ -46,6 +46,7 @@ type Command struct {
 	Memory   *SetMemory     `json:"memory,omitempty"`
 	Hour     *SeeHour       `json:"hour,omitempty"`
 	ListKey  *SetListKey    `json:"list_key,omitempty"`
+	Part     *HoldPart      `json:"part,omitempty"`
 	Tags     *SetTags       `json:"tags,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
@@ -174,6 +175,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.setTags(c.Tags)
 	case c.ListKey != nil:
 		return s.setListKey(c.ListKey)
+	case c.Part != nil:
+		return s.holdPart(c.Part)
 	}
 	return refuse(ErrInvalid, "the command is empty")
 }

@@ -55,7 +55,7 @@ func (s *State) forgetTouches() {
 func (c *Command) namesItsRows() bool {
 	return c.Invite != nil || c.Enroll != nil || c.Leave != nil || c.Standing != nil || c.Presence != nil || c.Merge != nil ||
 		c.Bind != nil || c.Archive != nil || c.Delete != nil || c.Abandon != nil || c.List != nil || c.Release != nil ||
-		c.Progress != nil || c.Saved != nil || c.ListKey != nil || c.Hour != nil || c.Tags != nil || c.Epoch != 0 || c.Start != nil
+		c.Progress != nil || c.Saved != nil || c.ListKey != nil || c.Part != nil || c.Hour != nil || c.Tags != nil || c.Epoch != 0 || c.Start != nil
 }
 
 // after yields, in order, each of a table's rows that may have changed after a version. Zero gives them all.

@@ -116,8 +116,9 @@ type header struct {
 	Results []uint64 `json:"results,omitempty"`
 	// Lists are in the order in which they were added.
 	Lists []List `json:"lists,omitempty"`
-	// ListKeys is by customer, and is never changed in place.
+	// ListKeys and Parts are by customer, and are never changed in place.
 	ListKeys  map[uint32]ident.Hash `json:"list_keys,omitempty"`
+	Parts     map[uint32]Part       `json:"parts,omitempty"`
 	Witnessed Calendar              `json:"calendar,omitzero"`
 }
 
