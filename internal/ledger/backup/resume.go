@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
@@ -90,6 +91,12 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 		return nil, fmt.Errorf("the blob store does not show what was confirmed in %w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w for %w", errStoreUnread, err)
+	}
+	// A store that has never heard of these ledgers has no marks, which would pass for marks that they reach.
+	if claimant, err := register.New(store, config.Vault()).Claimant(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", errStoreUnread, err)
+	} else if claimant != config.Vault().Incarnation() && (claimant != ident.Hash{} || marks[layout.Directory] == replica.Point{}) {
+		return nil, errors.New("the blob store is from before these ledgers served, or a restore has used it since")
 	}
 	marked, err := replica.MarkedGroups(ctx, store, own.Name)
 	if err != nil {

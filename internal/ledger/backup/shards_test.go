@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
@@ -36,7 +37,12 @@ func founded(t *testing.T, ledgers int, change func(layout.Layout) layout.Layout
 		_ = disk.ProveStore(t.Context(), must.Get(disk.OpenStore())) // The first waits for the others.
 		disks = append(disks, disk)
 	}
+	claimLife(t, disks[0])
 	return disks
+}
+
+func claimLife(t *testing.T, config setup.LedgerConfig) {
+	must.Get(register.New(must.Get(config.OpenStore()), config.Vault()).Claim(t.Context(), 1))
 }
 
 func unchanged(l layout.Layout) layout.Layout { return l }
@@ -77,6 +83,20 @@ func TestASalvageReachesAMarkThatWasNeverMadeAndNotOneThatIsLost(t *testing.T) {
 	check(t, store.Create(t.Context(), "clusters/"+restore.Marks(store, disks[0].Vault()).Name+"/marked-3", []byte("receipt")))
 	if restored := salvageAndRestore(t, disks, Options{}); !strings.Contains(restored.NotResumed, "lost the mark of shard 3") {
 		t.Errorf("with a lost mark: %q", restored.NotResumed)
+	}
+}
+
+func TestASalvageDoesNotGoOnInAStoreThatHasNeverHeardOfIt(t *testing.T) {
+	disks := founded(t, 3, unchanged)
+	other := disks[0]
+	other.Incarnation = ident.Hash{7}
+	claimLife(t, other)
+	if salvageAndRestore(t, disks, Options{}).Resumed {
+		t.Error("it goes on in another life's store")
+	}
+	check(t, must.Get(other.OpenStore()).DeletePrefix(t.Context(), "clusters/"+ident.Hash(other.Vault().Root()).String()+"/life"))
+	if salvageAndRestore(t, disks, Options{}).Resumed {
+		t.Error("it goes on in a store that has no life and no mark")
 	}
 }
 

@@ -32,6 +32,12 @@ func (r *Register) Claim(ctx context.Context, least uint32) (life uint32, err er
 	return claimed.Life, err
 }
 
+// Claimant returns the incarnation that has the latest life in the store, or zero.
+func (r *Register) Claimant(ctx context.Context) (ident.Hash, error) {
+	last, _, err := r.head().load(ctx)
+	return last.Incarnation, err
+}
+
 // reach records that this life's pieces go as far as a version.
 func (r *Register) reach(ctx context.Context, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
