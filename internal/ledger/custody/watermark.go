@@ -16,9 +16,12 @@ func (v *Vault) watermarkAt(version, epoch uint64, interim bool) exchange.Waterm
 	return exchange.Watermark{Version: version, Epoch: epoch, Interim: interim, Proof: exchange.Proof(proof[:])}
 }
 
-// RaiseWatermark takes a version that the register has reached.
+// RaiseWatermark takes a version that the register has reached. A doubt changes the kind, and not the version.
 func (v *Vault) RaiseWatermark(version, epoch uint64, interim bool) {
-	for last := v.watermark.Load(); version > v.Watermark().Version; last = v.watermark.Load() {
+	isNews := func(w exchange.Watermark) bool {
+		return version > w.Version || version > 0 && version == w.Version && interim != w.Interim
+	}
+	for last := v.watermark.Load(); isNews(v.Watermark()); last = v.watermark.Load() {
 		v.watermark.CompareAndSwap(last, new(v.watermarkAt(version, epoch, interim)))
 	}
 }

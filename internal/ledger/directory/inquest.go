@@ -199,9 +199,10 @@ func (s *State) Unfounded(shard ident.Shard) (jobs []ident.Job) {
 
 // Watermark returns how far machines may be told that the register has come, or zero.
 // It is an interim one while their own are needed, or the register lacks what those showed.
+// So it is during a doubt, which no restore keeps: whoever has known only the doubted history must not speak for it afterwards.
 func (s *State) Watermark() (version uint64, interim bool) {
 	if !s.HasSavedLife() || s.Closed() {
 		return 0, false
 	}
-	return min(s.LastFact(), s.Registered), s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking
+	return min(s.LastFact(), s.Registered), s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking || s.Doubting.Open()
 }

@@ -103,11 +103,11 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			update.Confirmed = poll.Version + 1
 		}
 		f.musters.answer(d, state, poll, &update)
-		f.noteFooting(d, state)
 		update.Unfounded = state.Unfounded(poll.Shard)
 		update.Watermark, update.WatermarkInterim = state.Watermark()
 		update.WatermarkEpoch = state.EpochOf(update.Watermark)
-		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch, update.WatermarkInterim) // for heartbeats
+		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch, update.WatermarkInterim) // for heartbeats, before those may have it
+		f.noteFooting(d, state)
 		update.Ending, update.RolledBack = state.LastEnding(), state.IsRolledBack()
 	}
 	if d.View().Followers.Has(poll.Shard, poll.Version) {

@@ -10,7 +10,7 @@ type Watermark struct {
 	// Epoch made that version. A cluster that was rolled back makes it again, under another.
 	Epoch uint64 `json:"epoch"`
 	Proof Proof  `json:"proof"`
-	// Interim ones are from a restored cluster that has yet to learn if its own store was old. They can prove a loss, but take the place of no other.
+	// Interim ones are from a cluster that has yet to learn if it has lost anything itself. They can prove a loss, but take the place of no other.
 	Interim bool `json:"interim,omitempty"`
 }
 

@@ -74,7 +74,7 @@ func (a *Agent) keepStamp(l *lane, reply *exchange.Reply, closes bool) {
 
 func (a *Agent) keepWatermark(w exchange.Watermark) {
 	switch id := &a.identity; {
-	case w.Version <= id.latestWatermark().Version:
+	case w.Version < id.latestWatermark().Version, w.Version == id.latestWatermark().Version && (w.Interim || id.Interim.Version == 0):
 		return
 	case w.Interim:
 		id.Interim = w
