@@ -11,7 +11,7 @@
 | a placer's own, MiB | 424 to 452 | 181 to 237 |
 
 The drill failed for its reads alone, in the runs in bold. The cause has not been traced, nor that of the placers' memory. The changes to waits, retries and placers' queues are the first to look at.
-That is the known issue `real-fleet-spends-more-reads`.
+That was the known issue `real-fleet-spends-more-reads`.
 
 ## After the fixes to flow
 
@@ -25,4 +25,4 @@ The same comparison, three times each:
 | a ledger's peak memory, MiB | 1,067, 1,035, 1,051 | 1,003, 1,006, 1,024 |
 | a placer's own, MiB | 201, 195, 205 | 190, 209, 243 |
 
-So the placers' memory is [mended, and the reads are not](bug-real-fleet-spends-more-reads.md).
+So the placers' memory is mended. The reads [were mended later](bug-real-fleet-spends-more-reads.md#the-reads).

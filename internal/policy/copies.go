@@ -31,6 +31,8 @@ type copies struct {
 	// so that share grows while machines really keep their tasks for good.
 	spent   [disowned]int
 	notedAt Moment
+	// ifCutUp is what those of combines would take on top, if few could afford them and each part needed all of its readers.
+	ifCutUp int
 	// last is what the watch found in its last round, and next what it has found in this one.
 	last, next round
 }
@@ -115,7 +117,14 @@ func (c *copies) isLast(id ident.Task) bool {
 // thousands of reads, most of them in combines, and any gain will do for each.
 func (c *copies) affordsSeconds(id ident.Task) bool {
 	groups := int(c.job.terms.Groups)
-	return groups <= smallJob || c.spent[delayed]+c.spent[slow]+c.job.FanIn(id) <= max(groups/64, smallJob/8)
+	return groups <= smallJob || c.spent[delayed]+c.spent[slow]+c.ifCutUp+c.job.FanIn(id)+c.costOfCutting(id) <= max(groups/64, smallJob/8)
+}
+
+func (c *copies) costOfCutting(id ident.Task) int {
+	if c.job.FanIn(id) == 1 {
+		return 0
+	}
+	return (c.job.terms.Quorum() - 1) * c.job.FanIn(id)
 }
 
 // isWorthDoubling reports whether one of a job's last groups should have an attempt to spare. That is so where machines often leave,
@@ -133,6 +142,9 @@ func (c *copies) pay(kind evidence, id ident.Task) bool {
 	}
 	if c.last.running++; kind != disowned {
 		c.spent[kind] += c.job.FanIn(id)
+	}
+	if kind == delayed || kind == slow {
+		c.ifCutUp += c.costOfCutting(id)
 	}
 	return true
 }

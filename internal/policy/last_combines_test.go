@@ -6,23 +6,30 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
+
+// largeFleet has machines that tell how long they have worked on a task, and cannot tell what is left.
+func largeFleet(t *testing.T, owners int) *fleet {
+	f := newFleet(t, 1)
+	f.step, f.batches = 100*ms, true
+	f.takes(time.Second, 15*time.Second)
+	f.vary(f.enroll(owners, 1), [2]int{2, 8}, [2]float64{0.5, 2})
+	for _, m := range f.machines {
+		m.tells = func(t task) exchange.Progress {
+			return exchange.Progress{WorkedMillis: exchange.Millis(t.work - (t.ends - f.now))}
+		}
+	}
+	return f
+}
 
 // A combine is 64 reads, so copies of a large job's last fifty would be several hundredths of a read a group.
 func TestALargeJobSpendsLittleOnItsLastCombines(t *testing.T) {
 	t.Parallel()
 	const groups = 60_000
 	for _, newLeader := range []bool{false, true} {
-		f := newFleet(t, 1)
-		f.step, f.batches = 100*ms, true
-		f.takes(time.Second, 15*time.Second)
-		f.vary(f.enroll(15_000, 1), [2]int{2, 8}, [2]float64{0.5, 2})
-		for _, m := range f.machines {
-			m.tells = func(t task) exchange.Progress {
-				return exchange.Progress{WorkedMillis: exchange.Millis(t.work - (t.ends - f.now))}
-			}
-		}
+		f := largeFleet(t, 15_000)
 		j := f.submit(terms(groups, 300))
 		if f.runUntil(time.Hour, func() bool { return j.Counts().Accepted >= groups-100 }); newLeader {
 			f.failOver()
@@ -50,4 +57,25 @@ func TestALargeJobCopiesACombineThatWouldHoldItUpForLong(t *testing.T) {
 		}
 	}
 	f.finish(j, time.Minute)
+}
+
+// Where few owners can afford a combine that is copied, it is cut up, and each part then needs both readers.
+func TestALargeJobLeavesRoomToCutUpTheCombinesThatItCopies(t *testing.T) {
+	t.Parallel()
+	const groups = 40_000
+	f := largeFleet(t, 16_000)
+	uneven := f.work
+	f.work = func(id ident.Job, task ident.Task) time.Duration {
+		if task.IsCombine() {
+			return uneven(id, task)
+		}
+		return 8 * time.Second
+	}
+	inCombines := -2 * groups
+	f.granted = func(_ *machine, g *kernel.Grant) { inCombines += len(g.Inputs()) }
+	j := f.submit(terms(groups, 300))
+	f.finish(j, 3*time.Minute)
+	if spent := job.ReadNote(j.Note()).Copies; inCombines == 0 || spent[0]+spent[1]+spent[2]+inCombines > groups/64 {
+		t.Errorf("copies took %v reads, %d of them in combines", spent, inCombines)
+	}
 }
