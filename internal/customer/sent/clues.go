@@ -11,8 +11,9 @@ type clue uint8
 
 const (
 	noClue clue = iota
-	// quotedClue is a quoted run. It is weighed apart.
+	// quotedClue is a run in a row of about the listed length, and closeQuotedClue is both. These are weighed apart.
 	quotedClue
+	closeQuotedClue
 	// trace is one run of two, which a quotation or a signature may share, or a few words in a short row.
 	trace
 	// faintClue may be chance in one row, and is none in most of an export.
@@ -43,7 +44,9 @@ type findings struct {
 	all, quoted []find
 	// changed counts the rows that have come back changed under their own IDs.
 	changed int
-	exact   *rowSet
+	// isSecret tells that no owner may read the texts.
+	isSecret bool
+	exact    *rowSet
 }
 
 // finds yields what the last look has shown.
@@ -68,10 +71,11 @@ func (r *rowSearch) finds(row uint32) iter.Seq2[*findings, find] {
 				}
 			}
 			f := find{textOf(w.parts[corePart], w.parts[heartPart]), bearer, row, r.judge(w, r.seen[number], core)}
-			if f.clue != noClue && !yield(w.into, f) {
+			first := f.clue
+			if first != noClue && !yield(w.into, f) {
 				return
 			}
-			if f.clue = quotedClue; w.isQuotedIn(s, core) && !yield(w.into, f) {
+			if f.clue = w.clueInThread(s, core); f.clue != noClue && first < sureClue && !yield(w.into, f) {
 				return
 			}
 		}
@@ -164,7 +168,9 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 		counted = slices.DeleteFunc(counted, func(one find) bool { return one.clue < formClue })
 	}
 	if sure+f.changed >= leastChanged {
-		counted = append(counted, f.weighQuoted()...)
+		counted = append(counted, f.weighQuoted(quotedClue)...)
+	} else if f.isSecret {
+		counted = append(counted, f.weighQuoted(closeQuotedClue)...)
 	}
 	return counted
 }

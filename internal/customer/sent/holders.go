@@ -44,7 +44,7 @@ type ownSearch struct{ dropsStamps, isApart bool }
 
 // seekOwn seeks some rows' texts in all the other rows.
 func (s Source) seekOwn(ctx context.Context, originals []uint32, way ownSearch) (found *findings, rowOf map[piece]uint32, _ error) {
-	k, found, rowOf := kind{version: version}, &findings{exact: new(rowSet)}, map[piece]uint32{}
+	k, found, rowOf := kind{version: version}, &findings{exact: new(rowSet), isSecret: true}, map[piece]uint32{}
 	if len(originals) == 0 {
 		return found, nil, nil
 	}

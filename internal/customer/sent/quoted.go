@@ -7,7 +7,7 @@ import (
 
 // All of a mail that replies quote is common in its input, so it has no run of its own. It has quoted runs in their place.
 // A disclaimer or a form letter may give the same, so they count only in an export of which other texts have surely come back changed,
-// and only in a row of about the listed length.
+// and only in a row of about the listed length. For a text that no owner may read, both runs are enough by themselves.
 
 // quotedWidth stands in a quoted run's piece for runBytes.
 const quotedWidth = 1<<15 | runBytes
@@ -79,19 +79,31 @@ func (k *sketcher) addQuoted(s *sketch, core []byte, letters int) {
 	copy(s[1:], runs)
 }
 
-// isQuotedIn reports whether a row with such a core has a quoted run of the text, and may be that text.
-func (w *wanted) isQuotedIn(s sighting, core stretch) bool {
+// clueInThread is for a row with such a core that may be the text itself, and not a reply to it. Any run may be in its whole thread.
+func (w *wanted) clueInThread(s sighting, core stretch) clue {
 	listed := w.parts[corePart].width()
-	return s.parts&w.quoted != 0 && max(listed-core.width(), core.width()-listed) <= listed/4+runBytes
+	switch off := max(listed-core.width(), core.width()-listed); {
+	case s.has(firstRunPart) && s.has(secondRunPart) && off <= listed/8+runBytes:
+		return closeQuotedClue
+	case (s.has(firstRunPart) || s.has(secondRunPart)) && off <= listed/4+runBytes:
+		return quotedClue
+	}
+	return noClue
 }
 
-// weighQuoted returns the finds of quoted runs that count once an export is known to have changed.
-func (f *findings) weighQuoted() []find {
-	bearers := map[piece][]uint32{}
+// weighQuoted returns those of its finds that are at least so good, unless too many different rows have as good a one.
+func (f *findings) weighQuoted(least clue) []find {
+	type level struct {
+		text piece
+		clue clue
+	}
+	bearers := map[level][]uint32{}
 	for _, one := range f.quoted {
-		if all := bearers[one.text]; len(all) <= mostSharers && !slices.Contains(all, one.bearer) {
-			bearers[one.text] = append(all, one.bearer)
+		for c := quotedClue; c <= one.clue; c++ {
+			if all := bearers[level{one.text, c}]; len(all) <= mostSharers && !slices.Contains(all, one.bearer) {
+				bearers[level{one.text, c}] = append(all, one.bearer)
+			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(f.quoted), func(one find) bool { return len(bearers[one.text]) > mostSharers })
+	return slices.DeleteFunc(slices.Clone(f.quoted), func(one find) bool { return one.clue < least || len(bearers[level{one.text, one.clue}]) > mostSharers })
 }

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"html"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"unicode/utf16"
 
+	"capline/internal/customer/intake"
 	"capline/internal/proto/api"
 )
 
@@ -99,10 +101,7 @@ func TestACopyInTheSameInputDoesNotMakeAKeptTextBoilerplate(t *testing.T) {
 	for row := range originals {
 		originals[row] = uint32(row)
 	}
-	withHeaders := func(row int, text string) string {
-		return "X-Folder: " + someWords(rand.New(rand.NewPCG(uint64(row), 5)), 2) + "\n\n" + text
-	}
-	for i, c := range []change{withHeaders, onEachLongPage("\nSMITH %07d\n", 100)} {
+	for i, c := range []change{withFolder(5), onEachLongPage("\nSMITH %07d\n", 100)} {
 		holders, err := indexOf(writer(mails).matter(1, c)...).source.Holders(t.Context(), originals)
 		for row, original := range holders {
 			if row != kept+original {
@@ -112,5 +111,32 @@ func TestACopyInTheSameInputDoesNotMakeAKeptTextBoilerplate(t *testing.T) {
 		if err != nil || len(holders) != copies {
 			t.Errorf("under change %d there are %d holders: %v", i, len(holders), err)
 		}
+	}
+}
+
+func withFolder(seed uint64) change {
+	return func(row int, text string) string {
+		return "X-Folder: " + someWords(rand.New(rand.NewPCG(uint64(row), seed)), 3) + "\n\n" + text
+	}
+}
+
+func TestThreadsThatTheSampleMissesAreKnown(t *testing.T) {
+	const rows = 2000
+	export := func(prefix string, c change) (docs []intake.Document) {
+		for row := range rows {
+			docs = append(docs, document(fmt.Sprint(prefix, row), c(row, threadsOf(4, 150, 1)(nil, row))))
+		}
+		return docs
+	}
+	if known := compare(t, encoded(t, version, api.Secret{1}, nil, export("A", withFolder(5))...), export("B", withFolder(6))...).sure(); known != rows {
+		t.Errorf("%d are known", known)
+	}
+}
+
+func TestACopyOfOneQuotedMailThatWasKeptIsKnown(t *testing.T) {
+	list := encoded(t, version, api.Secret{1}, slices.Repeat([]Fate{Keep}, matterRows), threadsOf(3, 100, 1).matter(1, withFolder(5))...)
+	batch := renumbered(append(threadsOf(3, 100, 1).matter(1, withFolder(6))[:1], threadsOf(3, 100, 2).matter(1, withFolder(7))...))
+	if m := compare(t, list, batch...); !slices.Equal(slices.Compact(m.Withheld), []uint32{0}) {
+		t.Errorf("rows %d are withheld", m.Withheld)
 	}
 }

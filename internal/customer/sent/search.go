@@ -128,7 +128,7 @@ func (s *search) run(ctx context.Context) error {
 			r.look(doc.Text)
 			for into, f := range r.finds(row) {
 				mu.Lock()
-				if f.clue == quotedClue {
+				if f.clue <= closeQuotedClue {
 					into.quoted = append(into.quoted, f)
 				} else {
 					into.all = append(into.all, f)
@@ -178,7 +178,7 @@ func (s *search) index() {
 		number, part := splitEntry(entry)
 		w := &s.wanted[number]
 		l := lead{[...]piece{w.parts[part], piece(part), 0}, w.into}
-		if w.quoted>>part&1 == 1 { // Each text of a thread has a length of its own.
+		if part == firstRunPart || part == secondRunPart { // Each text of a thread has a length of its own.
 			l.parts[2] = w.parts[corePart] & widthMask
 		} else if part == anchorPart {
 			l = lead{parts: [...]piece{w.parts[part], w.parts[corePart] & widthMask, w.parts[heartPart] & widthMask}}
