@@ -22,6 +22,8 @@ type letters struct {
 	isASCII bool
 	// isFolded tells that some character beyond ASCII was left out or replaced.
 	isFolded bool
+	// hadEscapes tells that some were read as their characters.
+	hadEscapes bool
 }
 
 // isLetter is 1 for the bytes of ASCII that count.
@@ -41,9 +43,16 @@ func isLeftOut(r rune) bool {
 
 // set writes over l. Bytes that are not UTF-8 stay as they are.
 func (l *letters) set(content []byte) {
+	plain := content
 	if l.isCaseless {
-		content = unescaped(content)
+		plain = unescaped(content)
 	}
+	l.setAsSpelled(plain)
+	l.hadEscapes = len(plain) != len(content)
+}
+
+// setAsSpelled takes an escape for the letters that it is written with.
+func (l *letters) setAsSpelled(content []byte) {
 	l.isASCII, l.isFolded = isASCII(content), false
 	if !l.isASCII {
 		folded := norm.NFKC.Bytes(content)

@@ -140,3 +140,18 @@ func TestACopyOfOneQuotedMailThatWasKeptIsKnown(t *testing.T) {
 		t.Errorf("rows %d are withheld", m.Withheld)
 	}
 }
+
+func TestATextIsKnownOnceCleaningHasBrokenItsEscapes(t *testing.T) {
+	for _, escape := range []string{"&amp;", "&#39;", `\u2019`} {
+		posts := writer(func(dice *rand.Rand, _ int) string {
+			return someWords(dice, 8) + " " + escape + " " + someWords(dice, 8) + "."
+		})
+		for _, clean := range []*strings.Replacer{strings.NewReplacer("&", "", "#", "", ";", "", ".", "", `\`, ""), strings.NewReplacer("&", "& ", ";", " ;", `\`, `\ `)} {
+			raw, cleaned := posts.matter(1, unchanged), renumbered(posts.matter(1, by(clean.Replace)))
+			there, back := compare(t, encoded(t, version, api.Secret{1}, nil, raw...), cleaned...).sure(), compare(t, encoded(t, version, api.Secret{1}, nil, cleaned...), raw...).sure()
+			if there != matterRows || back != matterRows {
+				t.Errorf("as %q, %d are known, and %d the other way round", clean.Replace(escape), there, back)
+			}
+		}
+	}
+}
