@@ -6,6 +6,8 @@
 
 **Fix.** Places and fields recur, and an attachment has one parent. So the keys count unless another row has one of them, or they include `0` or `1`.
 
-**Test.** `TestAFamilyColumnMustAgreeWithListsOfAttachments`. It had called a lone key `7` a place. That case now expects the refusal, and two others have real places.
+**A regression,** which a model that tested the fix found: a helpdesk that numbers attachments apart was refused if one had a ticket's number. Numbers now count only if half of them are in their rows' families.
+
+**Test.** `TestAFamilyColumnMustAgreeWithListsOfAttachments`.
 
 **Still open** for those exceptions, which are the same bytes as a list.

@@ -9,3 +9,5 @@
 **Test.** `TestAttachmentsTextsAreToldFromTheirDescriptions`.
 
 **Cost.** None. Prose under any other key is taken for a description, as in any column that is not read.
+
+**A regression,** which a model that tested the fix found: a file's name under `file` passed for a text. A key must now end in a word for a text.

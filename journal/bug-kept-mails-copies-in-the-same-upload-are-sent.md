@@ -8,4 +8,6 @@
 
 **Test.** `TestACopyInTheSameInputDoesNotMakeAKeptTextBoilerplate`.
 
+**A regression,** which a model that tested the fix found: a disclaimer that one kept mail had kept up to 32 unrelated ones. Where more than two rows are found so, each must now have seven eighths of the text. `TestADisclaimerOfOneKeptMailKeepsNoOtherMail`.
+
 **Cost.** One more pass over an input that keeps a family. A few other letters of a kept letter's form stay at home too, as they do in a later batch.

@@ -24,7 +24,7 @@ func (r *record) addPlainKeys(column string, value jsontext.Value, isMeasure boo
 		if key == "0" || key == "1" {
 			return
 		} else if !mayBeAnID(key) && d.PeekKind() != 'n' {
-			keys = append(keys, relative{nameHash([]byte(key)), column})
+			keys = append(keys, relative{nameHash([]byte(key)), column, isNumber([]byte(key))})
 		}
 		_ = d.SkipValue()
 	}
@@ -49,4 +49,23 @@ func (c keyCounts) relativesOf(r *record) []relative {
 		return r.relatives
 	}
 	return slices.Concat(r.relatives, r.plainKeys)
+}
+
+// weighNumbered takes keys of digits for relatives if half of them are in their rows' families. Helpdesks number attachments apart.
+func (s *scanner) weighNumbered(byID []uint32) {
+	var parted []claim
+	agreeing := 0
+	for i := range s.others.numbered.length {
+		c := s.others.numbered.at(i)
+		if other, found := s.rowOf(byID, c.id); found && s.family(other) != s.family(c.row) {
+			parted = append(parted, *c)
+		} else if found && other != c.row {
+			agreeing++
+		}
+	}
+	if 2*agreeing >= int(s.others.numbered.length) {
+		for _, c := range parted {
+			s.others.relatives.add(c)
+		}
+	}
 }

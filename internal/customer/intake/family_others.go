@@ -48,6 +48,8 @@ func isForRelatives(plain string) bool {
 type relative struct {
 	id     uint64
 	column string
+	// isNumbered tells that it is an object's key of digits alone.
+	isNumbered bool
 }
 
 // readOthers notes what a row says in those columns.
@@ -69,7 +71,7 @@ func (r *record) addOtherFamily(column string, cell []byte) {
 func (r *record) addRelatives(column string, cell []byte, isMeasure bool) {
 	note := func(id []byte) {
 		if !isPlaceholder(id) && string(id) != "0" && (!isMeasure || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
-			r.relatives = append(r.relatives, relative{nameHash(id), column})
+			r.relatives = append(r.relatives, relative{id: nameHash(id), column: column})
 		}
 	}
 	for item := range bytes.FieldsFuncSeq(cell, func(c rune) bool { return c == ',' || c == ';' || c == '|' || c == '\n' || c == '®' }) {
@@ -115,8 +117,8 @@ func mayBeAnID(key string) bool {
 
 // otherFamilies is what the scan has seen of such columns.
 type otherFamilies struct {
-	relatives column[claim]
-	keys      keyCounts
+	relatives, numbered column[claim]
+	keys                keyCounts
 	// alone has the first row of an export that fills a column that is named for families, if none fills it beside the family column.
 	alone map[exportColumn]int64
 	files []fileColumns
@@ -142,7 +144,11 @@ const filledBeside = -1
 func (s *scanner) noteOthers(row uint32, r *record) {
 	s.others.keys.count(r)
 	for _, named := range s.others.keys.relativesOf(r) {
-		s.others.relatives.add(claim{named.id, row})
+		if named.isNumbered {
+			s.others.numbered.add(claim{named.id, row})
+		} else {
+			s.others.relatives.add(claim{named.id, row})
+		}
 	}
 	if r.section == nil {
 		if all := s.others.files; len(all) == 0 || all[len(all)-1].export != len(s.exports) {
@@ -172,6 +178,7 @@ func (s *scanner) checkOthers(byID []uint32) error {
 			return nil
 		}
 	}
+	s.weighNumbered(byID)
 	for i := range s.others.relatives.length {
 		c := s.others.relatives.at(i)
 		other, found := s.rowOf(byID, c.id)

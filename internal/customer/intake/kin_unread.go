@@ -31,7 +31,7 @@ type Heading struct {
 	IsParent        bool
 }
 
-var speaksOfTies = regexp.MustCompile(`fam|parent|attach|group|thread|conv`)
+var speaksOfTies = regexp.MustCompile(`fam|parent|attach|thread|^(group|conv|conversation)$|(group|conv|conversation)(id|no|number|key)$`)
 
 // HeadingDigest is the same for headings that name one column.
 func HeadingDigest(column string) uint64 {

@@ -15,11 +15,58 @@ func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uin
 		if err != nil {
 			return nil, err
 		}
-		for _, f := range found.weigh(len(originals), s.Rows, func(uint32) bool { return true }) {
+		finds := found.weigh(len(originals), s.Rows, func(uint32) bool { return true })
+		if way.isApart {
+			if finds, err = s.withoutBoilerplate(ctx, finds, rowOf); err != nil {
+				return nil, err
+			}
+		}
+		for _, f := range finds {
 			holders[f.row] = rowOf[f.text]
 		}
 	}
 	return holders, nil
+}
+
+// withoutBoilerplate is for texts that were sketched apart, whose runs may lie in a disclaimer. If several rows have those, each must have nearly all of the text.
+func (s Source) withoutBoilerplate(ctx context.Context, finds []find, rowOf map[piece]uint32) (kept []find, _ error) {
+	k, read, rows := kind{version: version}, s.Reader(ctx), map[piece][]uint32{}
+	for _, f := range finds {
+		if all := rows[f.text]; len(all) <= mostSharers && !slices.Contains(all, f.row) {
+			rows[f.text] = append(all, f.row)
+		}
+	}
+	base, l := k.roller(), k.letters()
+	lettersOf := func(row uint32) ([]byte, error) {
+		doc, err := read(row)
+		l.setBare(doc.Text)
+		return zeroDigits(l.text), err
+	}
+	for _, f := range finds {
+		if len(rows[f.text]) <= mostSharers {
+			kept = append(kept, f)
+			continue
+		}
+		text, err := lettersOf(rowOf[f.text])
+		if err != nil {
+			return nil, err
+		}
+		lacking := map[piece]bool{}
+		for phrase := range slices.Chunk(text[:len(text)-len(text)%phraseBytes], phraseBytes) {
+			lacking[base.pieceOf(phrase)] = true
+		}
+		all := len(lacking)
+		if text, err = lettersOf(f.row); err != nil {
+			return nil, err
+		}
+		for _, phrase := range base.windows(text, phraseBytes) {
+			delete(lacking, phrase)
+		}
+		if 8*len(lacking) <= all {
+			kept = append(kept, f)
+		}
+	}
+	return kept, nil
 }
 
 // Restamped returns the rows that are one of some others, but for a short stamp.

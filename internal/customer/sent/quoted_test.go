@@ -155,3 +155,26 @@ func TestATextIsKnownOnceCleaningHasBrokenItsEscapes(t *testing.T) {
 		}
 	}
 }
+
+func TestADisclaimerOfOneKeptMailKeepsNoOtherMail(t *testing.T) {
+	const firms, copies = 20, 3
+	mails := writer(func(_ *rand.Rand, row int) string {
+		if row >= matterRows-copies {
+			row = 0
+		}
+		return someWords(rand.New(rand.NewPCG(uint64(row), 1)), 50) + "\n" + copied(1)(nil, row%firms)
+	})
+	originals := make([]uint32, firms)
+	for row := range originals {
+		originals[row] = uint32(row)
+	}
+	holders, err := indexOf(mails.matter(1, withFolder(5))...).source.Holders(t.Context(), originals)
+	for row := range holders {
+		if row < matterRows-copies {
+			t.Fatalf("row %d is kept", row)
+		}
+	}
+	if err != nil || len(holders) != copies {
+		t.Errorf("%d copies are kept: %v", len(holders), err)
+	}
+}

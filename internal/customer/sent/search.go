@@ -178,9 +178,10 @@ func (s *search) index() {
 		number, part := splitEntry(entry)
 		w := &s.wanted[number]
 		l := lead{[...]piece{w.parts[part], piece(part), 0}, w.into}
-		if part == firstRunPart || part == secondRunPart { // Each text of a thread has a length of its own.
+		switch part {
+		case firstRunPart, secondRunPart: // Each text of a thread has a length of its own.
 			l.parts[2] = w.parts[corePart] & widthMask
-		} else if part == anchorPart {
+		case anchorPart:
 			l = lead{parts: [...]piece{w.parts[part], w.parts[corePart] & widthMask, w.parts[heartPart] & widthMask}}
 		}
 		if entry&^entryMask != hash {
