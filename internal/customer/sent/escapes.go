@@ -63,6 +63,10 @@ func appendUnescaped(dst []byte, parts [][]byte) []byte {
 	case parts[4] != nil:
 		return utf8.AppendRune(dst, number(4))
 	case parts[5] != nil:
+		// Python writes so both a byte of UTF-8 and a character that does not print. Such a byte follows an unfinished character.
+		if last, size := utf8.DecodeLastRune(dst); number(5) <= '\u00ad' && (last != utf8.RuneError || size != 1) {
+			return utf8.AppendRune(dst, number(5))
+		}
 		return append(dst, byte(number(5)))
 	}
 	return append(dst, html.UnescapeString("&"+string(bytes.ToLower(parts[6])))...)

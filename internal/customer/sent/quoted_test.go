@@ -178,3 +178,11 @@ func TestADisclaimerOfOneKeptMailKeepsNoOtherMail(t *testing.T) {
 		t.Errorf("%d copies are kept: %v", len(holders), err)
 	}
 }
+
+func TestPythonsReprOfATextAndOfItsBytesSpellTheSame(t *testing.T) {
+	for _, escaped := range []string{`à\xa0b\xad`, `\xc3\xa0\xc2\xa0b\xc2\xad`} {
+		if got := string(unescaped([]byte(escaped))); got != "à\u00a0b\u00ad" {
+			t.Errorf("%s gives %q", escaped, got)
+		}
+	}
+}
