@@ -22,7 +22,9 @@ func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 		return nil
 	}
 	remedy := jobtext.Remedy(status)
-	if lacking.Kept == problems {
+	if lacking.Outdated > 0 {
+		remedy = "Give the later batch and its input to `capline finish`, which runs its families again"
+	} else if lacking.Kept == problems {
 		remedy = jobtext.RemedyHere(status)
 	} else if lacking.Doubted > 0 && remedy != jobtext.RemedyHere(status) {
 		remedy += ", except for a family that was split, which no volunteer can see whole"

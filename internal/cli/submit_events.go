@@ -84,6 +84,8 @@ func (n *narrator) tellArranging(event submit.Event) {
 	switch e := event.(type) {
 	case submit.KeptWithFamily:
 		n.notef("Keeping on this machine %s in families that have a known text, so that the function sees each family whole.", words.Count(int(e), "new document"))
+	case submit.RunsAgain:
+		n.notef("%s", ranAgain(int(e)))
 	case submit.KeptCopies:
 		n.notef("Keeping on this machine %s as well, for a text that they or their families share with a kept family:%s\n"+
 			"If one is no secret, such as a placeholder, --send-copies-of with that document's ID sends its copies.", words.Count(e.Documents, "document"), n.listOriginals(e))

@@ -31,6 +31,8 @@ func problemOf(label results.Label) string {
 		return "unmatched: the function printed a line too few or too many, so this may be another document's label"
 	case results.Apart:
 		return "apart: labelled without the rest of its family, which was split or which the function could not take whole"
+	case results.Outdated:
+		return "outdated: labelled without members that its family gained in a later batch"
 	case results.Unchecked:
 		return "unchecked: a merge showed its producer and checker to be one owner"
 	}
@@ -44,6 +46,10 @@ type Report struct {
 	// Local counts the labels of a job that this machine computed.
 	Local    int `json:"local,omitempty"`
 	Problems int `json:"problems"`
+	// Renewed counts the rows that a later batch has changed, by adding to their families. RunAgain counts
+	// the documents that these jobs ran for that reason, and whose rows are in others.
+	Renewed  int `json:"renewed,omitempty"`
+	RunAgain int `json:"run_again,omitempty"`
 	// Truncated counts the rows whose field "truncated" is true, as a model's is if it read only the document's beginning.
 	Truncated int `json:"truncated,omitempty"`
 	// OnlyIfKept counts the documents of a try in groups whose records no volunteer's result has room for.

@@ -131,10 +131,14 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 		if len(jobs) > 1 && !flags.Wants(withRun) {
 			write = onceEach(write, jobs, &current)
 		}
+		batches, err := reader.BatchesOf(ctx, jobs)
+		if err != nil {
+			return err
+		}
 		var texts []string
 		for i, local := range jobs {
 			current = i
-			summary, err := reader.Read(ctx, local, write)
+			summary, err := reader.ReadAmong(ctx, batches, local, write)
 			if err == nil && flags.Claimed {
 				var claimed string
 				claimed, err = reader.ClaimedSummary(ctx, local)
@@ -150,8 +154,7 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 			report.StandIn = report.StandIn || local.Terms().Function.IsBuiltIn()
 			report.CombinesDiffer = report.CombinesDiffer || summary.CombinesDiffer
 		}
-		if report.SummaryProblem == "" {
-			var err error
+		if report.Renewed, report.RunAgain = batches.Renewed, batches.Missed(); report.SummaryProblem == "" {
 			if report.Summary.Text, err = reader.JoinTexts(ctx, jobs, texts); err != nil {
 				report.SummaryProblem = err.Error()
 			}

@@ -152,7 +152,7 @@ func (s standing) eachLacking(ctx context.Context, work func(context.Context, ou
 	runs, running := errgroup.WithContext(ctx)
 	runs.SetLimit(localRuns)
 	err := s.each(ctx, func(o outcome) error {
-		if lost = lost || o.lost; o.unlabelled() > 0 {
+		if lost, o = lost || o.lost, o.whole(); o.unlabelled() > 0 {
 			o.IDs = slices.Clone(o.IDs)
 			runs.Go(func() error {
 				if err := work(running, o); !s.isStranded || !errors.Is(err, jobdir.ErrChanged) {
@@ -289,7 +289,7 @@ func (f *finisher) giveWay(ctx context.Context, results []jobdir.LocalResult) er
 	}
 	return f.rows.each(ctx, func(o outcome) error {
 		if own := records[o.Place]; len(own) == len(o.rows) {
-			for i, r := range o.rows {
+			for i, r := range o.whole().rows {
 				if r.isSound() {
 					own[i] = function.Record{}
 				}

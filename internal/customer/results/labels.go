@@ -35,6 +35,8 @@ const (
 	Apart LabelState = "apart"
 	// Unmatched labels may be other documents', since their module printed a line too few or too many in an earlier release's job.
 	Unmatched LabelState = "unmatched"
+	// Outdated labels are only among [Batches]: a later one has added to the family, and lacks a sound record to take their place.
+	Outdated LabelState = "outdated"
 )
 
 // A Label is what the job made of one document.
@@ -100,6 +102,8 @@ type Tally struct {
 	Missing, Failed, Doubted int
 	// Kept counts those of them that were never sent, which no rerun can label.
 	Kept int
+	// Outdated counts those of Doubted that a later batch must mend.
+	Outdated int
 }
 
 // Add counts one document.
@@ -111,6 +115,8 @@ func (t *Tally) Add(state LabelState, kept bool) {
 		t.Missing++
 	case Failed:
 		t.Failed++
+	case Outdated:
+		t.Doubted, t.Outdated = t.Doubted+1, t.Outdated+1
 	default:
 		t.Doubted++
 	}

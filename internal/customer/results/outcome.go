@@ -21,6 +21,8 @@ type outcome struct {
 	jobdir.Group
 	// rows has one for each document. A group that has neither IDs nor a result has one in all.
 	rows []row
+	// beside has what was made of each document that the group names as Beside.
+	beside []row
 	// combined is the job's own sound result, which is what its combines were given, and records are that result's.
 	combined []byte
 	records  []function.Record
@@ -81,9 +83,24 @@ func rowOf(record function.Record, state LabelState, by *maker) row {
 
 // without returns the outcome of a group that has no result, for this reason if there is one.
 func without(g jobdir.Group, failure exchange.Failure) outcome {
-	o := outcome{Group: g, rows: slices.Repeat([]row{rowOf(function.Record{Failure: failure}, Pending, nil)}, max(1, len(g.IDs)))}
-	for _, i := range g.Beside {
-		o.rows[i].state = elsewhere
+	return outcome{Group: g, rows: slices.Repeat([]row{rowOf(function.Record{Failure: failure}, Pending, nil)}, max(1, len(g.IDs)))}
+}
+
+// setBesideAside takes out the rows of the documents that have theirs in another job.
+func (o *outcome) setBesideAside() {
+	for _, i := range o.Beside {
+		o.beside, o.rows[i] = append(o.beside, o.rows[i]), row{state: elsewhere}
+	}
+}
+
+// whole has those rows again.
+func (o outcome) whole() outcome {
+	if len(o.beside) > 0 {
+		o.rows = slices.Clone(o.rows)
+		for n, i := range o.Beside {
+			o.rows[i] = o.beside[n]
+		}
+		o.beside = nil
 	}
 	return o
 }
@@ -108,7 +125,7 @@ func (o *outcome) join(others []row, isOlder func(row) bool) {
 		return
 	}
 	for i, other := range others {
-		if own := o.rows[i]; own.state != elsewhere && (other.worth() > own.worth() || other.isSound() && isOlder(other) && !other.by.standsIn) {
+		if own := o.rows[i]; other.worth() > own.worth() || other.isSound() && isOlder(other) && !other.by.standsIn {
 			o.rows[i] = other
 		}
 	}

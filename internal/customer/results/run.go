@@ -58,9 +58,10 @@ func (r *run) outcome(ctx context.Context, g jobdir.Group, result *Result, earli
 		return o, err
 	}
 	if o.settled = result != nil; earlier != nil {
-		o.joinEarlier(r.job.Record(), *earlier)
+		o.joinEarlier(r.job.Record(), earlier.whole())
 	}
 	err = r.addLocal(ctx, &o)
+	o.setBesideAside()
 	return o, err
 }
 

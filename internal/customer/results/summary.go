@@ -48,7 +48,16 @@ func (rd *Reader) Summary(ctx context.Context, j *jobdir.Job) (Summary, error) {
 // No summary that a volunteer wrote is taken on trust, since two owners who collude can agree on any total:
 // combines are only compared with their groups' labels.
 func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) error) (Summary, error) {
+	return rd.ReadAmong(ctx, nil, j, visit)
+}
+
+// ReadAmong is Read for one of some batches, which may be nil.
+func (rd *Reader) ReadAmong(ctx context.Context, batches *Batches, j *jobdir.Job, visit func(Label) error) (Summary, error) {
 	program, err := j.Program(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	renew, err := batches.renewer(ctx, j, program)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -69,6 +78,9 @@ func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) err
 	var summary Summary
 	var lost bool
 	err = rd.eachOutcome(ctx, j, groups, func(o outcome) error {
+		if err := renew(&o); err != nil {
+			return err
+		}
 		summary.count(o)
 		if lost = lost || o.lost; !lost && int(o.Place) < len(isCovered) && isCovered[o.Place] {
 			summary.Combined++

@@ -73,6 +73,8 @@ type (
 type (
 	// KeptWithFamily counts the new documents that stay here because a text of their family is known.
 	KeptWithFamily int
+	// RunsAgain counts the documents that have rows in other jobs, to which their families' new members may matter.
+	RunsAgain int
 	// KeptCopies counts the Documents that stay here for a text that they or their families share with a kept family.
 	// Originals are the rows that have those texts, the most copied first, and Copies counts each one's.
 	KeptCopies struct {

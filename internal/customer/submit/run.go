@@ -199,6 +199,9 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	if err := s.adopt(ctx); err != nil {
 		return err
 	}
+	if err := s.noteEarlierRows(ctx, d.History); err != nil {
+		return err
+	}
 	secret = append(secret, s.arranged.secret...)
 	families, err := factsOf(s.scanned, secret)
 	if err != nil {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"capline/internal/lab/functiontest"
+)
+
+func TestBatchesThatAreReadTogetherHaveTheRowsOfWholeFamilies(t *testing.T) {
+	t.Parallel()
+	p, texts := newCluster(t), numbered(0, 8)
+	texts[0] = ""
+	p.addWorkers("owner", 2)
+	terms := []string{"--cap", "100%", "--no-combine", "--docs-per-group", "1", "--only-new", "--wait",
+		"--function", fileOf(t, "kin.wasm", string(functiontest.Build(t, "capline/cmd/capline/testdata/kin")))}
+	input := func(texts []string) string {
+		return exportOf(t, texts, func(row int) string { return map[int]string{0: "F1", 1: "F1", 4: "F1", 6: "F1"}[row] })
+	}
+	submit := func(texts []string) string {
+		return p.ok(append([]string{"submit", input(texts)}, terms...)...)
+	}
+	// want has the size of the family that each row was made in, in the order of their IDs.
+	want := func(sizes string, jobs ...string) {
+		t.Helper()
+		rows, got := tableOf(t, p.ok(append([]string{"results"}, jobs...)...)), ""
+		slices.SortStableFunc(rows, func(a, b []string) int { return strings.Compare(a[0], b[0]) })
+		for _, row := range rows {
+			got += strings.TrimPrefix(row[1], "one of ")
+		}
+		if got != sizes {
+			t.Errorf("the rows were made in families of %s, and not of %s", got, sizes)
+		}
+	}
+	a, otherMatter := submit(texts[:4]), submit(numbered(100, 2))
+	b, c := submit(texts[:6]), submit(texts)
+
+	want("2211", a)
+	want("331131", a, b)
+	want("44114141", c, a, b)
+	want("44114141", b, a, c)
+	want("2231", otherMatter, b)
+
+	must(t, os.Remove(filepath.Join(p.folder(c), "beside"))) // As in an earlier release's folder.
+	want("44114141", a, b, c)
+	want("2241", otherMatter, c)
+	p.exits(0, "2 rows changed", "results", a, b)
+	p.exits(0, "name all of the batches", "results", b)
+
+	must(t, os.RemoveAll(filepath.Join(p.folder(b), "local")))
+	p.exits(7, "Give the later batch", "results", a, b)
+	p.ok("finish", b, input(texts[:6]))
+	want("331131", a, b)
+}
