@@ -6,6 +6,8 @@
 
 **Fix.** It is also sought after a line break. The bare word would fail more ordinary texts.
 
+So is each of the template's headings, such as Alpaca's `### Instruction:`.
+
 **Test.** `TestADocumentThatHoldsAPlainMarkFailsAlone`.
 
 **Cost.** Under such a template, a document with such a line fails.

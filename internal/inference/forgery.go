@@ -60,6 +60,13 @@ func (p *prompter) openMarks() (marks []string) {
 			marks = append(marks, "\n"+word)
 		}
 	}
+	for _, text := range []string{c.BeforeUser, c.BeforeSystem, c.AfterSystem, c.BeforeAnswer, c.AfterAnswer} {
+		for line := range strings.Lines(p.Tokenizer.WithoutSpecial(text)) { // A heading such as Alpaca's starts a turn after any line.
+			if line = strings.Trim(line, spaces); strings.HasPrefix(line, "### ") && strings.HasSuffix(line, ":") {
+				marks = append(marks, "\n"+line)
+			}
+		}
+	}
 	return slices.Compact(slices.Sorted(slices.Values(marks)))
 }
 
