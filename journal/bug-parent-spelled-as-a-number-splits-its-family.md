@@ -6,6 +6,8 @@
 
 **Fix.** Up to 20,000 parents that are no ID are sought with other zeros. One that is found is refused, since `900` and `0900` may be two documents.
 
+So are `2e+05`, `1,000`, a parent or a GUID in another case, and a float that may have lost digits. Under a heading such as `family_id` a number may only count families, so there it takes nine in ten of them, with parents that stand apart. The rest is `respelled-parents-look-like-counted-families`.
+
 **Test.** `TestAParentThatIsSpelledAnotherWayIsNotPartedFromItsAttachment`.
 
 **Cost.** Those rows are read again.

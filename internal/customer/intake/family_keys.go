@@ -57,44 +57,10 @@ func (s *scanner) checkFamilyKeys(byID []uint32) error {
 		s.complain(at, fmt.Errorf("column %q names documents by their %q and not by their ID, so families would be split: pass --family-key %[2]q, or --family-key %[3]q if it does not", family, column, id))
 	case s.byParent && len(unmatched) == named && !allNameAnother:
 		s.complain(at, fmt.Errorf("no parent in column %q is any document's ID, so families would be split: name the column that has these values with --family-key, or pass --family-key %q if no parent is in this input", family, id))
-	case err == nil && s.in.NamesParents():
+	case err == nil:
 		return s.checkSpellings(unmatched, allByID)
 	}
 	return err
-}
-
-// checkSpellings refuses a parent that is here under another spelling, as when one of the two columns was read as numbers.
-func (s *scanner) checkSpellings(unmatched []uint64, byID []uint32) error {
-	for row, sampled := uint32(0), 0; row < s.names.length && sampled < sampledParents; row++ {
-		if !has(unmatched, s.family(row)) {
-			continue
-		}
-		sampled++
-		r, err := s.in.recordOf(s.reader, row)
-		if err != nil {
-			return err
-		}
-		for _, name := range spellingsOf(r.family) {
-			if parent, found := s.rowOf(byID, nameHash(name)); found && parent != row && s.family(parent) != s.family(row) {
-				s.complain(r.offset, fmt.Errorf("column %q has %q, and the ID %q is spelled another way, so their family would be split: export both columns alike, as text, or pass --family-key %q if that is another document",
-					s.in.Columns.Family[0], r.family, name, s.in.Columns.ID[0]))
-				return nil
-			}
-		}
-	}
-	return nil
-}
-
-// spellingsOf gives a number each count of leading zeros.
-func spellingsOf(name []byte) (all [][]byte) {
-	const widest = 20
-	if !isNumber(name) {
-		return nil
-	}
-	for name = bytes.TrimLeft(bytes.TrimSuffix(name, []byte(".0")), "0"); len(name) > 0 && len(name) <= widest; name = append([]byte{'0'}, name...) {
-		all = append(all, name)
-	}
-	return all
 }
 
 // columnHolding returns a column that numbers the documents and has a good part of some families' names, or "".

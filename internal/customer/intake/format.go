@@ -55,6 +55,9 @@ func (t *table) format() []string {
 	if len(t.newlineMark) > 0 {
 		parts = append(parts, fmt.Sprintf("%s for line breaks", t.newlineMark))
 	}
+	if t.titles > 0 {
+		parts = append(parts, words.Count(t.titles, "row")+" left out above its header")
+	}
 	if t.isNumbered {
 		parts = append(parts, "no header")
 	} else if later := len(t.later.all()); later > 0 {

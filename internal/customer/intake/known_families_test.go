@@ -18,3 +18,11 @@ func TestKnownAttachmentsAreKeyedByIDsThatLookLikePlaces(t *testing.T) {
 	}
 	knownbugs.Expect(t, "attachments-keyed-by-plain-ids-go-unseen", err == nil, fmt.Sprintf("the refusal to part the attachment from its mail is %v", err))
 }
+
+func TestKnownRespelledParentsLookLikeCountedFamilies(t *testing.T) {
+	in, err := Scan(t.Context(), inputOf(t, load("id,family_id,text\n001,,a\n002,,b\n003,1.0,c\n004,2.0,d\n")), Options{})
+	if err == nil {
+		defer func() { _ = in.Close() }()
+	}
+	knownbugs.Expect(t, "respelled-parents-look-like-counted-families", err == nil, fmt.Sprintf("the refusal to part the attachments from their mails is %v", err))
+}
