@@ -44,6 +44,8 @@ const (
 	// Apart labels were made without the rest of the document's family, by a function that does not declare "each".
 	// Any group of a program's may be a family, unless its JobOptions say NoFamilies.
 	Apart = results.Apart
+	// Uncertain labels stand in for an earlier run's lost results, and differ from the rerun's.
+	Uncertain = results.Uncertain
 	// Unmatched labels may be other documents', since their module printed a line too few or too many in an earlier release's job.
 	Unmatched = results.Unmatched
 )

@@ -31,6 +31,8 @@ func problemOf(label results.Label) string {
 		return "unmatched: the function printed a line too few or too many, so this may be another document's label"
 	case results.Apart:
 		return "apart: labelled without the rest of its family, which was split or which the function could not take whole"
+	case results.Uncertain:
+		return "uncertain: made again for an earlier run whose results are lost, and the rerun has another label"
 	case results.Outdated:
 		return "outdated: labelled without members that its family gained in a later batch"
 	case results.Unchecked:

@@ -35,6 +35,8 @@ const (
 	Apart LabelState = "apart"
 	// Unmatched labels may be other documents', since their module printed a line too few or too many in an earlier release's job.
 	Unmatched LabelState = "unmatched"
+	// Uncertain labels stand in for lost results, and differ from a rerun's. Nothing tells which of the two the document had.
+	Uncertain LabelState = "uncertain"
 	// Outdated labels are only among [Batches]: a later one has added to the family, and lacks a sound record to take their place.
 	Outdated LabelState = "outdated"
 )

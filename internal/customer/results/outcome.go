@@ -62,7 +62,7 @@ func (r row) worth() int {
 		return 5
 	case r.Apart || r.state == Unmatched:
 		return 3
-	case r.state == Unchecked || r.state == Disputed:
+	case r.state == Unchecked || r.state == Disputed || r.state == Uncertain:
 		return 4
 	case r.by != nil:
 		return 2
@@ -125,7 +125,7 @@ func (o *outcome) join(others []row, isOlder func(row) bool) {
 		return
 	}
 	for i, other := range others {
-		if own := o.rows[i]; other.worth() > own.worth() || other.isSound() && isOlder(other) && !other.by.standsIn {
+		if own := o.rows[i]; other.worth() > own.worth() || other.isSound() && isOlder(other) {
 			o.rows[i] = other
 		}
 	}
@@ -228,6 +228,9 @@ func (o *outcome) joinEarlier(rerun *jobdir.Record, earlier outcome) {
 	// Earlier releases showed a rerun's result for the whole group, unless it labelled fewer.
 	shownWhole := rerun.Version <= jobdir.UncheckedVersion && o.unlabelled() <= earlier.unlabelled()
 	o.join(earlier.rows, func(r row) bool { return !shownWhole && !slices.Contains(r.by.behind, rerun.ID) })
+	if !shownWhole {
+		o.doubtRivals(rerun.ID, earlier.rows)
+	}
 }
 
 // eachKept visits the kept groups, with the rows that the job and those that it completes have for them.

@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/ident"
 	"capline/internal/worker/function"
 )
 
@@ -38,6 +39,27 @@ func TestAResultWithFailedDocumentsIsBetterThanNoneInAJobWithoutIDs(t *testing.T
 		o := outcome{rows: pair[0]}
 		if o.join(pair[1], func(row) bool { return true }); len(o.rows) != 3 {
 			t.Errorf("got %+v", o.rows)
+		}
+	}
+}
+
+func TestStandInsChangeNoSoundRowOfARerunInSilence(t *testing.T) {
+	rerun := &jobdir.Record{Version: jobdir.UncheckedVersion + 1, ID: ident.Job{1}}
+	for name, c := range map[string]struct {
+		behind []ident.Job
+		want   []string
+	}{
+		"the rerun came first": {[]ident.Job{rerun.ID}, []string{"one uncertain", "same accepted", "two accepted"}},
+		"the stand-ins did":    {nil, []string{"one local", "same local", "two accepted"}},
+	} {
+		standIns := jobdir.LocalResult{Records: []function.Record{{Label: "one"}, {Label: "same"}, {Failure: exchange.Crashed}}, Behind: c.behind, StandsIn: true}
+		var own outcome
+		for _, label := range []string{"two", "same", "two"} {
+			own.rows = append(own.rows, rowOf(function.Record{Label: label}, Accepted, new(maker)))
+		}
+		own.joinEarlier(rerun, outcome{rows: localRows(standIns, ident.Job{2})})
+		if !slices.EqualFunc(own.rows, c.want, func(r row, want string) bool { return r.Label+" "+string(r.state) == want }) {
+			t.Errorf("if %s, the rows are %+v", name, own.rows)
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (r *run) addLocal(ctx context.Context, o *outcome) error {
 				return err
 			}
 		}
-		o.join(localRows(result, r.job.ID()), func(row) bool { return true })
+		o.join(localRows(result, r.job.ID()), func(r row) bool { return !r.by.standsIn })
 	}
 	return nil
 }

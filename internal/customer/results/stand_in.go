@@ -2,14 +2,16 @@ package results
 
 import (
 	"fmt"
+	"slices"
 
 	"capline/internal/base/words"
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // If the blob store has lost a job's results, Finish makes rows that stand in for them.
-// The operator may yet put the results back, and those were there first, so such a row gives way to any sound one.
+// The operator may yet put the results back, and those were there first, so such a row gives way to them.
 
 // IsLoss reports whether the cluster has failed to read a job for want of what it had stored.
 func IsLoss(err error) bool { return api.CodeOf(err) == api.Damaged }
@@ -22,6 +24,17 @@ func (rd *Reader) doWithout(j *jobdir.Job, answer error) error {
 		return nil
 	}
 	return fmt.Errorf("%w. Otherwise `capline finish %s` makes the rows on this machine", answer, words.ShortID(j.ID()))
+}
+
+// doubtRivals takes a rerun's outcome. If that had a result before the stand-ins were made, a document had the lost row if that
+// was sound, and the rerun's if its group had failed or never run. Only the lost results tell which.
+func (o *outcome) doubtRivals(rerun ident.Job, earlier []row) {
+	for i, r := range earlier[:min(len(earlier), len(o.rows))] {
+		isRival := r.by != nil && r.by.standsIn && slices.Contains(r.by.behind, rerun) && o.rows[i].isSound()
+		if isRival && (r.state == Uncertain || r.isSound() && !isSameRecord(r.Record, o.rows[i].Record)) {
+			o.rows[i] = row{r.Record, Uncertain, r.by}
+		}
+	}
 }
 
 // errStandInsDiffer keeps a document that had a sound label from getting another.
