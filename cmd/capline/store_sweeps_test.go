@@ -39,6 +39,28 @@ func restartAll(t *testing.T, ledgers []*localcluster.Process) {
 	}
 }
 
+func TestAPendingDeletionIsStillFoundByItsJobsName(t *testing.T) {
+	t.Parallel()
+	p := newProxied(t)
+	id := p.insist("submit", folderOf(t, documents(20)), "--cap", "100%", "--name", "matter")
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodDelete && strings.Contains(r.URL.Path, id) || r.URL.Query().Has("delete") {
+			blobtest.Refuse(w, http.StatusForbidden, "AccessDenied")
+		} else {
+			store.ServeHTTP(w, r)
+		}
+	})
+	for _, name := range []string{"matter", "matter", id[:6]} {
+		p.exits(5, "will finish that by itself", "delete", name, "--yes")
+	}
+	p.exits(4, "you have no job", "delete", "another", "--yes")
+	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) { store.ServeHTTP(w, r) })
+	if p.insist("delete", "matter", "--yes"); len(p.stored(id)) > 0 {
+		t.Errorf("the deletion left %q", p.stored(id))
+	}
+	p.exits(4, "you have no job", "delete", "matter", "--yes")
+}
+
 func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
 	t.Parallel()
 	p := newProxied(t)

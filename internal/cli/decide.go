@@ -141,7 +141,11 @@ If the blob store or a shard is away, the command says what is pending and exits
 					return err
 				}
 			}
-			return a.delete(cmd.Context(), c, id, reruns)
+			err = a.delete(cmd.Context(), c, id, reruns)
+			if _, pending := errors.AsType[*client.PendingDeletion](err); pending || err == nil {
+				a.noteDeletion(id, args[0], pending)
+			}
+			return err
 		},
 	}
 	cmd.Flags().BoolVar(&withReruns, "with-reruns", false, "first delete the reruns that need the job")
@@ -197,8 +201,8 @@ func (a *app) deleteOne(ctx context.Context, c *client.Client, id client.JobID) 
 	return err
 }
 
-// findDeleted looks among the profile's folders for a job that the cluster lists no more, since a delete was interrupted.
-// It returns unlisted if there is none.
+// findDeleted looks among the profile's folders for a job that the cluster lists no more, since a delete was interrupted,
+// and then among the deletions that it left pending. It returns unlisted if there is none.
 func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unlisted error) (client.JobID, error) {
 	root, err := a.jobsRoot()
 	if err != nil {
@@ -219,6 +223,9 @@ func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unl
 		if client.CodeOf(err) != client.NotFound {
 			return folder.ID, err
 		}
+	}
+	if id, err := matchJob(a.pendingDeletions(), arg); exitCode(err) != exitNotFound {
+		return id, err
 	}
 	return client.JobID{}, unlisted
 }

@@ -79,3 +79,12 @@ func TestADeletionWaitsForPacksThoughTheStoreHasLostTheManifest(t *testing.T) {
 		}
 	})
 }
+
+func TestADeletionLeavesNoNoteOfItsUpload(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		j := w.cancelled(&suspect{Client: w.customer})
+		w.demand(w.customer.Delete(w.ctx, j.ID()), "deleting")
+		w.expectStoreAsAt(nil, "uploads/")
+	})
+}

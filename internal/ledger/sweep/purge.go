@@ -100,6 +100,11 @@ func (s *Sweeper) purge(ctx context.Context, d *dirlog.Log, j directory.Job, slo
 				left = []api.Remnant{api.Archive}
 			}
 		}
+		if len(left) == 0 && !j.Uploading { // The sweep for leftovers needs no note to find what a ticket still brings.
+			if err = s.closeUpload(ctx, id, false); err != nil {
+				left = []api.Remnant{api.Documents}
+			}
+		}
 		if len(left) == 0 && j.Uploading {
 			s.purges.Store(id, api.Deletion{Pending: []api.Remnant{api.Documents}})
 			j.Uploading = !sleep.For(ctx, lastPackAfter-purgeRetry)

@@ -155,7 +155,7 @@ func (s *Sweeper) sweepLive(ctx context.Context, j *directory.Job, givenUp bool)
 	return err
 }
 
-// closeUpload forgets a job's tickets, which have expired. They may have been used after the job was deleted.
+// closeUpload forgets a job's tickets, once it needs none. They may have been used after the job was deleted.
 func (s *Sweeper) closeUpload(ctx context.Context, id ident.Job, deleted bool) error {
 	if deleted {
 		if _, err := s.removeBlobs(ctx, id); err != nil {
