@@ -71,7 +71,12 @@ func TestAnAuditThatADeletionOvertakesDoesNotBlameTheStore(t *testing.T) {
 	}()
 	pipe, err := os.OpenFile(manifest, os.O_WRONLY, 0)
 	must(t, err)
-	must(t, errors.Join(os.Remove(manifest), c.Delete(t.Context(), job.ID), pipe.Close()))
+	must(t, os.Remove(manifest))
+	// A job with no manifest takes 45 s to delete, which leaves a busy machine little of one call's patience.
+	if err = c.Delete(t.Context(), job.ID); errors.As(err, new(*client.PendingDeletion)) {
+		err = c.Delete(t.Context(), job.ID)
+	}
+	must(t, errors.Join(err, pipe.Close()))
 	if err := <-answer; client.CodeOf(err) != client.NotFound {
 		t.Errorf("got %v", err)
 	}
