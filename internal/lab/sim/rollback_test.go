@@ -11,6 +11,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/ledger/muster"
+	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/agent"
@@ -29,21 +30,25 @@ type keepers []*keeper
 func (w *world) addKeepers(name string, owners int) (fleet keepers) {
 	for i := range owners {
 		token, _ := w.account(client.Owner, fmt.Sprint(name, i))
-		k := &keeper{program: &program{world: w, host: w.network.addHost(fmt.Sprint(name, i), 20*time.Millisecond)}}
-		k.identity.Store(new(must.Get(agent.EnrollVia(w.ctx, w.visitor("enroller").dial, must.Get(agent.NewIdentity(token.Encode()))))))
-		k.boot = func(p *process) func(context.Context) error {
-			k.agent.Store(must.Get(agent.New(*k.identity.Load(), agent.Config{
-				Loader: &w.loader, Dial: p.dial,
-				Save:  func(identity agent.Identity) error { k.identity.Store(&identity); return nil },
-				Hooks: agent.Hooks{Granted: func(_ time.Time, _ ident.Job, grants []exchange.Grant) { k.keys.Add(int64(len(grants))) }},
-			})))
-			return k.agent.Load().Run
-		}
-		k.start()
-		fleet = append(fleet, k)
+		fleet = append(fleet, w.addKeeper(fmt.Sprint(name, i), token))
 	}
 	time.Sleep(2 * time.Second)
 	return fleet
+}
+
+func (w *world) addKeeper(name string, token api.Token) *keeper {
+	k := &keeper{program: &program{world: w, host: w.network.addHost(name, 20*time.Millisecond)}}
+	k.identity.Store(new(must.Get(agent.EnrollVia(w.ctx, w.visitor("enroller").dial, must.Get(agent.NewIdentity(token.Encode()))))))
+	k.boot = func(p *process) func(context.Context) error {
+		k.agent.Store(must.Get(agent.New(*k.identity.Load(), agent.Config{
+			Loader: &w.loader, Dial: p.dial,
+			Save:  func(identity agent.Identity) error { k.identity.Store(&identity); return nil },
+			Hooks: agent.Hooks{Granted: func(_ time.Time, _ ident.Job, grants []exchange.Grant) { k.keys.Add(int64(len(grants))) }},
+		})))
+		return k.agent.Load().Run
+	}
+	k.start()
+	return k
 }
 
 func (fleet keepers) order(do func(*agent.Agent)) {

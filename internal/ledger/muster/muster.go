@@ -31,9 +31,11 @@ const (
 func Enough(known int) int { return min(max((known+1)/2, 2), known, enoughOwners) }
 
 // A Census is the owners whom the directory has seen in the last day.
+// It goes by enrollments, since a merge gives a newcomer no stamp, and takes none from an earlier owner.
 type Census interface {
-	KnownOwners() int
-	// KnownOwner returns an enrollment's owner after merges, and whether that is one of them.
+	// KnownOwners leaves out those who were seen only as newcomers.
+	KnownOwners(newcomers feed.Enrollments) int
+	// KnownOwner returns an enrollment's owner after merges, and whether that enrollment itself was seen.
 	KnownOwner(ident.Enrollment) (owner ident.Enrollment, known bool)
 }
 
@@ -170,18 +172,10 @@ func (m *Muster) stopHearing() {
 func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	known := census.KnownOwners()
-	for e := range ident.Enrollment(8 * len(m.newcomers)) {
-		if !m.newcomers.Has(e) {
-			continue
-		}
-		if owner, counts := census.KnownOwner(e); counts && owner == e {
-			known--
-		}
-	}
+	known := census.KnownOwners(m.newcomers)
 	needed, owners := Enough(known), map[ident.Enrollment]bool{}
 	for e := range m.present {
-		if owner, counts := census.KnownOwner(e); counts && !m.newcomers.Has(owner) {
+		if owner, counts := census.KnownOwner(e); counts && !m.newcomers.Has(e) {
 			owners[owner] = true
 		}
 		if len(owners) >= needed {

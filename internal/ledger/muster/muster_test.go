@@ -14,7 +14,17 @@ import (
 // A census has owners from 1 up. Enrollments above a million are merged into the first.
 type census int
 
-func (c census) KnownOwners() int { return int(c) }
+func (c census) KnownOwners(newcomers feed.Enrollments) (count int) {
+	if len(newcomers) == 0 {
+		return int(c)
+	}
+	for e := range ident.Enrollment(c) {
+		if !newcomers.Has(e + 1) {
+			count++
+		}
+	}
+	return count
+}
 
 func (c census) KnownOwner(e ident.Enrollment) (ident.Enrollment, bool) {
 	if e > 1e6 {
