@@ -100,6 +100,8 @@ func TestAnUpgradedClusterClaimsOnlyAStoreThatItUsed(t *testing.T) {
 		"an empty store":      {nil, ErrStrangeStore},
 		"another's":           {[]string{"probe", "register/another/piece"}, ErrStrangeStore},
 		"its own":             {[]string{"register/another/piece", "register/OWN/piece"}, nil},
+		"one that it left":    {[]string{"probe", "register/OWN/piece", "marks/OWN/incarnation/0"}, ErrStrangeStore},
+		"shared with a newer": {[]string{"register/OWN/piece", "marks/another/incarnation/0"}, nil},
 		"the first release's": {[]string{"probe"}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
