@@ -95,7 +95,7 @@ func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mes
 		if err := download(ctx, ledgers, f, group); err != nil || group != layout.Directory {
 			return err
 		}
-		return f.downloadCopies(ctx, ledgers, health)
+		return errors.Join(f.savePlacers(placersIn(health)), f.downloadCopies(ctx, ledgers, health))
 	})
 	if label.LeftOut = leftOut; err == nil && len(leftOut) > 0 {
 		err = fmt.Errorf("%s has a backup of all but shards %v, which have no leader. A restore from it would lose their jobs that are not archived: "+

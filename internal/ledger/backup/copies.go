@@ -138,23 +138,9 @@ func (f folder) checkCopies() error {
 	})
 }
 
-// handOutCopies gives all to each of the ledgers in dir, since whichever leads the directory reads them before the cluster opens.
-func (f folder) handOutCopies(dir string) error {
-	servers, err := os.ReadDir(dir)
-	for _, server := range servers {
-		if strings.HasPrefix(server.Name(), "ledger-") && err == nil {
-			err = f.giveCopies(filepath.Join(dir, server.Name()))
-		}
-	}
-	return err
-}
-
-func (f folder) giveCopies(ledger string) error {
-	config, err := setup.LoadLedger(ledger)
-	if err != nil {
-		return err
-	}
+// giveCopies is for each restored ledger, since whichever leads the directory reads them before the cluster opens.
+func (f folder) giveCopies(ledger setup.LedgerConfig) error {
 	return f.eachCopy(func(name string, content io.Reader) error {
-		return safefile.WriteFrom(filepath.Join(config.CopiesDir(), name), content)
+		return safefile.WriteFrom(filepath.Join(ledger.CopiesDir(), name), content)
 	})
 }

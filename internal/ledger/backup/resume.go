@@ -160,10 +160,10 @@ func (r *restorer) resume(dir string, config setup.LedgerConfig, next layout.Lay
 	}
 	r.directory.Resume(next)
 	if err = r.keep(layout.Directory, r.directory.Snapshot()); err == nil {
-		err = setup.Resume(dir, config, former.Nodes, next, r.states, marks)
+		err = setup.Resume(dir, config, former.Nodes, next, r.states, marks, r.folder.giveCopies, r.folder.givePlacers)
 	}
 	if err != nil {
 		return Restored{}, err
 	}
-	return Restored{Taken: r.folder.Taken, Layout: next, Registered: true, Resumed: true, Short: r.short, Ended: r.ended, Lost: lost}, r.folder.handOutCopies(dir)
+	return Restored{Taken: r.folder.Taken, Layout: next, Registered: true, Resumed: true, Short: r.short, Ended: r.ended, Lost: lost}, nil
 }

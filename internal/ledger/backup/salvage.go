@@ -65,7 +65,7 @@ func Salvage(dir string, survivors []setup.LedgerConfig) (Label, error) {
 	var missing error
 	label, err := write(dir, survivors[0].Vault(), found.Layout().ReadyShards(), func(f folder, group ident.Shard) error {
 		if group == layout.Directory {
-			return errors.Join(f.save(group, found.Snapshot()), f.saveCopies(survivors), f.saveTails(disks.tails))
+			return errors.Join(f.save(group, found.Snapshot()), f.saveCopies(survivors), f.savePlacers(placersOn(survivors)), f.saveTails(disks.tails))
 		}
 		state, disk, err := furthest(disks, group, newShardCopy, func(s shardCopy) bool {
 			s.Convert()

@@ -40,7 +40,7 @@ const RehearsalStoreName = "blobs"
 
 // Rehearse is Refound for another cluster, which only reads the real one's store. It also writes the folders of the
 // plan's placers, and the token of a new operator. The shards have their first states, and the directory is still to be changed.
-func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State, states map[ident.Shard][]byte, newStore bool) error {
+func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State, states map[ident.Shard][]byte, newStore bool, extras ...Extra) error {
 	plan.Ledgers, plan.Blobs = state.Layout().Addrs(), cmp.Or(plan.Blobs, filepath.Join(dir, RehearsalStoreName))
 	blobs, err := plan.check()
 	if err = cmp.Or(err, checkApart(config.Blobs, dir, blobs)); err == nil {
@@ -61,7 +61,7 @@ func Rehearse(dir string, config LedgerConfig, plan Plan, state *directory.State
 	states[layout.Directory] = first.Bytes()
 	return WriteFolder(dir, func(dir string) error {
 		return errors.Join(
-			writeLedgers(dir, config, states, nil, newStore),
+			writeLedgers(dir, config, states, nil, newStore, extras...),
 			writePlacers(dir, config, plan, placers),
 			config.writeToken(filepath.Join(dir, OperatorTokenName), api.Operator, operator),
 		)

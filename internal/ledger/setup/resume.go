@@ -50,9 +50,9 @@ func digestOf(points map[ident.Shard]replica.Point) ident.Hash {
 }
 
 // Resume is Refound for the same incarnation. Each group has a state, which reaches its mark.
-func Resume(dir string, config LedgerConfig, former []layout.Node, l layout.Layout, states map[ident.Shard][]byte, marks map[ident.Shard]replica.Point) error {
+func Resume(dir string, config LedgerConfig, former []layout.Node, l layout.Layout, states map[ident.Shard][]byte, marks map[ident.Shard]replica.Point, extras ...Extra) error {
 	config.Layout, config.Resumes = l, &Resumption{rand.Text(), former, digestOf(marks)}
-	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, config, states, marks, false) })
+	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, config, states, marks, false, extras...) })
 }
 
 func (c LedgerConfig) resumedPath() string { return filepath.Join(c.Data, "resumed") }

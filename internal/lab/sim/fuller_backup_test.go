@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"capline/internal/base/must"
+	"capline/internal/worker/agent"
+)
+
+// A checkpoint from between the two restores is later than both backups, and ends a record that lacks what the newer one has.
+func TestANewerBackupReplacesTheRecordThatAnOlderOneCutShort(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		fleet := w.addKeepers("owner", 2)
+		_, j := w.imageBeforeAJob(fleet)
+		w.backUp()
+		fleet[:1].order((*agent.Agent).Resume)
+		time.Sleep(5 * time.Second)
+		w.backUp()
+		var lengths []int
+		for _, backup := range []int{0, 1, 0} {
+			w.restoreFrom(backup)
+			time.Sleep(10 * time.Second)
+			lengths = append(lengths, len(slices.Concat(must.Get(w.customer.Transcript(w.ctx, j.ID())).Records...)))
+		}
+		if lengths[0] >= lengths[1] || lengths[1] != lengths[2] {
+			w.failf("with %d keys given, the transcripts have %v bytes", fleet.keys(), lengths)
+		}
+	})
+}
