@@ -7,5 +7,4 @@
 - **Fix:** While attempts are recalled or cards are on their way, a rise waits up to 13 s, the most by which the last words of machines that die together differ. All 12 seeds finish at 26.
 - **Cost:** Such a rise comes up to 13 s later.
 - **Test:** `TestALimitRisesOnceForMachinesThatDieTogether`, and the old case in `TestElectionsDoNotPutOffTheLossOfADeadMachinesAttempts`.
-- **Unchanged:** Owners who are known count for a day, as the margin requires. So losses that are minutes apart can still leave the last room with them, and the job is then held and says why.
-  A leader needs 50 s in office before it spends a tight job's reads on dead machines' tasks: 25 s to hear from them, and 25 s to learn of an outage. With an election every 40 s the job waits until they stop.
+- **Still open:** [`dead-machines-keep-the-last-room`](bug-dead-machines-keep-the-last-room.md) and [`frequent-elections-stall-a-tight-job`](bug-frequent-elections-stall-a-tight-job.md).
