@@ -5,6 +5,6 @@
 - **Cause:** `escrow.Store.Create` writes to the store first, and then makes copies. A ledger that dies in between, or never hears the store's answer, leaves a claim with no copy. The run's logs did not say whether that call returned, so this is inferred.
 - **Fix:** `escrow.Store.Insist` first keeps an *intent* on as many disks as a copy. If the call is cut off, any holder repeats the `Create`, which makes the copies if the store has this cluster's bytes.
   Copies could not simply come first: the store decides which cluster has a job, and a loser's copy would be written back in the winner's place. An intent is never read, and replaces nothing.
-  The first part of a list, its key and the mark of added parts had the same gap, and have intents too. Later parts have none: they are of no use without the first, and can be hundreds of megabytes.
+  The key to a customer's lists and the mark of added parts have intents too. [Lists do not](bug-list-that-the-store-refused-counts-as-sent.md).
 - **Tests:** `TestAClaimThatWasCutOffIsWrittenAgain`, and the others in `cut_off_test.go`. The checker is unchanged.
-- **Cost:** A sync on two or three ledgers and one more question, twice for each submit. A claim that the store refused is now made once it takes writes again, as a late write could always have been.
+- **Cost:** A sync on two or three ledgers and one more question, for each submit. A claim that the store refused is now made once it takes writes again, as a late write could always have been.

@@ -50,3 +50,36 @@ func TestAPartThatWasAddedAndCutOffStandsAndHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAListThatTheStoreRefusedIsNotWrittenLater(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		must.Get(w.submit(w.ctx, w.customer))
+		before, mend := w.storeNow(), w.refuse(refusal{prefix: "archives/sent/"})
+		ctx, cancel := context.WithTimeout(w.ctx, 3*time.Second)
+		defer cancel()
+		if errorOf(w.submit(ctx, w.customer)) == nil {
+			w.failf("a job opened with no list")
+		}
+		mend()
+		time.Sleep(time.Minute)
+		w.expectStoreAsAt(before, "/heads/")
+	})
+}
+
+func TestALostListThatIsSentAgainIsNotHeldInTheDirectory(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		id := must.Get(w.submit(w.ctx, w.customer)).ID()
+		w.loseWithAllCopies("archives/sent/")
+		part := api.ListPart{Job: id, Number: 1, Sealed: []byte{1}, StoredBy: w.ledgers[0].config.Vault().Incarnation()}
+		must.Get(api.PutList.Call(w.ctx, w.customer.Caller(), part))
+		w.refuse(refusal{prefix: "archives/sent/"})
+		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		part.Number++
+		if errorOf(api.PutList.Call(ctx, w.customer.Caller(), part)) == nil || errorOf(api.GetList.Call(w.ctx, w.customer.Caller(), part)) == nil {
+			w.failf("a part that the store refused was taken")
+		}
+	})
+}

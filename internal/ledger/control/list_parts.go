@@ -13,7 +13,7 @@ import (
 
 // A large job's list is hundreds of megabytes, which cross a ledger's link three times: in, to the store, and to the keeper of a copy.
 // So a later part is stored by whichever ledger it reaches, and the directory's leader only says whether and where.
-// The first part, which stands for the whole, is the leader's alone, as is one that is added to a job that is open.
+// The first part, which stands for the whole, is the leader's alone, as is one that is added to a list that is whole.
 
 // A partPlea is a call to store a later part, without its bytes.
 type partPlea struct {
@@ -56,7 +56,9 @@ func (s *Server) servePartPlea(ctx context.Context, plea partPlea) (key string, 
 		return "", err
 	}
 	if _, _, notBound := c.find(plea.Job); notBound == nil {
-		return "", nil
+		if added, err := c.isListStored(ctx, plea.Job); added || err != nil {
+			return "", err
+		}
 	}
 	key, _, err = c.admitPart(ctx, plea.Job, plea.Number, plea.Bytes)
 	return key, err

@@ -178,8 +178,6 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	case err != nil:
 	case added:
 		err = c.addPart(ctx, directory.Part{Key: key, Sealed: part.Sealed})
-	case part.Number == 0:
-		err = c.storeFirstPart(ctx, key, part.Sealed)
 	default:
 		err = c.storePart(ctx, key, part.Sealed)
 	}
@@ -190,8 +188,8 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	return api.None{}, err
 }
 
-// admitPart does all that must come before a part is stored, and returns its key. It is added if it is a later part of a job that is open.
-func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, added bool, _ error) {
+// admitPart does all that must come before a part is stored, and returns its key. An added one is for addPart.
+func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, added bool, err error) {
 	if number >= api.MaxListParts || bytes == 0 || bytes > api.ListPartBytes+sealingBytes {
 		return "", false, api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
 	}
@@ -205,8 +203,11 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 		if _, err := c.keepListKey(ctx); err != nil {
 			return "", false, fmt.Errorf("the blob store does not take the key to the lists of documents: %w", err)
 		}
-	} else if added = notBound == nil; added {
-		if err := c.markAdded(ctx); err != nil {
+	} else if notBound == nil {
+		if added, err = c.isListStored(ctx, id); err == nil {
+			err = c.markAdded(ctx)
+		}
+		if err != nil {
 			return "", false, err
 		}
 	}
@@ -214,20 +215,9 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 	return c.shelf().part(c.Vault.Incarnation(), id, number), added, nil
 }
 
-// storeFirstPart leaves an intent. The others are of no use without it, and too many to copy twice.
-func (s *Server) storeFirstPart(ctx context.Context, key string, sealed []byte) error {
-	if err := s.Escrow.Insist(ctx, key, sealed); !errors.Is(err, blob.ErrExists) {
-		return listRefused(err)
-	}
-	return s.storePart(ctx, key, sealed)
-}
-
+// storePart leaves no intent, which would later store a list that the store had refused. After a restore that counts as sent.
 func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error {
-	return listRefused(s.Escrow.Ensure(ctx, key, sealed))
-}
-
-func listRefused(err error) error {
-	if err != nil {
+	if err := s.Escrow.Ensure(ctx, key, sealed); err != nil {
 		return fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
+	"capline/internal/lab/knownbugs"
 )
 
 // unanswered is a store that takes a new blob, and whose answer never arrives.
@@ -110,4 +111,24 @@ func TestAWriteThatEndsLeavesNoIntentThoughItsDiskIsFull(t *testing.T) {
 			s.expectNoIntent()
 		})
 	}
+}
+
+func TestKnownAListThatWasCutOffIsWrittenAgain(t *testing.T) {
+	var missing bool
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		writer := s.ledgers[0]
+		config := writer.running.Load().config
+		config.Store = unanswered{s.store}
+		writer.stop()
+		if err := must.Get(Open(config)).Ensure(t.Context(), key, []byte(text)); !errors.Is(err, errCutOff) {
+			t.Fatalf("a job could be bound on a list whose write gave %v", err)
+		}
+		s.lose()
+		writer.start()
+		time.Sleep(2 * Hold)
+		_, err := s.store.Stat(t.Context(), key)
+		missing = errors.Is(err, blob.ErrNotFound)
+	})
+	knownbugs.Expect(t, "cut-off-list-is-not-written-again", missing, "the list was looked for after the last read")
 }
