@@ -109,6 +109,9 @@ func (k keepsake) checkRestart() {
 	}
 	customer.refusesAgain("already has all of these documents", folderOf(t, documents(keptGroups)), "--cap", "50%")
 
+	// Most owners return only under new invitations, whose machines have no stamps to show.
+	operator.ok("cluster", "vouch")
+
 	// The owners who read their share before the upgrade come back first, and must get nothing more.
 	var early []worker
 	for _, name := range strings.Fields(k.said("volunteers")) {
