@@ -11,3 +11,15 @@
 **Cost.** Such a batch is compared with the earlier lists a second time. A document's row among batches can differ from that of its own job, which stays as it was, and is right for that job's input.
 
 **Not chosen.** A second row in the later job would make `results a b` refuse every such matter, even if no record differs. A mark alone could never be mended.
+
+## That fix gave wrong rows
+
+**Found by** a model that tested the fix, in three ways, each with exit code 0. A later record took a row's place whatever had made it: the function that a rerun had just replaced, a function with `each`, or a call that lacked the privileged attachment. Each turned 20 of 20 right `withhold`s into `produce`.
+
+**Cause.** The rule was "later is better". A later record is better only if the same function made it, from at least the same members.
+
+**Fix.** That is now the rule, and the members are those of the row's own job and of each batch between. Otherwise the row is `outdated`, even if the two records agree, since neither call saw the whole family.
+
+**Test.** `TestALaterBatchsRecordServesOnlyIfTheSameFunctionMadeItOfAllMembers`.
+
+**Cost.** Batches under different functions exit with 7 when read together, if a family grew. So do those where a member was left out or renumbered, and only `try` gives those rows.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,4 +55,41 @@ func TestBatchesThatAreReadTogetherHaveTheRowsOfWholeFamilies(t *testing.T) {
 	p.exits(7, "Give the later batch", "results", a, b)
 	p.ok("finish", b, input(texts[:6]))
 	want("331131", a, b)
+}
+
+func TestALaterBatchsRecordServesOnlyIfTheSameFunctionMadeItOfAllMembers(t *testing.T) {
+	t.Parallel()
+	p, texts := newCluster(t), numbered(0, 12)
+	p.addWorkers("owner", 2)
+	module := functiontest.Build(t, "capline/cmd/capline/testdata/kin")
+	// The same code with one more custom section, named "x".
+	kin, other := fileOf(t, "kin.wasm", string(module)), fileOf(t, "other.wasm", string(module)+"\x00\x02\x01x")
+	// submit puts the first of some rows in no family, so that there is one to send, and the rest in one.
+	var input string
+	submit := func(alone int, members ...int) string {
+		lines := []string{fmt.Sprintf(`{"id":%q,"family":"","text":%q}`, documentID(alone), texts[alone])}
+		for _, i := range members {
+			lines = append(lines, fmt.Sprintf(`{"id":%q,"family":"F1","text":%q}`, documentID(i), texts[i]))
+		}
+		input = jsonlOf(t, lines)
+		return p.ok("submit", input, "--cap", "100%", "--no-combine", "--docs-per-group", "1", "--only-new", "--wait", "--function", kin)
+	}
+	outdated := func(rows int, jobs ...string) {
+		t.Helper()
+		if got := p.exits(7, "Give the later batch", append([]string{"results"}, jobs...)...).stdout; strings.Count(got, "outdated:") != rows {
+			t.Errorf("%d rows should be outdated in\n%s", rows, got)
+		}
+	}
+	a, b := submit(8, 0, 1), submit(9, 0, 1, 2)
+	p.exits(0, "2 rows changed", "results", a, b)
+
+	a2 := p.ok("rerun", a, "--name", "a2", "--function", other, "--wait")
+	outdated(2, a2, b)
+	b2 := p.ok("rerun", b, "--name", "b2", "--function", other)
+	p.ok("finish", b2, input)
+	p.exits(0, "2 rows changed", "results", a2, b2)
+
+	lacksOneOfB, lacksOneOfA := submit(10, 0, 1, 3), submit(11, 0, 4)
+	outdated(2, a, b, lacksOneOfB)
+	outdated(1, a, lacksOneOfA)
 }

@@ -23,7 +23,8 @@ func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 	}
 	remedy := jobtext.Remedy(status)
 	if lacking.Outdated > 0 {
-		remedy = "Give the later batch and its input to `capline finish`, which runs its families again"
+		remedy = "Give the later batch and its input to `capline finish`, which runs its families again. " +
+			"If the batches' functions differ, rerun them with one. If the later one lacks earlier members, `capline try` on whole families gives their rows"
 	} else if lacking.Kept == problems {
 		remedy = jobtext.RemedyHere(status)
 	} else if lacking.Doubted > 0 && remedy != jobtext.RemedyHere(status) {

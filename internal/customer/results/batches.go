@@ -27,6 +27,8 @@ type Batches struct {
 	// lastGroup has the rows of the group that was last read, whose documents mostly come together.
 	lastGroup *keptGroup
 	lastRows  []row
+	// lastShares tell how much it has of the families that each run knows.
+	lastShares map[*run][]share
 }
 
 // A keptGroup is read only when it is needed, since its records may be large.
@@ -34,6 +36,8 @@ type keptGroup struct {
 	jobdir.Group
 	// runs are the job's own and those that it completes, the oldest first.
 	runs []*run
+	// seesFamilies tells that the job's function does not declare "each".
+	seesFamilies bool
 }
 
 // A runAgain is a document of a keptGroup that has its row in an earlier job.
@@ -106,10 +110,10 @@ func (b *Batches) add(ctx context.Context, j *jobdir.Job, groups []jobdir.Group)
 		}
 	}
 	for _, g := range groups {
-		group := &keptGroup{g, runs}
+		group := &keptGroup{g, runs, function.SeesGroups(program)}
 		for _, i := range g.Beside {
 			id := intake.DigestOfID([]byte(g.IDs[i]))
-			b.again[id] = append(b.again[id], &runAgain{group, i, age, textIn(rolled, g.Place, i), rowIn[id], function.SeesGroups(program)})
+			b.again[id] = append(b.again[id], &runAgain{group, i, age, textIn(rolled, g.Place, i), rowIn[id], group.seesFamilies})
 		}
 	}
 	return err
@@ -141,21 +145,25 @@ func (b *Batches) renewer(ctx context.Context, j *jobdir.Job, program function.P
 		return func(*outcome) error { return nil }, nil
 	}
 	rolled, err := j.Roll()
-	upload, age := j.Input().ID(), b.ageOf(j)
+	upload, age, own := j.Input().ID(), b.ageOf(j), &run{job: j, own: makerOf(j), kin: kinOf(j)}
 	return func(o *outcome) error {
 		for i, id := range o.IDs {
 			var latest *runAgain
+			knowing := []*run{own}
 			for _, d := range b.again[intake.DigestOfID([]byte(id))] {
 				isSame := slices.Contains(d.rowIn, upload)
 				if d.rowIn == nil {
 					isSame = age <= d.age && (rolled == nil || d.text == textIn(rolled, o.Place, i))
 				}
 				if isSame && o.rows[i].state != elsewhere {
+					if latest != nil && d.group.seesFamilies {
+						knowing = append(knowing, d.group.runs[0])
+					}
 					latest, d.isMissed = cmp.Or(latest, d), false
 				}
 			}
 			if latest != nil && function.SeesGroups(program) {
-				if err := b.renew(ctx, &o.rows[i], latest); err != nil {
+				if err := b.renew(ctx, &o.rows[i], latest, knowing); err != nil {
 					return err
 				}
 			}
@@ -164,25 +172,48 @@ func (b *Batches) renewer(ctx context.Context, j *jobdir.Job, program function.P
 	}, err
 }
 
-func (b *Batches) renew(ctx context.Context, own *row, d *runAgain) error {
-	if b.lastGroup != d.group {
-		var earlier *outcome
-		for _, r := range d.group.runs {
-			o, err := r.outcome(ctx, d.group.Group, nil, earlier)
-			if err != nil {
+// renew lets a later record take a row's place only if it is sound, is by the same function, and was made with every member
+// that some runs know of. The first of those is the row's own.
+func (b *Batches) renew(ctx context.Context, own *row, d *runAgain, knowing []*run) error {
+	if err := b.read(ctx, d.group); err != nil {
+		return err
+	}
+	later := b.lastRows[d.index]
+	serves := later.isSound() && (later.by.isSameFunction(own.by) || later.by.isSameFunction(knowing[0].own))
+	for _, r := range knowing {
+		shares, isKnown := b.lastShares[r]
+		if !isKnown {
+			var err error
+			if shares, err = r.kin.shares(d.group.IDs); err != nil {
 				return err
 			}
-			earlier = &o
+			b.lastShares[r] = shares
 		}
-		b.lastGroup, b.lastRows = d.group, earlier.whole().rows
+		serves = serves && (shares == nil || !shares[d.index].isSplit())
 	}
-	switch later := b.lastRows[d.index]; {
-	case !later.isSound() && own.isSound():
+	switch {
+	case !serves && own.isSound():
 		own.state = Outdated
-	case later.isSound() && (!own.isSound() || !isSameRecord(own.Record, later.Record)):
+	case serves && (!own.isSound() || !isSameRecord(own.Record, later.Record)):
 		*own = later
 		b.Renewed++
 	}
+	return nil
+}
+
+func (b *Batches) read(ctx context.Context, group *keptGroup) error {
+	if b.lastGroup == group {
+		return nil
+	}
+	var earlier *outcome
+	for _, r := range group.runs {
+		o, err := r.outcome(ctx, group.Group, nil, earlier)
+		if err != nil {
+			return err
+		}
+		earlier = &o
+	}
+	b.lastGroup, b.lastRows, b.lastShares = group, earlier.whole().rows, map[*run][]share{}
 	return nil
 }
 

@@ -37,7 +37,8 @@ const (
 	Unmatched LabelState = "unmatched"
 	// Uncertain labels stand in for lost results, and differ from a rerun's. Nothing tells which of the two the document had.
 	Uncertain LabelState = "uncertain"
-	// Outdated labels are only among [Batches]: a later one has added to the family, and lacks a sound record to take their place.
+	// Outdated labels are only among [Batches]: a later one has added to the family, and lacks a sound record
+	// to take their place, by the same function and of all members.
 	Outdated LabelState = "outdated"
 )
 

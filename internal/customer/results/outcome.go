@@ -50,6 +50,10 @@ type maker struct {
 	here, standsIn bool
 }
 
+func (m *maker) isSameFunction(other *maker) bool {
+	return other != nil && m.module == other.module && m.data == other.data && m.params == other.params
+}
+
 // elsewhere is the state of a document whose row is in another job.
 const elsewhere LabelState = "elsewhere"
 
