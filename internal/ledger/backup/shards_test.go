@@ -2,6 +2,9 @@ package backup
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -97,6 +100,43 @@ func TestASalvageDoesNotGoOnInAStoreThatHasNeverHeardOfIt(t *testing.T) {
 	check(t, must.Get(other.OpenStore()).DeletePrefix(t.Context(), "clusters/"+ident.Hash(other.Vault().Root()).String()+"/life"))
 	if salvageAndRestore(t, disks, Options{}).Resumed {
 		t.Error("it goes on in a store that has no life and no mark")
+	}
+}
+
+// markDirectory stores a mark of the directory that every log has passed.
+func markDirectory(t *testing.T, config setup.LedgerConfig) {
+	const format, fence = 1, 1
+	marks, group := restore.Marks(must.Get(config.OpenStore()), config.Vault()), replica.GroupID(layout.Directory)
+	var at replica.Point
+	at.Term = fence
+	value := must.Get(binary.Append([]byte{format}, binary.BigEndian, struct {
+		Fence, Boot uint64
+		replica.Point
+	}{fence, 0, at}))
+	mac := hmac.New(sha256.New, marks.Key[:])
+	mac.Write(slices.Concat(value, []byte(marks.KeyOf(group))))
+	must.Get(marks.Store.Swap(t.Context(), marks.KeyOf(group), "", mac.Sum(value)))
+	if stored, err := marks.Point(t.Context(), group); stored != at {
+		t.Fatalf("the mark reads as %+v: %v", stored, err)
+	}
+}
+
+func TestASalvageGoesOnInAStoreThatHasItsDirectorysMarkAndNoOthersLife(t *testing.T) {
+	disks := founded(t, 3, unchanged)
+	store := must.Get(disks[0].OpenStore())
+	markDirectory(t, disks[0])
+	check(t, store.DeletePrefix(t.Context(), "clusters/"+ident.Hash(disks[0].Vault().Root()).String()+"/life"))
+	if claimant := must.Get(register.New(store, disks[0].Vault()).Claimant(t.Context())); claimant != (ident.Hash{}) {
+		t.Fatalf("%s still has a life", claimant)
+	}
+	if restored := salvageAndRestore(t, disks, Options{}); !restored.Resumed || len(restored.Short) > 0 {
+		t.Errorf("with no life in the store, %v fall short: %q", restored.Short, restored.NotResumed)
+	}
+	other := disks[0]
+	other.Incarnation = ident.Hash{7}
+	claimLife(t, other)
+	if salvageAndRestore(t, disks, Options{}).Resumed {
+		t.Error("the mark lets it go on in another life's store")
 	}
 }
 
