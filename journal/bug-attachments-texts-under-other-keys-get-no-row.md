@@ -11,3 +11,5 @@
 **Cost.** None. Prose under any other key is taken for a description, as in any column that is not read.
 
 **A regression,** which a model that tested the fix found: a file's name under `file` passed for a text. A key must now end in a word for a text.
+
+A key may also end in `extracted` or `parsed`, as a model that tested the fix found. Other keys are `attachments-text-looks-like-a-description`.

@@ -10,4 +10,6 @@ So are `2e+05`, `1,000`, a parent or a GUID in another case, and a float that ma
 
 **Test.** `TestAParentThatIsSpelledAnotherWayIsNotPartedFromItsAttachment`.
 
+**A regression,** which a model that tested connectors found: counted families were refused in an export sorted by date, since only the parents' rows were seen to stand together. Now their numbers count too, if the attachments' IDs are digits alone. Without that condition, the parents of `001.1` and `002.1` would pass for a count.
+
 **Cost.** Those rows are read again.

@@ -3,6 +3,7 @@ package intake
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,6 +24,7 @@ func (s *scanner) checkSpellings(unmatched []uint64, byID []uint32) error {
 	column, idColumn, namesParents := s.in.Columns.Family[0], s.in.Columns.ID[0], s.in.NamesParents()
 	var heads []uint32
 	var firstDoubt func()
+	lowest, idsAreNumbers := uint64(math.MaxUint64), true
 	seen, most := map[uint64]bool{}, sampledParents
 	if !namesParents { // Most such inputs have no family that is an ID, and each one asked costs a read.
 		most /= 20
@@ -49,6 +51,8 @@ func (s *scanner) checkSpellings(unmatched []uint64, byID []uint32) error {
 				s.complain(at, doubt)
 				return nil
 			} else if s.family(parent) == s.id(parent) {
+				number, err := strconv.ParseUint(string(name), 10, 64)
+				lowest, idsAreNumbers = min(lowest, number), idsAreNumbers && err == nil && len(bytes.Trim(r.id, "0123456789")) == 0
 				if heads = append(heads, parent); firstDoubt == nil {
 					firstDoubt = func() { s.complain(at, doubt) }
 				}
@@ -58,9 +62,23 @@ func (s *scanner) checkSpellings(unmatched []uint64, byID []uint32) error {
 	}
 	// Families that are merely counted have the numbers of some documents too. But those stand together, with no attachments between them.
 	if len(heads) > 1 && 10*len(heads) > 9*len(seen) && int(slices.Max(heads)-slices.Min(heads)) >= 2*(len(heads)-1) {
-		firstDoubt()
+		// In an export that is not sorted by ID, only their numbers show that. Parents of 17.1 and 18.1 have such numbers too.
+		if !idsAreNumbers || !countFrom(lowest, unmatched) {
+			firstDoubt()
+		}
 	}
 	return nil
+}
+
+// countFrom reports whether nine in ten families have the numbers from first on, which leaves none for attachments between them.
+func countFrom(first uint64, families []uint64) bool {
+	counted := 0
+	for n := range uint64(len(families)) {
+		if slices.ContainsFunc(spellingsOf(strconv.AppendUint(nil, first+n, 10), false), func(name []byte) bool { return has(families, nameHash(name)) }) {
+			counted++
+		}
+	}
+	return 10*counted > 9*len(families)
 }
 
 // spellingsOf gives a number each count of leading zeros, and a parent or a GUID either letter case.

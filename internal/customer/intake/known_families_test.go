@@ -26,3 +26,13 @@ func TestKnownRespelledParentsLookLikeCountedFamilies(t *testing.T) {
 	}
 	knownbugs.Expect(t, "respelled-parents-look-like-counted-families", err == nil, fmt.Sprintf("the refusal to part the attachments from their mails is %v", err))
 }
+
+func TestKnownAnAttachmentsTextUnderAnUnusualKeyGetsNoRow(t *testing.T) {
+	lines := load(`{"id":"M1","text":"a","attachments":[{"scan_result":"Please see the advice of our counsel."}]}
+{"id":"A1","family":"M1","text":"b"}`)
+	in, err := Scan(t.Context(), inputOf(t, lines), Options{})
+	if err == nil {
+		defer func() { _ = in.Close() }()
+	}
+	knownbugs.Expect(t, "attachments-text-looks-like-a-description", err == nil, fmt.Sprintf("the refusal to leave the attachment out is %v", err))
+}

@@ -18,7 +18,7 @@ var (
 	endsAsAFilesName = regexp.MustCompile(`^.{1,255}\.\w{2,5}$`)
 	endsAsASentence  = regexp.MustCompile(`[.!?。]\s*$`)
 	// speaksOfText matches keys such as page_content, and not content_type or alt_text.
-	speaksOfText = regexp.MustCompile(`^(attachment|attached|file|page|raw|plain|parsed|extracted|ocr|body|text|content)*(ocr|body|text|content)(raw|plain)?$`)
+	speaksOfText = regexp.MustCompile(`^(attachment|attached|file|page|raw|plain|parsed|extracted|ocr|body|text|content)*(ocr|body|text|content)(raw|plain|parsed|extracted)?$`)
 )
 
 const longestFileName = 255

@@ -13,7 +13,8 @@ func TestAttachmentsTextsAreToldFromTheirDescriptions(t *testing.T) {
 		return load(`{"id":"M1","text":"a","attachments":` + strings.ReplaceAll(attachments, "*", long) + "}\n" + `{"id":"A1","family":"M1","text":"b"}`)
 	}
 	all := map[string]reading{}
-	for _, shape := range []string{`["*"]`, `[["a.txt","*"]]`, `{"a.txt":"*"}`, `[{"attachment_text":"*"}]`, `[{"text_content":"Please see the advice."}]`, `[{"page_content":"*"}]`} {
+	for _, shape := range []string{`["*"]`, `[["a.txt","*"]]`, `{"a.txt":"*"}`, `[{"attachment_text":"*"}]`, `[{"text_content":"Please see the advice."}]`, `[{"page_content":"*"}]`,
+		`[{"text_extracted":"*"}]`, `[{"content_parsed":"*"}]`} {
 		all[shape] = reading{files: mail(shape), refusal: refusal}
 	}
 	for _, shape := range []string{
@@ -42,6 +43,9 @@ func TestAParentThatIsSpelledAnotherWayIsNotPartedFromItsAttachment(t *testing.T
 		"a parent's case":   {files: table("parent_id", "AB12", "ab12"), refusal: refusal},
 		"as families":       {files: load("id,family_id,text\n017,,a\n018,17.0,b\n019,,c\n020,19.0,d\n"), refusal: refusal},
 		"counted families":  {files: load("id,family_id,text\n001,,a\n002,,b\n003,1,c\n004,1,d\n005,2,e\n006,2,f\n"), want: "001=a / 003=c 004=d / 005=e 006=f / 002=b"},
+		"counted, by date":  {files: load("id,family_id,text\n001,,a\n003,1,c\n004,1,d\n005,2,e\n006,2,f\n002,,b\n"), want: "003=c 004=d / 005=e 006=f / 001=a / 002=b"},
+		"counted as floats": {files: load("id,family_id,text\n001,,a\n003,1.0,c\n004,1.0,d\n005,2.0,e\n006,2.0,f\n002,,b\n"), want: "003=c 004=d / 005=e 006=f / 001=a / 002=b"},
+		"counted parents":   {files: load("id,family_id,text\n001,,a\n001.1,1.0,b\n002,,c\n002.1,2.0,d\n"), refusal: refusal},
 		"one that is away":  {files: table("parent_id", "0900", "901"), want: apart},
 		"a family's number": {files: table("family", "0900", "900"), want: apart},
 	})
