@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"capline/internal/base/must"
+	"capline/internal/customer/intake"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 )
@@ -36,6 +37,7 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 		"cut short":                      {prose(100), unchanged, by(func(text string) string { return text[:len(text)/2] })},
 		"misread and prompted":           {cyrillic, unchanged, misread},
 		"short, without its prompt":      {prose(3), within(prompts...), unchanged},
+		"as ascii() writes it, prompted": {accented, unchanged, by(func(text string) string { return "Classify: " + asPythonsASCII.Replace(text) })},
 		"a counter in a new prompt":      {prose(0), within("Classify page #"), within("Summarize page #")},
 	} {
 		if m := compare(t, encoded(t, version, api.Secret{1}, nil, c.matter(1, c.first)...), renumbered(c.matter(1, c.again))...); m.Known < matterRows {
@@ -43,6 +45,40 @@ func TestKnownIssueSomeChangedTextsLookNew(t *testing.T) {
 		}
 	}
 	knownbugs.Expect(t, "some-changed-texts-look-new", len(missed) > 0, strings.Join(missed, "; "))
+}
+
+func TestKnownIssueAQuotedMailThatComesBackAloneLooksNew(t *testing.T) {
+	list := encoded(t, version, api.Secret{1}, nil, threadsOf(3, 100, 1).matter(1, withFolder(5))...)
+	batch := renumbered(append(threadsOf(3, 100, 1).matter(1, withFolder(6))[:1], threadsOf(3, 100, 2).matter(1, withFolder(7))...))
+	known := compare(t, list, batch...).Known
+	knownbugs.Expect(t, "some-changed-texts-look-new", known == 0, fmt.Sprint(known, " of 1 is known"))
+}
+
+func TestKnownIssueAFewRestampedMailsOfALargeExportLookNew(t *testing.T) {
+	const rows = 2000
+	export := func(prefix string) (docs []intake.Document) {
+		for row := range rows {
+			docs = append(docs, document(fmt.Sprint(prefix, row), onEachLongPage("\n"+prefix+" %07d\n", 110)(row, threadsOf(4, 150, 1)(nil, row))))
+		}
+		return docs
+	}
+	known := compare(t, encoded(t, version, api.Secret{1}, nil, export("XYZ")...), export("ABC")...).Known
+	knownbugs.Expect(t, "some-changed-texts-look-new", known < rows, fmt.Sprint(known, " of ", rows, " are known"))
+}
+
+func TestKnownIssueRepliesThatQuotePartOfAKeptMailAreSent(t *testing.T) {
+	const replies = 3
+	body := someWords(rand.New(rand.NewPCG(0, 9)), 100)
+	mails := writer(func(dice *rand.Rand, row int) string {
+		if row == 0 {
+			return body + "\n" + someWords(dice, 40)
+		} else if row <= replies {
+			return someWords(dice, 30) + "\n" + body
+		}
+		return someWords(dice, 100)
+	})
+	holders := must.Get(indexOf(mails.matter(1, unchanged)...).source.Holders(t.Context(), []uint32{0}))
+	knownbugs.Expect(t, "replies-quote-part-of-a-kept-mail", len(holders) < replies, fmt.Sprint(len(holders), " of ", replies, " replies are kept"))
 }
 
 func TestKnownIssueAnOlderListMissesARenumberedExportThatChanged(t *testing.T) {

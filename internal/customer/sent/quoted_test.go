@@ -186,3 +186,19 @@ func TestPythonsReprOfATextAndOfItsBytesSpellTheSame(t *testing.T) {
 		}
 	}
 }
+
+func accented(dice *rand.Rand, _ int) string {
+	return strings.NewReplacer("a", "é", "e", "ü", "i", "à\u00a0", "o", "’").Replace(someWords(dice, 12))
+}
+
+// asPythonsASCII writes what ascii() does for those.
+var asPythonsASCII = strings.NewReplacer("é", `\xe9`, "ü", `\xfc`, "à", `\xe0`, "\u00a0", `\xa0`, "’", `\u2019`)
+
+func TestATextIsKnownAsPythonsASCIIWritesIt(t *testing.T) {
+	plain, escaped := writer(accented).matter(1, unchanged), renumbered(writer(accented).matter(1, by(asPythonsASCII.Replace)))
+	list := encoded(t, version, api.Secret{1}, nil, escaped...)
+	there, back := compare(t, encoded(t, version, api.Secret{1}, nil, plain...), escaped...).sure(), compare(t, list, plain...).sure()
+	if other := compare(t, list, writer(accented).matter(2, by(asPythonsASCII.Replace))...).Known; there != matterRows || back != matterRows || other != 0 {
+		t.Errorf("%d are known, %d the other way round, and %d of another matter", there, back, other)
+	}
+}
