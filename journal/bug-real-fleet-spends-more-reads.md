@@ -32,4 +32,4 @@
 | the servers' CPU, s | 423, 379, 387 | 395, 403, 393 |
 
 The job of 4.0199 made 278 more reads than its copies were charged. A copied combine that few can afford is cut up, and its parts need both readers again. The simulated fleet shows that, and it is the likely cause here.
-So the bound now counts such a copy twice. That came after these runs. One run with it on a crowded host finished all jobs, but was stopped during its checks and gave no figures.
+So the bound now counts such a copy twice. That came after these runs. With it, `dce0a3de` [passed three runs of three](cost-of-the-fixes.md#after-the-fix-to-the-reads), at 4.015, 4.011 and 4.014. In turn with those, `c84e5ac0` failed one, at 4.032.

@@ -26,3 +26,20 @@ The same comparison, three times each:
 | a placer's own, MiB | 201, 195, 205 | 190, 209, 243 |
 
 So the placers' memory is mended. The reads [were mended later](bug-real-fleet-spends-more-reads.md#the-reads).
+
+## After the fix to the reads
+
+The same comparison, three times each with no warm-up, of `capline drill drills/real-fleet.json --out DIR`:
+
+| | `dce0a3de` | `c84e5ac0` |
+|---|---|---|
+| the drill's exit code | 0, 0, 0 | **1**, 0, 0 |
+| seconds | 225.2, 225.5, 226.3 | 221.1, 225.4, 222.3 |
+| reads a group in the worst job | 4.015, 4.011, 4.014 | **4.032**, 4.014, 4.018 |
+| the servers' CPU, s | 400, 371, 397 | 400, 355, 349 |
+| a ledger's peak memory, MiB | 1,064, 1,062, 1,047 | 1,025, 1,047, 1,060 |
+| a placer's own, MiB | 171, 198, 198 | 212, 194, 217 |
+
+The one failure was for one job's reads, and no other check failed. Three passes do not show that `dce0a3de` never fails so.
+By the medians the fixes cost 3 s, or 1.4%, and 12% more of the servers' CPU. The ranges of both overlap, but both medians were also higher in the two comparisons above, so some cost is likely. Its cause has not been traced.
+Memory is about the same. Both commits miss the aim of 1.15 times the floor, which is 217 s.

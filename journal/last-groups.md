@@ -93,5 +93,5 @@ And groups that were dealt in the last 7 s waited up to 14 s for a core. The tab
 | and a third of the time left is held ahead | 1.168, 1.155, 1.157, 1.187 | 219 | The end had 2.9 times the steady rate of requests, in place of 2.0 |
 | or slow machines are let in later | 1.182, 1.157, 1.167, 1.161 | 218 | a tenth more unfilled bids |
 
-Judging an attempt by the other reader's time alone, where its machine goes by bytes, gained nothing. **The aim of 1.15 is still missed,** in the model and [on an idle host](../docs/performance.md#against-73d01d6), where the time is that of `73d01d6`. A long group on a usual machine and then a long combine on a quick one take 25 s after the last card.
+Judging an attempt by the other reader's time alone, where its machine goes by bytes, gained nothing. **The aim of 1.15 is still missed,** in the model and [on an idle host](past-runs.md#real-fleet-against-73d01d6), where the time is that of `73d01d6`. A long group on a usual machine and then a long combine on a quick one take 25 s after the last card.
 What was kept has a cost: under a lasting delay of 40 s that began at a job's end, 8 of 16 cases ended 9 to 34 s later.

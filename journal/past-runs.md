@@ -2,6 +2,16 @@
 
 The host and the method are those of [Performance](../docs/performance.md).
 
+## `real-fleet` against `73d01d6`
+
+The two commits ran in turn on an idle host, three times each.
+
+| drill | figure | measured | `73d01d6` |
+|---|---|---|---|
+| `real-fleet`, at `e7c4e124` | time over the floor, where the aim is 1.15 | **1.176, 1.170, 1.191** | 1.185, 1.166, 1.176 |
+| | the servers' CPU, s | 337, 347, 411 | 483, 440, 435 |
+| | reads a group, at most | 4.016 | 4.010 |
+
 ## Against `7781b03`
 
 `7781b03` and `d5ed10f` ran in turn on an idle host, three times each.
