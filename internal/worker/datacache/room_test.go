@@ -27,7 +27,8 @@ func TestADiskWithLessRoomThanTheLimitGivesUpOldDataAndIsNeverLeftFull(t *testin
 		t.Run(name, func(t *testing.T) {
 			cache := &Cache{Dir: t.TempDir(), Limit: DefaultLimit}
 			cache.writeAt = func(file *os.File, part []byte, offset int64) (int, error) {
-				if room := disk - bytesIn(cache.Dir); room < int64(len(part)) {
+				// Parts are written side by side, so a later one may have left a hole that passes the disk.
+				if room := max(0, disk-bytesIn(cache.Dir)); room < int64(len(part)) {
 					return must(file.WriteAt(part[:room], offset)), syscall.ENOSPC
 				}
 				return file.WriteAt(part, offset)
