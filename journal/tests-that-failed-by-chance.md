@@ -43,3 +43,13 @@ It now forfeits them. Of 12,000 machines, those with no work in ten minutes fell
 "Logs that are behind the mark elect a leader" once needed 83 of its 300 seeds, and once was still uncaught at 183. Running it on 182 seeds, of every ending, showed why: only plans in which every ledger is rolled back show it, and those are one in six. Among them, two runs failed as the test demands, and four more lost a whole job, which the simulator reports as a plain error. So 300 seeds held about 50 tries at one chance in 25, and the test could fail about one time in eight.
 
 The plant now runs only on such plans, and the 300 counts the seeds that are run. What counts as caught is unchanged.
+
+## A scene with no read to spare
+
+`TestAMachineThatSleptThroughAKnownLossCondemnsNoLaterRestore` never ended in 7 of 96 runs at `3ca4a53a`, and 28 of 240 later. The first guess was a change to watermarks or musters, and was wrong. The job's status said that it was held for owners.
+
+The scene had five owners, of whom one slept, and a job of eight reads with a limit of two. If the last room was that of an owner who had read the last group, the job waited an hour for the sleeper, as the manual says it should. So the test was wrong. It now has six owners, and the same steps and demands.
+
+## A mock disk with negative room
+
+`TestADiskWithLessRoomThanTheLimitGivesUpOldDataAndIsNeverLeftFull` panicked in its own mock. Parts are written side by side, and when the last came first, its hole made the file larger than the disk. The mock's room now stops at zero.

@@ -57,7 +57,8 @@ func TestAMachineThatSleptThroughAKnownLossCondemnsNoLaterRestore(t *testing.T) 
 	play(t, 3, func(w *world) {
 		w.open()
 		w.backUp()
-		fleet, before := w.addKeepers("owner", 5), w.takeImage()
+		// With only four awake, a job would have no read to spare under half its cap, and might rightly wait for the sleeper.
+		fleet, before := w.addKeepers("owner", 6), w.takeImage()
 		w.awaitEnd(w.finish(w.customer))
 		time.Sleep(2 * time.Minute)
 		wakes, back := fleet[:1].kill(), fleet[1:].kill()
