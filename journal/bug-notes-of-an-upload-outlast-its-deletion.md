@@ -6,3 +6,5 @@
 - **Fix:** A deletion removes them.
 - **Test:** `TestADeletionLeavesNoNoteOfItsUpload`.
 - **Cost:** One more folder to delete for each job.
+
+A model that tested this fix found that notes from before a restore stayed until the hourly sweep, since they lie under another incarnation. A deletion now removes those too, at the cost of a listing for each past restore. `TestADeletionLeavesNoNoteFromBeforeARestore` shows it.

@@ -60,3 +60,17 @@ func TestUpCarriesOnWithoutAPlacerThatIsSuspended(t *testing.T) {
 	e.upgrade()
 	e.ok("placers", "unsuspend", "placer-2")
 }
+
+func TestADeletionLeavesNoNoteFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	e := newEstate(t)
+	id := e.ok("submit", folderOf(t, numbered(0, 10)), "--cap", "100%")
+	backup := e.backup()
+	e.up.interrupt()
+	e.restoreAndWait(backup)
+	e.ok("delete", id, "--yes")
+	left, err := filepath.Glob(filepath.Join(e.founded, "blobs", "uploads", "*", id, "*", "*"))
+	if must(t, err); len(left) > 0 {
+		t.Errorf("the deletion left %q", left)
+	}
+}

@@ -101,7 +101,7 @@ func (s *Sweeper) purge(ctx context.Context, d *dirlog.Log, j directory.Job, slo
 			}
 		}
 		if len(left) == 0 && !j.Uploading { // The sweep for leftovers needs no note to find what a ticket still brings.
-			if err = s.closeUpload(ctx, id, false); err != nil {
+			if err = s.removeNotes(ctx, d, id); err != nil {
 				left = []api.Remnant{api.Documents}
 			}
 		}

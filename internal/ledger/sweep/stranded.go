@@ -16,12 +16,7 @@ import (
 
 // sweepStranded leaves alone the jobs with notes of this incarnation's own, which are swept by those.
 func (s *Sweeper) sweepStranded(ctx context.Context, d *dirlog.Log, now clock.Span, own map[ident.Job]uploadNote) (failures error) {
-	var ended []ident.Hash
-	d.Inspect(func(state *directory.State) {
-		if !state.AwaitsRegister() {
-			ended = state.SupersededIncarnations()
-		}
-	})
+	ended := endedIncarnations(d)
 	for _, incarnation := range ended {
 		notes, err := s.latestUploadNotes(ctx, incarnation)
 		failures = errors.Join(failures, err)
@@ -57,4 +52,23 @@ func (s *Sweeper) removeStranded(ctx context.Context, id ident.Job, ended []iden
 	}
 	s.Logger.Info("removing an upload that a restore interrupted", "job", id)
 	return errors.Join(s.removeUpload(ctx, id), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id)))
+}
+
+func endedIncarnations(d *dirlog.Log) (ended []ident.Hash) {
+	d.Inspect(func(state *directory.State) {
+		if !state.AwaitsRegister() {
+			ended = state.SupersededIncarnations()
+		}
+	})
+	return ended
+}
+
+// removeNotes takes those of a job that this cluster has, which may have been uploaded before a restore.
+func (s *Sweeper) removeNotes(ctx context.Context, d *dirlog.Log, id ident.Job) error {
+	for _, incarnation := range endedIncarnations(d) {
+		if err := s.Blobs.DeletePrefix(ctx, uploadNotes(incarnation)+id.String()); err != nil {
+			return err
+		}
+	}
+	return s.closeUpload(ctx, id, false)
 }
