@@ -40,9 +40,9 @@ It now forfeits them. Of 12,000 machines, those with no work in ten minutes fell
 
 ## A plant that few seeds could show
 
-"Logs that are behind the mark elect a leader" once needed 83 of its 300 seeds, and once was still uncaught at 183. Running it on 182 seeds, of every ending, showed why: only plans in which every ledger is rolled back show it, and those are one in six. Among them, two runs failed as the test demands, and four more lost a whole job, which the simulator reports as a plain error. So 300 seeds held about 50 tries at one chance in 25, and the test could fail about one time in eight.
+"Logs that are behind the mark elect a leader" once needed 83 of its 300 seeds, and once was still uncaught at 183. Running it on those of the 300 that end in a loss, and on some 45 others, showed why: only plans in which every ledger is rolled back showed it, and those are one in six. Among those 50 or so, two runs failed as the test demands, and four more lost a whole job, which the simulator reports as a plain error. So 300 seeds held about 50 tries at one chance in 25, and the test could fail about one time in eight.
 
-The plant now runs only on such plans, and the 300 counts the seeds that are run. What counts as caught is unchanged.
+The plant now runs only on such plans, and the 300 counts the seeds that are run. What counts as caught is unchanged. A model that checked this noted that the five other plants with such a filter get more tries too, so a checker that grew weaker would be noticed later.
 
 ## A scene with no read to spare
 
