@@ -53,3 +53,13 @@ The scene had five owners, of whom one slept, and a job of eight reads with a li
 ## A mock disk with negative room
 
 `TestADiskWithLessRoomThanTheLimitGivesUpOldDataAndIsNeverLeftFull` panicked in its own mock. Parts are written side by side, and when the last came first, its hole made the file larger than the disk. The mock's room now stops at zero.
+
+## A job with two keys
+
+`TestARepeatedSubmitMendsALostKeyUntilTheJobEnds` failed in CI with "the store has no new key", and in 3 of 288 runs on a busy host. The first guesses were the product's: a sweep that takes the mended key, or a directory that is stale after a restart. Printing the keys showed two in every failure. An election in the first seconds had cut off the first try of the submit, whose key stays, unused, until the job ends. The test damaged whichever sorted first, and if that was the unused one, nothing needed mending.
+
+It now damages all of them. Two other tests counted keys where they meant jobs, and are mended too.
+
+## A hanging keeper that answered
+
+`TestInACrowdAManifestIsReadFromTheStoreOnlyIfItsKeeperFails` failed once, and not in 28,000 more runs. The first guess, that a random ID chose another keeper, was wrong: the ID is fixed. When its caller gave up, the mock that hangs went on to its real supply, where a `select` has both the answer and the ended context if the goroutine is set aside just before it. With a pause put there, the test failed in 91 of 200 runs. The mock now returns when its caller gives up, and the test passed 200 of 200 with the same pause.

@@ -18,11 +18,13 @@ func TestRepeatingTheCommandMendsAKeyThatLostItsParameters(t *testing.T) {
 	up.interrupt()
 
 	keys, err := filepath.Glob(filepath.Join(p.home, "cluster", "blobs", "keys", "*", "*", id, "*"))
-	if err != nil || len(keys) != 1 {
+	if err != nil || len(keys) == 0 {
 		t.Fatalf("the job's keys are %q (%v)", keys, err)
 	}
 	const justTheKey = 32
-	must(t, os.Truncate(keys[0], justTheKey))
+	for _, key := range keys { // A try that an election cut off has left a key too.
+		must(t, os.Truncate(key, justTheKey))
+	}
 	p.start("up").awaitOutput()
 	p.run(submit...)
 	if _, err := os.Stat(filepath.Join(filepath.Dir(keys[0]), "mended")); err != nil {

@@ -43,6 +43,14 @@ func (r *rig) jobKeys() []string {
 	return slices.DeleteFunc(r.stored("keys"), func(name string) bool { return filepath.Base(name) == "pulse" })
 }
 
+// keyedJobs names each job once, though every try of its submit that an election cut off has left a key.
+func (r *rig) keyedJobs() (jobs []string) {
+	for _, key := range r.jobKeys() {
+		jobs = append(jobs, filepath.Base(filepath.Dir(key)))
+	}
+	return slices.Compact(jobs)
+}
+
 func filesUnder(dir string) (files []string) {
 	_ = filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error { // Files come and go meanwhile.
 		if err == nil && !entry.IsDir() {

@@ -135,7 +135,11 @@ func (r *rig) checkMends(job *client.Job, blobs string, lose func(key string) er
 	keys := func() []string {
 		return must.Get(filepath.Glob(filepath.Join(blobs, "keys/*/*", job.ID().String(), "*")))
 	}
-	r.whileDown(func() { check(t, lose(keys()[0])) })
+	r.whileDown(func() {
+		for _, key := range keys() { // A try that an election cut off has left a key too, and no name tells which is the job's.
+			check(t, lose(key))
+		}
+	})
 	left := len(keys())
 	if check(t, repeat()); len(keys()) == left {
 		t.Fatal("the store has no new key")

@@ -247,14 +247,14 @@ func TestARefusedRerunLeavesNoKeyToItsInputsSecret(t *testing.T) {
 	check(t, err)
 	r.putBlob(0, prepared.Ticket, pack.Manifests.Key(prepared.Job, hash), data)
 	_, err = api.Submit.Call(t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: secret, Manifest: hash, Input: r.secretOf(input)})
-	if err == nil || !strings.Contains(err.Error(), "every run of these documents has their cap") || len(r.jobKeys()) != 1 {
+	if err == nil || !strings.Contains(err.Error(), "every run of these documents has their cap") || len(r.keyedJobs()) != 1 {
 		t.Fatalf("the rerun gave %v, and the keys are %q", err, r.jobKeys())
 	}
 
 	running, _ := r.halfRun()
-	r.await("the refused rerun's key to go", func() bool { return len(r.jobKeys()) < 2 })
-	if left := r.jobKeys(); len(left) != 1 || !strings.Contains(left[0], running.ID().String()) {
-		t.Errorf("a job is running, and the keys are %q", left)
+	r.await("the refused rerun's key to go", func() bool { return len(r.keyedJobs()) < 2 })
+	if left := r.keyedJobs(); !slices.Equal(left, []string{running.ID().String()}) {
+		t.Errorf("a job is running, and the keys are %q", r.jobKeys())
 	}
 }
 

@@ -36,6 +36,9 @@ func (n *neighbour) Lend(ctx context.Context, dst []byte, job Job, groups []uint
 		n.shunned.Store(true)
 		return dst, errDown
 	}
+	if n.hangs.Load() && ctx.Err() != nil { // Its supply could still win the race with the ended context.
+		return dst, ctx.Err()
+	}
 	if n.takes > 0 && !sleep.For(ctx, n.takes) {
 		return dst, ctx.Err()
 	}
