@@ -17,13 +17,17 @@ import (
 	"capline/internal/base/sleep"
 )
 
-// ErrAway is for an Input's store that failed for longer than its patience, in a way that may pass.
+// ErrAway is for a store that failed for longer than its reader's patience, in a way that may pass.
 var ErrAway = errors.New("the store is failing or out of reach, and it is safe to try again")
 
 const firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
 
-// patiently repeats a request while its fault may pass.
 func (in *Input) patiently(ctx context.Context, request func() error) error {
+	return Patiently(ctx, in.patience, request)
+}
+
+// Patiently repeats a request while its fault may pass.
+func Patiently(ctx context.Context, patience time.Duration, request func() error) error {
 	var failingSince time.Time
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		switch err := request(); {
@@ -31,7 +35,7 @@ func (in *Input) patiently(ctx context.Context, request func() error) error {
 			return err
 		case failingSince.IsZero():
 			failingSince = time.Now()
-		case time.Since(failingSince) >= in.patience:
+		case time.Since(failingSince) >= patience:
 			return fmt.Errorf("%w; %w", err, ErrAway)
 		}
 		if !sleep.For(ctx, pause/2+rand.N(pause)) { // Ranges that were throttled together must not come back together.

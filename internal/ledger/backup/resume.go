@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
@@ -24,7 +25,8 @@ import (
 // A salvage whose every log reaches its mark has all that the cluster ever confirmed. Restoring it branches no history,
 // so it founds no incarnation and ends no job: see setup.Resumption, and short.go for a shard that falls short.
 
-const marksWithin = time.Minute
+// A restore asks a store that fails again for storePatience, and gives all its tries marksWithin.
+const storePatience, marksWithin = 30 * time.Second, time.Minute
 
 // tails has, by group, the last entry that its log knows to be committed, and all after it.
 type tails map[ident.Shard][]replica.Point
@@ -77,9 +79,19 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	if err != nil {
 		return nil, err
 	}
-	store := cmp.Or(r.store, opened)
 	ctx, cancel := context.WithTimeout(context.Background(), marksWithin)
 	defer cancel()
+	var marks map[ident.Shard]replica.Point
+	_ = blob.Patiently(ctx, storePatience, func() error { // The last try's own error says more than that time ran out.
+		marks, err = r.compareMarks(ctx, cmp.Or(r.store, opened), config, next, held)
+		return err
+	})
+	return marks, err
+}
+
+// compareMarks wraps every failure of the store in errStoreUnread, since any other error ends the running jobs.
+func (r *restorer) compareMarks(ctx context.Context, store *setup.Store, config setup.LedgerConfig, next layout.Layout, held tails) (map[ident.Shard]replica.Point, error) {
+	r.short = nil
 	if err := store.Check(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", errStoreUnread, err)
 	}
@@ -104,8 +116,10 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 	}
 	for _, group := range r.folder.Groups {
 		if marks[group] == (replica.Point{}) && slices.Contains(marked[own.Name], replica.GroupID(group)) {
-			if _, _, err := store.Load(ctx, own.KeyOf(replica.GroupID(group))); err != nil {
+			if _, _, err := store.Load(ctx, own.KeyOf(replica.GroupID(group))); errors.Is(err, blob.ErrNotFound) {
 				return nil, fmt.Errorf("the blob store has lost the mark of %s", layout.GroupName(group))
+			} else if err != nil {
+				return nil, fmt.Errorf("%w: %w", errStoreUnread, err)
 			}
 		}
 		if !held.reach(group, marks[group]) {
@@ -115,7 +129,12 @@ func (r *restorer) reachedMarks(config setup.LedgerConfig, next layout.Layout) (
 			r.short = append(r.short, group)
 		}
 	}
-	return marks, config.CheckUnresumed(ctx, store, r.directory.Layout().Nodes)
+	if succeeded, err := config.IsSucceeded(ctx, store, r.directory.Layout().Nodes); err != nil {
+		return nil, fmt.Errorf("%w: %w", errStoreUnread, err)
+	} else if succeeded {
+		return nil, errors.New("restored ledgers have taken over from the ones that were salvaged, so it is their disks that need salvaging")
+	}
+	return marks, nil
 }
 
 var errStoreUnread = errors.New("the blob store cannot be read")

@@ -144,11 +144,8 @@ func (c claims) resumption(ctx context.Context, former []layout.Node) (string, e
 	}
 }
 
-// CheckUnresumed reports a resumption that has shut these ledgers out already, and that a further one could not shut out.
-func (c LedgerConfig) CheckUnresumed(ctx context.Context, s *Store, former []layout.Node) error {
+// IsSucceeded reports whether a resumption has shut these ledgers out already. A further one could not shut that out.
+func (c LedgerConfig) IsSucceeded(ctx context.Context, s *Store, former []layout.Node) (bool, error) {
 	id, err := c.claims(s).resumption(ctx, former)
-	if id != "" {
-		return errors.New("restored ledgers have taken over from the ones that were salvaged, so it is their disks that need salvaging")
-	}
-	return err
+	return id != "", err
 }
