@@ -2,10 +2,13 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +18,10 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/ledger/backup"
+	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/muster"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
 )
@@ -100,12 +105,84 @@ func (s *sequence) changeLedgers() {
 				time.Sleep(between(s.dice, 0, 1500*time.Millisecond))
 				kill(added)
 			}
-			time.Sleep(5 * time.Second)
-			must.Get(s.insistOnLayout(func(l layout.Layout) (layout.Layout, error) { return l.Remove(added.config.Node) }))
-			s.ledgers = s.ledgers[:len(s.ledgers)-1]
+			s.removeLast()
 		}
 		s.waitOrNot()
 	}
+}
+
+// removeLast removes the newest ledger, which is down. If it died just as it took a vote beside one that was removed before it,
+// that group has no quorum. Then, and only then, the command must fail, and work once the ledger has been started, as it advises.
+func (w *world) removeLast() (refused bool) {
+	time.Sleep(5 * time.Second)
+	last, alive := w.ledgers[len(w.ledgers)-1], w.ledgers[:len(w.ledgers)-1]
+	remove := func(l layout.Layout) (layout.Layout, error) { return l.Remove(last.config.Node) }
+	if stuck := groupsHalfDead(w.health(), alive, last.config.Node); len(stuck) > 0 {
+		if refused = true; !slices.Contains(stuck, layout.Directory) { // That one could not even refuse.
+			if _, err := w.changeLayout(remove); !errors.Is(err, mesh.ErrNoQuorum) {
+				w.failf("groups %v have no quorum, and a removal gives %v", stuck, err)
+			}
+		}
+		last.start()
+		w.awaitHealth(func(h layout.Health) bool { return len(h.Layout.Nodes) == len(w.ledgers) }) // The earlier one has left.
+		kill(last)
+		time.Sleep(5 * time.Second)
+	}
+	_, err := w.insistOnLayout(remove)
+	w.demand(err, "removing a ledger")
+	w.ledgers = alive
+	return refused
+}
+
+// groupsHalfDead lists those in which a ledger votes, and no more than half of the voters are among the living.
+func groupsHalfDead(h layout.Health, alive []*program, voter layout.NodeID) (groups []ident.Shard) {
+	for _, group := range h.Layout.Groups {
+		if slices.ContainsFunc(alive, func(witness *program) bool {
+			r, _ := h.Replica(witness.config.Node, group.ID)
+			living := slices.DeleteFunc(slices.Clone(alive), func(p *program) bool { return !slices.Contains(r.Voters, p.config.Node) })
+			return slices.Contains(r.Voters, voter) && 2*len(living) <= len(r.Voters)
+		}) {
+			groups = append(groups, group.ID)
+		}
+	}
+	return groups
+}
+
+// A lookout closes seen at the first line of a story that matches.
+type lookout struct {
+	io.Writer
+	wanted *regexp.Regexp
+	seen   chan struct{}
+}
+
+func (l *lookout) Write(line []byte) (int, error) {
+	if l.wanted != nil && l.wanted.Match(line) {
+		l.wanted = nil
+		close(l.seen)
+	}
+	return l.Writer.Write(line)
+}
+
+func TestALedgerThatDiesAsItTakesADeadOnesPlaceIsRemovedOnceItHasBeenStarted(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.open()
+		first := w.join(layout.Layout.Add)
+		first.start()
+		w.awaitWhole()
+		kill(first)
+		bothVote := &lookout{w.out, regexp.MustCompile(`group=[1-9] voters="[^"]*node 4 [^"]*node 5 `), make(chan struct{})}
+		w.story.mu.Lock()
+		w.out = bothVote
+		w.story.mu.Unlock()
+		second := w.join(func(l layout.Layout, addr string) (layout.Layout, error) { return l.Replace(first.config.Node, addr) })
+		w.ledgers = append(w.ledgers[:3], second)
+		second.start()
+		<-bothVote.seen
+		if kill(second); !w.removeLast() {
+			w.failf("no group lost its quorum")
+		}
+		w.awaitWhole()
+	})
 }
 
 func (s *sequence) waitOrNot() {
