@@ -63,3 +63,7 @@ It now damages all of them. Two other tests counted keys where they meant jobs, 
 ## A hanging keeper that answered
 
 `TestInACrowdAManifestIsReadFromTheStoreOnlyIfItsKeeperFails` failed once, and not in 28,000 more runs. The first guess, that a random ID chose another keeper, was wrong: the ID is fixed. When its caller gave up, the mock that hangs went on to its real supply, where a `select` has both the answer and the ended context if the goroutine is set aside just before it. With a pause put there, the test failed in 91 of 200 runs. The mock now returns when its caller gives up, and the test passed 200 of 200 with the same pause.
+
+## A trial that a busy host did not finish
+
+`TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing` demanded that a module in Go agree with an interpreter. At ten times the host's cores, the interpreter did not finish a document in the trial's 15 s, and the command said so, as `trial-may-compare-nothing` describes. The sound module is now the two-faced one without its NaN, which takes no time to interpret.

@@ -24,7 +24,8 @@ func TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing(t *
 	must(t, os.RemoveAll(input))
 	p.exits(2, refusal, "rerun", id, "--function", module)
 
-	sound := fileOf(t, "sound.wasm", string(functiontest.Example(t)))
+	// A trial is bounded in time, and a busy host's interpreter may not even start a module that has Go's runtime.
+	sound := fileOf(t, "sound.wasm", string(functiontest.Tiny{Text: `{"abi": 1, "n": "x"}`}.Assemble()))
 	p.exits(0, "agrees with an interpreter", "rerun", id, "--function", sound, "--wait")
 	must(t, os.Remove(filepath.Join(p.home, "jobs", id, "sample"))) // As in a folder of an earlier release.
 	p.exits(0, "not checked on any document", "rerun", id, "--function", sound, "--name", "again")

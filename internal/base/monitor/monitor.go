@@ -48,12 +48,20 @@ func Start(addr string, registry *prometheus.Registry, ready func() error) (stop
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", check(func() error { return nil }))
 	mux.Handle("GET /readyz", check(ready))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/", profileWithoutArguments)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }()
 	return func() { _ = server.Close() }, nil
+}
+
+// profileWithoutArguments gives text at debug=1 however much is asked for. Above that, a stack has its calls' arguments, among which are secrets.
+func profileWithoutArguments(w http.ResponseWriter, r *http.Request) {
+	if r.FormValue("debug") != "0" && r.Form.Has("debug") {
+		r.Form.Set("debug", "1")
+	}
+	pprof.Index(w, r)
 }
 
 func check(problem func() error) http.HandlerFunc {
