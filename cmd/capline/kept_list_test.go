@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"capline/internal/cli/localcluster"
+	"capline/internal/lab/clustertest"
 )
 
 func TestTheListOfAJobThatNobodyReadIsNeededForWhatItKept(t *testing.T) {
@@ -22,6 +25,7 @@ func TestTheListOfAJobThatNobodyReadIsNeededForWhatItKept(t *testing.T) {
 	keeper := p.ok("submit", batch(40), "--cap", "50%", "--large-families", "local")
 	p.ok("delete", keeper, "--yes")
 	colleague := loggedIn(t, p.ok("login", "--share"))
+	clustertest.DropCopies(t, localcluster.Home(filepath.Join(p.home, "cluster"))) // or a ledger would mend the list
 	must(t, filepath.WalkDir(filepath.Join(p.home, "cluster", "blobs", "archives", "sent"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Name() == keeper && !entry.IsDir() {
 			err = os.WriteFile(path, []byte("damaged"), 0o600)

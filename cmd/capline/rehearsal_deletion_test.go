@@ -37,14 +37,10 @@ func TestARehearsalMissesNoArchiveThatTheRealClusterDeletes(t *testing.T) {
 	})
 	stop() // Its ledgers read the archive as they opened, and still have it in memory.
 	trial.serve()
-	isWhole := func() (bool, any) {
-		status := trial.run("cluster", "status", "--config", trial.config())
-		return status.code == 0, status
-	}
 	time.Sleep(2 * lead.ChoreRetry) // in which its new leader searches the store
-	eventually(t, isWhole)
+	trial.wholeStatus("--config", trial.config())
 	if read := trial.run("results", id); read.code != 4 || !strings.Contains(read.stderr, "was deleted") {
 		t.Errorf("reading the job gives %d: %s", read.code, read.stderr)
 	}
-	eventually(t, isWhole)
+	trial.wholeStatus("--config", trial.config())
 }

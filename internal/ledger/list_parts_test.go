@@ -39,7 +39,7 @@ func TestNoLedgerCarriesAllOfALongListAndItOutlastsTheStoresLoss(t *testing.T) {
 			t.Errorf("a part too many gets %v", err)
 		}
 	}
-	check(t, os.RemoveAll(filepath.Join(blobs, "archives", "sent")))
+	check(t, os.Rename(filepath.Join(blobs, "archives", "sent"), filepath.Join(t.TempDir(), "lost"))) // A removal could meet a write-back.
 	for n := range uint32(parts) {
 		stored, err := api.GetList.Call(ctx, caller, api.ListPart{Job: prepared.Job, Number: 1 + n, StoredBy: prepared.Incarnation})
 		if !bytes.Equal(stored, part(1+n).Sealed) {
