@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/cli/localcluster"
 	"capline/internal/customer/audit"
+	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/archive"
 	"capline/internal/proto/pack"
 )
@@ -52,9 +54,11 @@ func TestAnHonestAuditPassesWhileAMergeIsOnItsWayToARerun(t *testing.T) {
 func TestAnAuditThatADeletionOvertakesDoesNotBlameTheStore(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)
-	c, job := clientOf(t, p.ok("login", "--share")), ask[submitted](p, "submit", folderOf(t, numbered(0, 10)), "--cap", "100%")
-	p.ok("cancel", job.ID.String())
+	// The job finishes, since the deletion of a cancelled one with no manifest waits 45 s, and again after each election.
+	p.addWorkers("owner", 2)
+	c, job := clientOf(t, p.ok("login", "--share")), ask[submitted](p, "submit", folderOf(t, numbered(0, 10)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
 	p.awaitJob(job.ID.String(), archived)
+	clustertest.DropCopies(t, localcluster.Home(filepath.Join(p.home, "cluster"))) // or a ledger would mend the spare
 
 	manifest := filepath.Join(p.home, "cluster", "blobs", pack.Manifests.Key(job.ID, job.Manifest))
 	for _, path := range []string{manifest, filepath.Join(p.home, "cluster", "blobs", archive.SpareKey(job.ID, job.Manifest))} {
@@ -71,12 +75,7 @@ func TestAnAuditThatADeletionOvertakesDoesNotBlameTheStore(t *testing.T) {
 	}()
 	pipe, err := os.OpenFile(manifest, os.O_WRONLY, 0)
 	must(t, err)
-	must(t, os.Remove(manifest))
-	// A job with no manifest takes 45 s to delete, which leaves a busy machine little of one call's patience.
-	if err = c.Delete(t.Context(), job.ID); errors.As(err, new(*client.PendingDeletion)) {
-		err = c.Delete(t.Context(), job.ID)
-	}
-	must(t, errors.Join(err, pipe.Close()))
+	must(t, errors.Join(c.Delete(t.Context(), job.ID), pipe.Close()))
 	if err := <-answer; client.CodeOf(err) != client.NotFound {
 		t.Errorf("got %v", err)
 	}
