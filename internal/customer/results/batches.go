@@ -21,7 +21,7 @@ type Batches struct {
 	// Renewed counts the rows that have changed so.
 	Renewed int
 
-	uploads []api.Upload
+	lists api.ListIndex
 	// again has the documents that were run beside their families by their IDs' digests, the latest first.
 	again map[uint64][]*runAgain
 	// lastGroup has the rows of the group that was last read, whose documents mostly come together.
@@ -63,12 +63,10 @@ func (rd *Reader) BatchesOf(ctx context.Context, jobs []*jobdir.Job) (*Batches, 
 		} else if groups = slices.DeleteFunc(groups, func(g jobdir.Group) bool { return len(g.Beside) == 0 }); len(groups) == 0 {
 			continue
 		}
-		if len(jobs) > 1 && b.uploads == nil {
-			lists, err := api.Lists.Call(ctx, rd.caller, api.None{})
-			if err != nil {
+		if len(jobs) > 1 && b.lists.Uploads == nil {
+			if b.lists, err = api.Lists.Call(ctx, rd.caller, api.None{}); err != nil {
 				return nil, err
 			}
-			b.uploads = lists.Uploads
 		}
 		if err := b.add(ctx, j, groups); err != nil {
 			return nil, err
@@ -78,11 +76,6 @@ func (rd *Reader) BatchesOf(ctx context.Context, jobs []*jobdir.Job) (*Batches, 
 		slices.SortStableFunc(all, func(x, y *runAgain) int { return cmp.Compare(y.age, x.age) })
 	}
 	return b, nil
-}
-
-// ageOf is as [sent.Book.Age].
-func (b *Batches) ageOf(j *jobdir.Job) int {
-	return slices.IndexFunc(b.uploads, func(u api.Upload) bool { return u.Job == j.Input().ID() })
 }
 
 func (b *Batches) add(ctx context.Context, j *jobdir.Job, groups []jobdir.Group) error {
@@ -103,7 +96,7 @@ func (b *Batches) add(ctx context.Context, j *jobdir.Job, groups []jobdir.Group)
 		return err
 	}
 	earlier, err := j.EarlierRows()
-	rowIn, age := map[uint64][]ident.Job{}, b.ageOf(j)
+	rowIn, age := map[uint64][]ident.Job{}, b.lists.Age(j.Input().ID())
 	for upload, ids := range earlier {
 		for _, id := range ids {
 			rowIn[id] = append(rowIn[id], upload)
@@ -145,7 +138,7 @@ func (b *Batches) renewer(ctx context.Context, j *jobdir.Job, program function.P
 		return func(*outcome) error { return nil }, nil
 	}
 	rolled, err := j.Roll()
-	upload, age, own := j.Input().ID(), b.ageOf(j), &run{job: j, own: makerOf(j), kin: kinOf(j)}
+	upload, age, own := j.Input().ID(), b.lists.Age(j.Input().ID()), &run{job: j, own: makerOf(j), kin: kinOf(j)}
 	return func(o *outcome) error {
 		for i, id := range o.IDs {
 			var latest *runAgain

@@ -207,8 +207,7 @@ type finisher struct {
 }
 
 func (f *finisher) isAnotherFunction() bool {
-	own := f.job.Record().Terms.Function
-	return f.function.Module != own.Module || f.function.Data != own.Data || f.params != jobdir.HashOfParams(f.job.Record().Params)
+	return !makerWith(f.job.ID(), f.function, f.params).isSameFunction(makerOf(f.job))
 }
 
 func (f *finisher) admit(_ context.Context, o outcome) error {

@@ -13,6 +13,7 @@ import (
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -200,8 +201,11 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 }
 
 func makerOf(j *jobdir.Job) *maker {
-	own := j.Terms().Function
-	return &maker{run: j.ID(), module: ident.Hash(own.Module), data: ident.Hash(own.Data.SHA256), params: jobdir.HashOfParams(j.Record().Params)}
+	return makerWith(j.ID(), j.Terms().Function, jobdir.HashOfParams(j.Record().Params))
+}
+
+func makerWith(run ident.Job, f spec.Spec, params ident.Hash) *maker {
+	return &maker{run: run, module: ident.Hash(f.Module), data: ident.Hash(f.Data.SHA256), params: params}
 }
 
 // completed returns a function that gives in turn each outcome of the job that another completes, or nil if there is none.

@@ -240,10 +240,8 @@ func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Ind
 	return entry.write(path, t, c.fateOf)
 }
 
-// Age orders jobs from the oldest. Those that the cluster does not know come first.
-func (b *Book) Age(job ident.Job) int {
-	return slices.IndexFunc(b.index.Uploads, func(u api.Upload) bool { return u.Job == job })
-}
+// Age is as the cluster's index has it.
+func (b *Book) Age(job ident.Job) int { return b.index.Age(job) }
 
 func (b *Book) uploads() map[ident.Job]api.Upload {
 	uploads := make(map[ident.Job]api.Upload, len(b.index.Uploads))

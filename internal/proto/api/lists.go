@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -48,6 +50,11 @@ type ListIndex struct {
 	AddedBy []ident.Hash `json:"added_by,omitempty"`
 	// Lost names the last time that the blob store was found to have gone back, or is zero.
 	Lost uint64 `json:"lost,omitempty"`
+}
+
+// Age orders uploads from the oldest. Those that the cluster does not know come first.
+func (x *ListIndex) Age(upload ident.Job) int {
+	return slices.IndexFunc(x.Uploads, func(u Upload) bool { return u.Job == upload })
 }
 
 // An Upload is a job that is no rerun.
