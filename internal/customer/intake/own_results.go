@@ -24,7 +24,7 @@ func (s *source) isResultsInJSON(name string, content []byte) bool {
 		return false
 	}
 	first, _, _ := bytes.Cut(line[len(`{"`):], []byte(`"`))
-	keys := s.keysOf(name)
+	keys, objects := s.keysOf(name)
 	if !keys[string(first)] {
 		return false
 	}
@@ -33,15 +33,18 @@ func (s *source) isResultsInJSON(name string, content []byte) bool {
 	if hasTexts {
 		return keys["problem"] && s.hasColumn(fields, textRole, pathRole) && s.mayBeOwn(name)
 	}
+	// One object with a label is a document, also where no line break ends it. A long line hides the next, which must then be counted.
+	isCutOff := !isWhole && len(content) >= ownHead-len(byteOrderMark)
+	looksLikeRows := resultsLine.Match(rest) || isCutOff && (objects > 1 || keys["problem"])
 	// A shard with no text is refused, and so is never sent.
-	return len(fields) == 0 || s.hasFile(string(id[1])) || (!isWhole || resultsLine.Match(rest)) && s.asShard(name).rows == notRows
+	return len(fields) == 0 || s.hasFile(string(id[1])) || looksLikeRows && s.asShard(name).rows == notRows
 }
 
 // keysOf reads every line up to one that is no object, since a writer may leave out the keys of nulls.
-func (s *source) keysOf(name string) map[string]bool {
+func (s *source) keysOf(name string) (_ map[string]bool, objects int) {
 	keys, parser := map[string]bool{}, &jsonParser{}
 	_ = s.readListed(name, func(content *io.SectionReader) error { // An error recurs when it is read as documents.
-		for lines := newLineReader(content, 0); ; {
+		for lines := newLineReader(content, 0); ; objects++ {
 			line, _, err := lines.nextRecord()
 			if err != nil || !parser.isObject(line) {
 				return err
@@ -51,7 +54,7 @@ func (s *source) keysOf(name string) map[string]bool {
 			}
 		}
 	})
-	return keys
+	return keys, objects
 }
 
 func (s *source) isResultsInParquet(name string) (is bool) {
