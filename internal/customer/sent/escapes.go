@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 // escapeAt matches what JSON, Python or HTML writes for a character, however often it has been escaped again, and in either case.
@@ -18,7 +20,10 @@ func mayHaveEscapes(text []byte) bool {
 }
 
 // unescaped has those characters in their place. It returns text itself if there is none.
-func unescaped(text []byte) []byte {
+func unescaped(text []byte) []byte { return unescapedIn(nil, text) }
+
+// unescapedIn takes each escaped byte for a character of a charset, or else for UTF-8.
+func unescapedIn(charset *charmap.Charmap, text []byte) []byte {
 	const longest = 64
 	if !mayHaveEscapes(text) {
 		return text
@@ -39,7 +44,7 @@ func unescaped(text []byte) []byte {
 		}
 		if parts := escapeAt.FindSubmatch(rest); parts != nil {
 			out = slices.Grow(out, len(text)-taken) // Growing by steps would double a huge text's memory.
-			out = appendUnescaped(append(out, text[taken:start]...), parts)
+			out = appendUnescaped(append(out, text[taken:start]...), parts, charset)
 			taken = at + len(parts[0])
 			at = taken - 1
 		}
@@ -50,7 +55,7 @@ func unescaped(text []byte) []byte {
 	return append(out, text[taken:]...)
 }
 
-func appendUnescaped(dst []byte, parts [][]byte) []byte {
+func appendUnescaped(dst []byte, parts [][]byte, charset *charmap.Charmap) []byte {
 	number := func(part int) rune {
 		n, _ := strconv.ParseInt(string(parts[part]), 16, 32) // It has matched.
 		return rune(n)
@@ -62,6 +67,8 @@ func appendUnescaped(dst []byte, parts [][]byte) []byte {
 		return utf8.AppendRune(dst, number(3))
 	case parts[4] != nil:
 		return utf8.AppendRune(dst, number(4))
+	case parts[5] != nil && charset != nil:
+		return utf8.AppendRune(dst, charset.DecodeByte(byte(number(5))))
 	case parts[5] != nil:
 		// Python writes so both a byte of UTF-8 and a character that does not print. Such a byte follows an unfinished character.
 		if last, size := utf8.DecodeLastRune(dst); number(5) <= '\u00ad' && (last != utf8.RuneError || size != 1) {
@@ -70,17 +77,4 @@ func appendUnescaped(dst []byte, parts [][]byte) []byte {
 		return append(dst, byte(number(5)))
 	}
 	return append(dst, html.UnescapeString("&"+string(bytes.ToLower(parts[6])))...)
-}
-
-// withLatin1 reads each byte that is not UTF-8 as the character of that number.
-func withLatin1(text []byte) []byte {
-	out := make([]byte, 0, len(text))
-	for len(text) > 0 {
-		r, size := utf8.DecodeRune(text)
-		if size == 1 {
-			r = rune(text[0])
-		}
-		out, text = utf8.AppendRune(out, r), text[size:]
-	}
-	return out
 }

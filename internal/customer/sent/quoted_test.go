@@ -202,3 +202,18 @@ func TestATextIsKnownAsPythonsASCIIWritesIt(t *testing.T) {
 		t.Errorf("%d are known, %d the other way round, and %d of another matter", there, back, other)
 	}
 }
+
+func TestATextIsKnownThoughSomeOfItsEscapesSpellUTF8(t *testing.T) {
+	for plain, escaped := range map[string]string{
+		"«\u00a0accepté\u00a0»": `\xab\xa0accept\xe9\xa0\xbb`,
+		"»Gruß«":                `\xbbGru\xdf\xab`,
+		"l’été\u00a0»":          `l\x92\xe9t\xe9\xa0\xbb`, // These are bytes of Windows-1252.
+	} {
+		mails := func(middle string) []intake.Document { return filled("* "+middle+" *").matter(1, unchanged) }
+		there := compare(t, encoded(t, version, api.Secret{1}, nil, mails(plain)...), renumbered(mails(escaped))...).sure()
+		back := compare(t, encoded(t, version, api.Secret{1}, nil, mails(escaped)...), renumbered(mails(plain))...).sure()
+		if there != matterRows || back != matterRows {
+			t.Errorf("as %s, %d are known, and %d the other way round", escaped, there, back)
+		}
+	}
+}
