@@ -24,7 +24,7 @@ func (r *record) addPlainKeys(column string, value jsontext.Value, isMeasure boo
 		if key == "0" || key == "1" {
 			return
 		} else if !mayBeAnID(key) && d.PeekKind() != 'n' {
-			keys = append(keys, relative{nameHash([]byte(key)), column, isNumber([]byte(key))})
+			keys = append(keys, relative{id: nameHash([]byte(key)), column: column, isNumbered: isNumber([]byte(key))})
 		}
 		_ = d.SkipValue()
 	}

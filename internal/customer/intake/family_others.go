@@ -48,8 +48,8 @@ func isForRelatives(plain string) bool {
 type relative struct {
 	id     uint64
 	column string
-	// isNumbered tells that it is an object's key of digits alone.
-	isNumbered bool
+	// isNumbered tells that it is an object's key of digits alone, and isNumber that it is such a value.
+	isNumbered, isNumber bool
 }
 
 // readOthers notes what a row says in those columns.
@@ -71,7 +71,7 @@ func (r *record) addOtherFamily(column string, cell []byte) {
 func (r *record) addRelatives(column string, cell []byte, isMeasure bool) {
 	note := func(id []byte) {
 		if !isPlaceholder(id) && string(id) != "0" && (!isMeasure || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
-			r.relatives = append(r.relatives, relative{id: nameHash(id), column: column})
+			r.relatives = append(r.relatives, relative{id: nameHash(id), column: column, isNumber: isNumber(id)})
 		}
 	}
 	for item := range bytes.FieldsFuncSeq(cell, func(c rune) bool { return c == ',' || c == ';' || c == '|' || c == '\n' || c == '®' }) {
@@ -119,6 +119,8 @@ func mayBeAnID(key string) bool {
 type otherFamilies struct {
 	relatives, numbered column[claim]
 	keys                keyCounts
+	// numbers has the relatives that are bare numbers, by their columns.
+	numbers map[string][]claim
 	// alone has the first row of an export that fills a column that is named for families, if none fills it beside the family column.
 	alone map[exportColumn]int64
 	files []fileColumns
@@ -144,10 +146,13 @@ const filledBeside = -1
 func (s *scanner) noteOthers(row uint32, r *record) {
 	s.others.keys.count(r)
 	for _, named := range s.others.keys.relativesOf(r) {
-		if named.isNumbered {
-			s.others.numbered.add(claim{named.id, row})
-		} else {
-			s.others.relatives.add(claim{named.id, row})
+		switch c := (claim{named.id, row}); {
+		case named.isNumbered:
+			s.others.numbered.add(c)
+		case named.isNumber:
+			s.others.numbers[named.column] = append(s.others.numbers[named.column], c)
+		default:
+			s.others.relatives.add(c)
 		}
 	}
 	if r.section == nil {
@@ -179,6 +184,7 @@ func (s *scanner) checkOthers(byID []uint32) error {
 		}
 	}
 	s.weighNumbered(byID)
+	s.weighNumbers(byID)
 	for i := range s.others.relatives.length {
 		c := s.others.relatives.at(i)
 		other, found := s.rowOf(byID, c.id)

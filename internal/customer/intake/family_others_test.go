@@ -85,3 +85,32 @@ func TestAMemberOfAnObjectIsCheckedAgainstTheFamilyColumn(t *testing.T) {
 		}
 	}
 }
+
+func TestACountOfAttachmentsIsNoDocumentsID(t *testing.T) {
+	const parted = "which would be parted from this one"
+	// Rows 1 to 60 are twenty mails with two attachments each.
+	for name, c := range map[string]struct {
+		cells   func(id, mail int) (family, other int)
+		refusal string
+	}{
+		"a count":    {cells: func(id, mail int) (int, int) { return mail, map[bool]int{true: 2}[id == mail] }},
+		"a flag":     {cells: func(id, mail int) (int, int) { return mail, map[bool]int{true: 1}[id == mail] }},
+		"a position": {cells: func(id, mail int) (int, int) { return mail, id - mail }},
+		"parents, and each row is its own family": {func(id, mail int) (int, int) { return id, 1 + mail/30*30 }, parted},
+		"parents, of which one is wrong":          {func(id, mail int) (int, int) { return mail, mail - map[bool]int{true: 3}[id == 60] }, parted},
+		"a logo beside a mail's own attachment":   {func(id, mail int) (int, int) { return mail, []int{mail + 1, 60, 0}[id-mail] }, parted},
+	} {
+		table := "id,family,Attachments,text\n"
+		for id := 1; id <= 60; id++ {
+			family, other := c.cells(id, id-(id-1)%3)
+			table += fmt.Sprintf("%d,%d,%d,a\n", id, family, other)
+		}
+		in, err := Scan(t.Context(), loadFile(t, table), Options{})
+		if err == nil {
+			err = in.Close()
+		}
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
