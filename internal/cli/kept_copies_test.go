@@ -140,3 +140,30 @@ func TestACommonTextOfAKeptFamilyIsSentOnlyIfAFlagNamesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRepliesToAKeptMailStayInItsBatchAndInALaterOneThatHasIt(t *testing.T) {
+	t.Parallel()
+	const body = "Counsel advises that the board settle before the trial, since the engineers knew of the fault in the valve and wrote that down.\n"
+	const signature = "Ann Lee, partner. This message is meant for its addressee alone, and may be privileged. If it has reached you by mistake, tell the sender and destroy every copy."
+	batch := func(rows int) []string {
+		return append([]string{exportOf(t, rows, func(row int) (family, text string) {
+			if text = fmt.Sprint("note ", row); row == 0 {
+				text = body + signature
+			} else if row > 100 && row%100 < 3 {
+				text = fmt.Sprint("Agreed, item ", row, ".\nAnn wrote:\n> ", body)
+			}
+			if row < 100 {
+				family = "BOARD"
+			}
+			return family, text
+		})}, keepingLarge...)
+	}
+	firm := newIdleCustomer(t)
+	if first := firm.submit(batch(200)...); first.Local != 102 {
+		t.Errorf("%d were kept", first.Local)
+	}
+	later := firm.submit(batch(300)...)
+	if later.Local != 3 || firm.submit(batch(300)...).ID != later.ID {
+		t.Errorf("of the later batch %d were kept, or the repeat gave another job", later.Local)
+	}
+}

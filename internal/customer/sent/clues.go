@@ -178,6 +178,8 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 // longestThread is how many rows may have a text that is no boilerplate.
 const longestThread = 32
 
+func mostInThread(rows int) int { return max(mostSharers, min(longestThread, rows/4)) }
+
 // isBoilerplate takes all finds of one text. A mail too is in several rows, in each custodian's copy and in each reply.
 func isBoilerplate(finds []find, bearers, rows int) bool {
 	main := 0
@@ -186,5 +188,5 @@ func isBoilerplate(finds []find, bearers, rows int) bool {
 			main++
 		}
 	}
-	return bearers > max(mostSharers, min(longestThread, rows/4)) && 2*main <= len(finds)
+	return bearers > mostInThread(rows) && 2*main <= len(finds)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Holders returns the rows that have the text of one of some others, with that other. It goes by the rule that a later batch is held to,
-// both with and without Bates numbers.
+// both with and without Bates numbers. It also takes the replies that quote how one opens.
 func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uint32, error) {
 	holders := map[uint32]uint32{}
 	for _, way := range []ownSearch{{}, {dropsStamps: true}, {isApart: true}} {
@@ -25,7 +25,7 @@ func (s Source) Holders(ctx context.Context, originals []uint32) (map[uint32]uin
 			holders[f.row] = rowOf[f.text]
 		}
 	}
-	return holders, nil
+	return holders, s.addReplies(ctx, originals, holders)
 }
 
 // withoutBoilerplate is for texts that were sketched apart, whose runs may lie in a disclaimer. If several rows have those, each must have nearly all of the text.

@@ -67,18 +67,11 @@ func TestKnownIssueAFewRestampedMailsOfALargeExportLookNew(t *testing.T) {
 }
 
 func TestKnownIssueRepliesThatQuotePartOfAKeptMailAreSent(t *testing.T) {
-	const replies = 3
-	body := someWords(rand.New(rand.NewPCG(0, 9)), 100)
-	mails := writer(func(dice *rand.Rand, row int) string {
-		if row == 0 {
-			return body + "\n" + someWords(dice, 40)
-		} else if row <= replies {
-			return someWords(dice, 30) + "\n" + body
-		}
-		return someWords(dice, 100)
-	})
-	holders := must.Get(indexOf(mails.matter(1, unchanged)...).source.Holders(t.Context(), []uint32{0}))
-	knownbugs.Expect(t, "replies-quote-part-of-a-kept-mail", len(holders) < replies, fmt.Sprint(len(holders), " of ", replies, " replies are kept"))
+	fromItsMiddle := len(holdersOfFirst(t, mailsSharing(100, "**@**", "*@", "*@", "*@"), unchanged))
+	list := encoded(t, version, api.Secret{1}, slices.Repeat([]Fate{Keep}, matterRows), mailsSharing(30, "@*****").matter(1, unchanged)...)
+	later := len(compare(t, list, renumbered(mailsSharing(30, "*Ann wrote:\n@").matter(2, unchanged))...).Withheld)
+	knownbugs.Expect(t, "replies-quote-part-of-a-kept-mail", fromItsMiddle < 3 || later == 0,
+		fmt.Sprint(fromItsMiddle, " of 3 replies that quote its middle are kept, and ", later, " of 1 in a later batch"))
 }
 
 func TestKnownIssueAnOlderListMissesARenumberedExportThatChanged(t *testing.T) {

@@ -124,9 +124,9 @@ func (s *submission) withhold(ctx context.Context, withheld map[ident.Job]keepin
 		}
 		emit(found)
 	}
-	// What is left out is on record already, under these very IDs.
-	secret = slices.DeleteFunc(secret, func(row uint32) bool { return fates[row] == sent.Leave })
-	return secret, keepWithCopies(ctx, s.scanned, texts, fates, slices.Concat(kept, secret), emit)
+	err = keepWithCopies(ctx, s.scanned, texts, fates, slices.Concat(kept, secret), emit)
+	// What is left out is on record already, under these very IDs. Its texts still count above, since they show replies that the list cannot.
+	return slices.DeleteFunc(secret, func(row uint32) bool { return fates[row] == sent.Leave }), err
 }
 
 // reach returns the rows that may not be sent, with all of their families. secret has those families that are one which the job kept,
