@@ -193,6 +193,37 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 			firm.submit(append([]string{batchOf(t, 1000, 100, family, 2)}, terms...)...)
 		}
 	}
+	stories["the only new member has a known text"] = func(t *testing.T, firm idleCustomer) {
+		firm.submit(append([]string{batchOf(t, 0, 100, "MAIL", 3)}, terms...)...)
+		late := underOtherIDs(t, exportOf(t, 100, func(row int) (string, string) {
+			if row == 0 {
+				return "MAIL", "note 50"
+			}
+			return "", fmt.Sprint("note ", 1000+row)
+		}))
+		firm.refuses("lacks members", append([]string{late}, terms...)...)
+	}
+	// Each batch has some rows of "id,parent,text", and twenty that are new and in no family.
+	batch := func(t *testing.T, number int, rows string) []string {
+		for row := range 20 {
+			rows += fmt.Sprintf("L%d-%d,,note %[1]d of %[2]d\n", number, row)
+		}
+		path := filepath.Join(t.TempDir(), "export.csv")
+		noError(t, os.WriteFile(path, []byte("id,ParentID,text\n"+rows), 0o600))
+		return append([]string{path}, terms...)
+	}
+	for name, c := range map[string]struct{ early, late string }{
+		"a late parent":             {"A2,A1,the terms\nA3,A1,the prices\n", "A1,,see these\n"},
+		"a lone attachments parent": {"A2,A1,the terms\n", "A1,,see these\nA3,A1,the prices\n"},
+		"a late sibling":            {"A2,A1,the terms\nA3,A1,the prices\n", "A4,A1,the dates\n"},
+	} {
+		stories[name] = func(t *testing.T, firm idleCustomer) {
+			const other = "B%d,,see that %[1]d\nC%[1]d,B%[1]d,the notes %[1]d\n"
+			firm.submit(batch(t, 1, fmt.Sprintf(other, 1)+c.early)...)
+			firm.refuses("lacks members", batch(t, 2, fmt.Sprintf(other, 2)+c.late)...)
+			firm.submit(batch(t, 2, fmt.Sprintf(other, 2)+c.early+c.late)...)
+		}
+	}
 	stories["weekly batches"] = func(t *testing.T, firm idleCustomer) {
 		args := slices.Clone(terms)
 		for week := range 3 {
@@ -222,5 +253,38 @@ func TestARerunIsNotPromisedToMendASplitFamily(t *testing.T) {
 	status.State, status.Terms.Documents = client.Finished, 1
 	if said := judge(status, results.Tally{Doubted: 1}, false).Error(); !strings.Contains(said, "--failed` does so under the same cap, except for a family that was split") {
 		t.Error(said)
+	}
+}
+
+// exportOfWeek grows with each week, and has one mail with an attachment.
+func exportOfWeek(t *testing.T, week int, attachment string) string {
+	return exportOf(t, 30*(week+1), func(row int) (family, text string) {
+		if text = fmt.Sprint("note ", row); row == 1 {
+			text = attachment
+		}
+		return map[bool]string{true: "D0"}[row < 2], text
+	})
+}
+
+func TestKnownIssueAColleaguesBatchUndoesNoChange(t *testing.T) {
+	t.Parallel()
+	firm := newIdleCustomer(t)
+	firm.submit(append([]string{exportOfWeek(t, 0, "the advice")}, keepingLarge...)...)
+	firm.submit(append([]string{exportOfWeek(t, 1, "Extraction failed.")}, keepingLarge...)...)
+	job := firm.colleague().submit(append([]string{exportOfWeek(t, 2, "the advice")}, keepingLarge...)...)
+	knownbugs.Expect(t, "colleagues-batch-undoes-no-change", job.Local == 0, fmt.Sprint(job.Local, " ran again"))
+}
+
+func TestAMemberWhoseTextIsRestoredRunsWithItsFamilyOnceMore(t *testing.T) {
+	t.Parallel()
+	firm := newIdleCustomer(t)
+	for week, c := range []struct {
+		attachment string
+		local      int
+	}{{"the advice", 0}, {"Extraction failed.", 1}, {"the advice", 1}, {"the advice", 0}} {
+		args := append([]string{exportOfWeek(t, week, c.attachment)}, keepingLarge...)
+		if job := firm.submit(args...); job.Local != c.local || firm.submit(args...).ID != job.ID {
+			t.Errorf("in week %d, %d ran here, or the repeat gave another job", week+1, job.Local)
+		}
 	}
 }

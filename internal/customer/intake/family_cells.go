@@ -31,6 +31,21 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 	return nil
 }
 
+// LoneIDs visits, of the rows that only takes, those that are in no family.
+func (in *Input) LoneIDs(only func(row uint32) bool, each func(id []byte, row uint32)) error {
+	reader := in.source.newReader()
+	for family := range in.families.ends {
+		if rows := in.families.rowsOf(family); len(rows) == 1 && !*in.namesFamily.at(rows[0]) && only(rows[0]) {
+			record, err := in.recordOf(reader, rows[0])
+			if err != nil {
+				return err
+			}
+			each(record.id, rows[0])
+		}
+	}
+	return nil
+}
+
 // topmost goes from the record of rows[i] up to the last one that names another, since an attachment's attachment names no more than its own parent.
 func (in *Input) topmost(reader *reader, rows []uint32, i int, r record) (_ record, err error) {
 	named := DigestOfID(r.family)

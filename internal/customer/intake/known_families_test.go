@@ -36,3 +36,11 @@ func TestKnownAnAttachmentsTextUnderAnUnusualKeyGetsNoRow(t *testing.T) {
 	}
 	knownbugs.Expect(t, "attachments-text-looks-like-a-description", err == nil, fmt.Sprintf("the refusal to leave the attachment out is %v", err))
 }
+
+func TestKnownCountedFamiliesWithGapsAreRefused(t *testing.T) {
+	in, err := Scan(t.Context(), inputOf(t, load("id,family_id,text\n001,,a\n004,1,b\n005,1,c\n002,,d\n006,3,e\n007,3,f\n003,,g\n")), Options{})
+	if err == nil {
+		defer func() { _ = in.Close() }()
+	}
+	knownbugs.Expect(t, "counted-families-with-gaps-are-refused", err != nil, fmt.Sprint("the refusal is ", err))
+}

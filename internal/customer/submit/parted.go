@@ -51,8 +51,10 @@ func factsOf(in *intake.Input, secret []uint32) (iter.Seq[uint64], error) {
 		return slices.Values(facts), nil
 	}
 	facts = slices.Grow(facts, 2*len(facts))
+	namesParents := in.NamesParents()
 	err := in.NamedFamilies(func(name []byte, rows []uint32) error {
-		if len(rows) == 1 && !isLasting(name) {
+		awaitsParent := namesParents && !isBareNumber(name) && in.Digest(rows[0]).ID != intake.DigestOfID(name)
+		if len(rows) == 1 && !isLasting(name) && !awaitsParent {
 			return nil
 		}
 		texts := textsOf(in, rows)
@@ -90,6 +92,8 @@ func isLasting(name []byte) bool {
 	return len(name) >= shortestWord && !bytes.ContainsAny(name, "0123456789") || isUnique(name)
 }
 
+func isBareNumber(name []byte) bool { return len(bytes.Trim(name, "0123456789.")) == 0 }
+
 // A batchFamily is one of the input at hand, of which the function is to label some new member.
 type batchFamily struct {
 	name, head uint64
@@ -99,16 +103,20 @@ type batchFamily struct {
 	keepsName, isLasting bool
 	// lacksHead tells that the name may be that of a document which is not here.
 	lacksHead bool
+	// namesDocument tells that it surely is a document's, so that members may have come before that one. A bare number may count another matter's families.
+	namesDocument bool
 }
 
 func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool) batchFamily {
 	f := batchFamily{name: intake.KinName(string(name)), head: intake.DigestOfID(name)}
 	f.known = textsOf(s.scanned, slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return !s.isListed[row] }))
-	if head := slices.IndexFunc(rows, func(row uint32) bool { return s.scanned.Digest(row).ID == f.head }); head >= 0 {
+	head := slices.IndexFunc(rows, func(row uint32) bool { return s.scanned.Digest(row).ID == f.head })
+	f.namesDocument = !s.scanned.NamesByKey() && !isBareNumber(name) && (namesParents || head >= 0)
+	if head >= 0 {
 		f.keepsName = s.hasRow[rows[head]] // Another matter, or a renumbered export, has its own document under that ID.
 	} else {
 		f.keepsName, f.isLasting = isUnique(name), isLasting(name)
-		f.lacksHead = !s.scanned.NamesByKey() && (namesParents || len(bytes.Trim(name, "0123456789.")) > 0)
+		f.lacksHead = !s.scanned.NamesByKey() && (namesParents || !isBareNumber(name))
 	}
 	return f
 }
@@ -140,7 +148,8 @@ func (f batchFamily) isPartOf(had func(uint64) bool, reusesIDs func() bool, isNa
 		}
 	}
 	isOrphan := f.lacksHead && had(hasID.of(f.head, anySize)) && (f.keepsName || !reusesIDs())
-	if had(hasName.of(f.name, anySize)) && (isNamed || isOrphan || f.keepsName || f.isLasting && !reusesIDs()) {
+	wasHeadless := f.namesDocument && !had(hasID.of(f.head, anySize))
+	if had(hasName.of(f.name, anySize)) && (isNamed || isOrphan || f.keepsName || (f.isLasting || wasHeadless) && !reusesIDs()) {
 		return !isAllHere(hasName, f.name)
 	}
 	return isOrphan && len(f.known) == 0
@@ -174,19 +183,42 @@ func (s *submission) noteListed(m *sent.Match) {
 	}
 }
 
+// A loner is a new document in no family, which may be the parent of an earlier job's attachments.
+type loner struct {
+	name uint64
+	row  uint32
+}
+
+func (s *submission) loners() (all []loner, _ error) {
+	if s.scanned.NamesByKey() {
+		return nil, nil
+	}
+	err := s.scanned.LoneIDs(func(row uint32) bool { return !s.hasRow[row] }, func(id []byte, row uint32) {
+		if !isBareNumber(id) {
+			all = append(all, loner{intake.KinName(string(id)), row})
+		}
+	})
+	return all, err
+}
+
 // partedFrom returns the first row of each family that has a new member, and lacks some that a job's list shows.
-// It passes over those that isJudged takes.
-func (s *submission) partedFrom(list sent.List, k keeping, isJudged map[uint32]bool) (parted []uint32, _ error) {
+// A known text is new too if it is yet to get a row. It passes over those that isJudged takes.
+func (s *submission) partedFrom(list sent.List, k keeping, isJudged map[uint32]bool, loners []loner) (parted []uint32, _ error) {
 	had, err := list.FamilyFacts()
 	if err != nil {
 		return nil, err
 	}
 	isMember, isCopy, namesParents := setOfRows(k.members), setOfRows(k.copies), s.scanned.NamesParents()
 	reusesIDs := sync.OnceValue(func() bool { return s.reusesIDs(had) })
+	for _, l := range loners {
+		if had(hasName.of(l.name, anySize)) && !had(hasID.of(s.scanned.Digest(l.row).ID, anySize)) && !reusesIDs() {
+			parted = append(parted, l.row)
+		}
+	}
 	err = s.scanned.NamedFamilies(func(name []byte, rows []uint32) error {
 		copies, isNamed, hasNew := 0, false, false
 		for _, row := range rows {
-			if isNamed, hasNew = isNamed || isMember[row], hasNew || !s.isListed[row]; isCopy[row] {
+			if isNamed, hasNew = isNamed || isMember[row], hasNew || !s.hasRow[row]; isCopy[row] {
 				copies++
 			}
 		}

@@ -18,7 +18,7 @@ import (
 // checkFamiliesAreWhole refuses to label new members of an earlier job's family without the rest of it, if the function
 // would have seen them together. Such rows could never be mended, since the job's input lacks the others.
 func (s *submission) checkFamiliesAreWhole(ctx context.Context, withheld map[ident.Job]keeping, fates []sent.Fate) error {
-	if len(s.scanned.Columns.Family) == 0 || len(withheld)+len(s.withFamilies) == 0 {
+	if len(s.scanned.Columns.Family) == 0 && !s.scanned.HasFamilyColumn || len(withheld)+len(s.withFamilies) == 0 {
 		return nil
 	}
 	o := s.Options
@@ -36,8 +36,12 @@ func (s *submission) checkFamiliesAreWhole(ctx context.Context, withheld map[ide
 			}
 		}
 	}
+	loners, err := s.loners()
+	if err != nil {
+		return err
+	}
 	for _, list := range s.withFamilies {
-		rows, err := s.partedFrom(list, withheld[list.Job], isJudged[list.Job])
+		rows, err := s.partedFrom(list, withheld[list.Job], isJudged[list.Job], loners)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}

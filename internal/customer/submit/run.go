@@ -171,6 +171,7 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	fates := make([]sent.Fate, s.scanned.Documents)
 	if d.Verdict == SendNew {
 		fates = d.fatesOfNew()
+		s.keepRestored(d.History, fates)
 		if err := s.checkLeftFamilies(ctx, d.History, fates); err != nil {
 			return err
 		}

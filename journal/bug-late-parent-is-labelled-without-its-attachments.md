@@ -1,0 +1,11 @@
+# A mail that came a batch after its attachments was labelled without them
+
+**Found by** a model that tested the customer's commands. The mail was a sound `produce` though an attachment was privileged. So was a late sibling.
+
+**Cause.** A family that is named for its parent counted as the same only if the earlier job had that parent. A parent with an empty cell was never asked about, and a lone attachment's family was not listed.
+
+**Fix.** A name also counts if the job had a family of that name and no such document, and the batch shows that it is a document's. New documents in no family are asked about by their IDs.
+
+**Test.** `TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile`.
+
+**Cost.** Those documents' rows are read once more, under a function without `each`. A bare number does not count, since another matter may count its families with it: that is in `numbered-familys-new-members-look-sound`.
