@@ -60,11 +60,15 @@ type Trial struct {
 // Try runs a module on as much of the sample as it can in a few seconds. It fails only with ErrEnginesDiffer, or
 // because ctx ended: a group for which this machine lacks the time or the memory shows nothing, and is passed over.
 func Try(ctx context.Context, program Program, sample Sample) (Trial, error) {
+	return tryWithin(ctx, program, sample, trialPatience)
+}
+
+func tryWithin(ctx context.Context, program Program, sample Sample, patience time.Duration) (Trial, error) {
 	module, isModule := program.(moduleProgram)
 	if !isModule {
 		return Trial{}, nil
 	}
-	trial, err := module.try(ctx, sample)
+	trial, err := module.try(ctx, sample, patience)
 	if errors.Is(err, ErrEnginesDiffer) {
 		return trial, fmt.Errorf("%w. So its labels cannot be trusted. Either the bits of a NaN reach its output, or it meets a bug in the compiler: "+
 			"then build it with other options, such as -O1, and send the module to Capline's maintainers", err)
@@ -72,15 +76,15 @@ func Try(ctx context.Context, program Program, sample Sample) (Trial, error) {
 	return trial, ctx.Err()
 }
 
-func (p moduleProgram) try(ctx context.Context, sample Sample) (trial Trial, _ error) {
-	twins, err := p.module.Twins(ctx, trialPatience)
+func (p moduleProgram) try(ctx context.Context, sample Sample, patience time.Duration) (trial Trial, _ error) {
+	twins, err := p.module.Twins(ctx, patience)
 	if err != nil {
 		return trial, err
 	}
 	defer twins.Retire()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	deadline := time.AfterFunc(trialPatience, stop)
+	deadline := time.AfterFunc(patience, stop)
 	defer deadline.Stop()
 	p.call, p.stderr = twins.Call, nil
 	if sample = smallestFirst(sample); len(sample) > 0 && len(sample[0][0]) > fewWords {

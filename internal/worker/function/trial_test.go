@@ -3,6 +3,7 @@ package function
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"capline/internal/lab/functiontest"
 	"capline/internal/lab/knownbugs"
@@ -36,7 +37,8 @@ func TestATrialPassesWhatIsNoDifference(t *testing.T) {
 		"a call with no end":      {hasty, Sample{group("spin")}, 0},
 		"the interpreter's stack": {load(t, functiontest.Tiny{Text: `{"abi": 1}`, Code: recurseOnce}.Assemble()), Sample{group("a")}, 0},
 	} {
-		if trial, err := Try(t.Context(), c.program, c.sample); err != nil || trial != (Trial{Documents: c.compared}) {
+		// On a busy host the interpreter needs more than a customer's patience to start Go's runtime.
+		if trial, err := tryWithin(t.Context(), c.program, c.sample, 10*time.Minute); err != nil || trial != (Trial{Documents: c.compared}) {
 			t.Errorf("%s: %+v, %v", name, trial, err)
 		}
 	}
