@@ -7,7 +7,7 @@ import (
 	"capline/internal/lab/planted"
 )
 
-// mostSeeds counts the seeds that are run. Runs differ, and the rarest bug shows in about one in 25.
+// mostSeeds counts the seeds that are run. It is far more than any of these bugs has needed, since runs differ.
 const mostSeeds = 300
 
 // A bug is some changes to the real source, as in planted.Change, and the failure that it must cause.

@@ -75,6 +75,10 @@ func (w *world) rollBackAll() {
 	w.rolledBackAt = time.Now()
 	restart()
 	w.tryInVain()
+	// Machines would soon stop a cluster that went on, so what customers see hardly shows whether the mark did.
+	if leader := w.health().Leader(layout.Directory); leader != 0 {
+		w.failf("rollback: ledger %d leads the directory from behind its mark", leader)
+	}
 	w.rollBackStoreToo()
 	w.tryInVain()
 }
@@ -149,10 +153,14 @@ func (w *world) awaitVerdict() {
 	}
 }
 
-func (w *world) hasVerdict() bool {
+func (w *world) health() layout.Health {
 	ledgers := w.dialLedgers()
 	defer ledgers.Close()
-	return slices.ContainsFunc(ledgers.Survey(w.ctx).Nodes, func(n layout.NodeHealth) bool { return n.RolledBack })
+	return ledgers.Survey(w.ctx)
+}
+
+func (w *world) hasVerdict() bool {
+	return slices.ContainsFunc(w.health().Nodes, func(n layout.NodeHealth) bool { return n.RolledBack })
 }
 
 func (w *world) expectNoAlarm() {

@@ -61,12 +61,6 @@ func (w *world) open() {
 	time.Sleep(3 * time.Second)
 }
 
-func (w *world) health() layout.Health {
-	ledgers := w.dialLedgers()
-	defer ledgers.Close()
-	return ledgers.Survey(w.ctx)
-}
-
 // expectProblem demands that the cluster's status says something.
 func (w *world) expectProblem(words string) {
 	if problems := w.health().Problems(); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, words) }) {

@@ -1,0 +1,15 @@
+# Repeated runs of every package
+
+A model ran the tests of every package but `cmd/capline` and `internal/ledger` over and over, on 32 cores at a load of 300 to 450, with `GOMAXPROCS` from 2 to 32.
+
+## A plant that machines covered up
+
+"Logs that are behind the mark elect a leader" was still uncaught after about 45 plans and 12 minutes, and showed in 1 of 7 more. Its seeds run one after another, so bad luck could take the package to its time limit.
+
+With the plant, every group elects a leader at once. But machines then prove the rollback within half a second, and the checker looked only at what customers and machines saw.
+The simulator now also demands that nobody lead the directory once the ledgers' disks have gone back and the store has not. The first plan catches the plant, and 40 plans without it pass.
+
+## A trial of a module that has Go's runtime
+
+`TestATrialPassesWhatIsNoDifference` demands four compared documents, and a trial gives the interpreter 15 s to start. That took up to 6 s here. The test never failed, but its like in `cmd/capline` did.
+It now gives the trial ten minutes, and demands the same. Customers' trials are unchanged.
