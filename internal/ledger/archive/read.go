@@ -71,7 +71,8 @@ func (s *Store) Inspect(ctx context.Context, archive *directory.Archive, read fu
 // loadArchive is loadFrom for an archive that the directory has.
 func (s *Store) loadArchive(ctx context.Context, archive *directory.Archive) (*kernel.Job, error) {
 	loaded, err := s.loadFrom(ctx, s.Blobs.Get, archive)
-	if ctx.Err() == nil {
+	// A deletion may have overtaken the reading.
+	if ctx.Err() == nil && (api.CodeOf(err) != api.Damaged || len(s.knownUnwanted(ctx, archive.Key)) == 0) {
 		s.unreadable.noteReading(archive, err)
 	}
 	return loaded, err

@@ -150,12 +150,17 @@ func (s *Store) forgetUnwantedFaults(ctx context.Context) {
 	if len(keys) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
-	defer cancel()
-	unwanted, _ := s.Unwanted(ctx, keys) // Otherwise they stand until the next round.
-	for _, key := range unwanted {
+	for _, key := range s.knownUnwanted(ctx, keys...) {
 		s.unreadable.faulty.Delete(key)
 	}
+}
+
+// knownUnwanted returns none if the directory does not answer, so that their faults stand until the next round.
+func (s *Store) knownUnwanted(ctx context.Context, keys ...string) []string {
+	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
+	defer cancel()
+	unwanted, _ := s.Unwanted(ctx, keys)
+	return unwanted
 }
 
 // checkStored finds an archive that is missing or has the wrong size, without reading it.

@@ -5,9 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
-	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -116,33 +114,24 @@ func (all *count) show(status *api.JobStatus) {
 func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups uint32) (found finding, _ error) {
 	var merges []roster.Merge
 	c.directory.Inspect(func(state *directory.State) { merges = state.Merges() })
-	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
-	if err != nil {
-		return found, err
-	}
 	var owners roster.Roster
 	for _, merge := range merges {
 		owners.Merge(merge)
 	}
 	groups := map[ident.Enrollment][]uint32{}
-	var read kernel.ChargeReader
-	_, err = c.Archives.ReadCharges(ctx, archive.ChargesOf(run.Order.Input(), under), func(part []byte) error {
-		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
-			for _, e := range readers {
-				owner := owners.Owner(e)
-				if given := groups[owner]; len(given) == 0 || given[len(given)-1] != group {
-					groups[owner] = append(given, group)
-				}
+	stored, err := c.readCharges(ctx, run, func(group uint32, readers []ident.Enrollment) {
+		for _, e := range readers {
+			owner := owners.Owner(e)
+			if given := groups[owner]; len(given) == 0 || given[len(given)-1] != group {
+				groups[owner] = append(given, group)
 			}
-			return false
-		})
-		return nil
+		}
 	})
 	if err != nil {
 		return found, err
 	}
 	s := &found.Status
-	s.Stored, s.Owners = read.Groups, uint32(len(groups))
+	s.Stored, s.Owners = stored, uint32(len(groups))
 	for owner, given := range groups {
 		exposure := uint32(len(given))
 		found.Exposures = append(found.Exposures, job.Exposure{Owner: owner, Groups: exposure})

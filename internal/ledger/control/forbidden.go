@@ -81,7 +81,7 @@ func foundIn(run ident.Job, overruns []job.Overrun) []job.Overrun {
 func (c *caller) forbiddenInGone(ctx context.Context, runs []directory.Job, at int) (_ finding, inferred bool, _ error) {
 	run := &runs[at].Order
 	found, err := c.once(ctx, recount{run: run.ID, forbidden: true}, func(ctx context.Context) (f finding, _ error) {
-		h, err := c.handoutOf(ctx, run)
+		h, err := c.handoutOf(ctx, &runs[at])
 		if err == nil {
 			f.Status.Overruns = h.Forbidden
 		}
@@ -102,10 +102,11 @@ func isLostRecord(err error) bool {
 }
 
 // handoutOf returns, as of today's merges, what a run with no record gave out.
-func (c *caller) handoutOf(ctx context.Context, run *job.Order) (*archive.Handout, error) {
+func (c *caller) handoutOf(ctx context.Context, gone *directory.Job) (*archive.Handout, error) {
+	run := &gone.Order
 	h, err := c.Archives.ReadHandout(ctx, run)
 	if err != nil {
-		return nil, err
+		return nil, c.unlessOvertaken(ctx, gone, err)
 	}
 	var merges []roster.Merge
 	var tags job.MergeTags

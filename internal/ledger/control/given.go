@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
@@ -103,26 +102,19 @@ func (c *caller) givenBy(ctx context.Context, run *directory.Job, to []ident.Enr
 		_, answer, err := c.ask(ctx, run.Order.ID, query{GivenTo: to})
 		return answer.fill(given), err
 	}
-	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
+	grants := archive.Grants{}
+	_, err = c.readCharges(ctx, run, func(group uint32, readers []ident.Enrollment) {
+		for _, e := range readers {
+			if isAmong(to, e) {
+				grants[e] = append(grants[e], group)
+			}
+		}
+	})
 	if errors.Is(err, archive.ErrUnknownCharges) {
 		given.partial = true
 		return false, nil
-	} else if err != nil {
-		return false, err
 	}
-	given.Grants = archive.Grants{}
-	var read kernel.ChargeReader
-	_, err = c.Archives.ReadCharges(ctx, archive.ChargesOf(run.Order.Input(), under), func(part []byte) error {
-		read.Next(part, func(group uint32, readers []ident.Enrollment) bool {
-			for _, e := range readers {
-				if isAmong(to, e) {
-					given.Grants[e] = append(given.Grants[e], group)
-				}
-			}
-			return false
-		})
-		return nil
-	})
+	given.Grants = grants
 	return true, err
 }
 

@@ -240,10 +240,7 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	c.sealed = append(c.sealed, give)
 	manifest, err := c.readManifest(ctx, ref.Job, bound.Order.Manifest)
 	if escrow.IsLost(err) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
-		// A deletion removes it too, but only after the directory has recorded why.
-		if _, _, err = c.ask(ctx, ref.Job, query{}); err == nil {
-			err = api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job)
-		}
+		err = c.unlessOvertaken(ctx, &bound, api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job))
 	}
 	_, proof := c.signer.Seed(bound.Order.Manifest)
 	return api.TranscriptHead{Checkpoint: found.Checkpoint, Records: found.Covered, Proof: proof, Manifest: manifest, Attest: c.attested}, err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/kernel"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
@@ -94,19 +93,12 @@ func (c *caller) checkReaders(ctx context.Context, run *directory.Job) error {
 	if knows == nil {
 		return nil
 	}
-	under, err := c.Archives.KeepCharges(ctx, c.directory, run.Order.Input(), run.Order.ID)
-	if err != nil {
-		return err
-	}
-	var read kernel.ChargeReader
-	_, err = c.Archives.ReadCharges(ctx, archive.ChargesOf(run.Order.Input(), under), func(part []byte) (err error) {
-		read.Next(part, func(_ uint32, readers []ident.Enrollment) bool {
-			if slices.ContainsFunc(readers, func(e ident.Enrollment) bool { return !knows(e) }) {
-				err = archive.ErrUnknownCharges
-			}
-			return false
-		})
-		return err
+	var unknown bool
+	_, err := c.readCharges(ctx, run, func(_ uint32, readers []ident.Enrollment) {
+		unknown = unknown || slices.ContainsFunc(readers, func(e ident.Enrollment) bool { return !knows(e) })
 	})
+	if unknown {
+		return archive.ErrUnknownCharges
+	}
 	return err
 }

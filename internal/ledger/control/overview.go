@@ -159,6 +159,7 @@ func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	c := &caller{Server: s, directory: d, role: directory.Operator, seen: math.MaxUint64}
+	d.Inspect(func(state *directory.State) { c.version = state.Version() })
 	count := func(n *int, is bool) {
 		if is {
 			*n++

@@ -130,7 +130,7 @@ func (c *caller) previewRun(ctx context.Context, run *directory.Job, p *proposal
 
 func (c *caller) wouldBeForbidden(ctx context.Context, runs []directory.Job, at int, p *proposal) (forbidden, inferred bool, _ error) {
 	readers := runs[at].Order.Terms.Readers
-	h, err := c.handoutOf(ctx, &runs[at].Order)
+	h, err := c.handoutOf(ctx, &runs[at])
 	if inferred = isLostRecord(err); inferred {
 		h, readers, err = c.inferHandout(ctx, runs, at, p.members)
 	}

@@ -121,14 +121,8 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		if !found.Missing && !found.Unchecked && api.CodeOf(err) != api.Damaged {
 			return bound, found, err
 		}
-		if api.CodeOf(err) == api.Damaged {
-			if err := c.followRealDeletion(ctx, &bound); err != nil {
-				c.Logger.Warn("cannot tell whether the real cluster has deleted a job", "job", id, "error", err)
-			}
-		}
-		// A shard drops a job, and an archive is removed, only after the directory has recorded why.
 		var now directory.Job
-		if err := c.directory.Barrier(ctx, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
+		if err := c.lookAgain(ctx, &bound, err, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
 			return bound, finding{}, err
 		}
 		if found.Missing {
@@ -155,7 +149,7 @@ const lostReason = job.RestoredFrom + " that did not have this job's results"
 func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answered bool, err error) {
 	switch {
 	case bound.Place.Gone():
-		return found, true, api.Errorf(api.NotFound, "job %s was deleted", q.Job)
+		return found, true, errDeleted(q.Job)
 	case bound.Place == directory.Lost && q.statusOnly():
 		return finding{Status: job.Status{State: job.Cancelled, Reason: lostReason, Terms: bound.Order.Terms}}, true, nil
 	case bound.Place == directory.Lost && (q.Results != nil || q.Settled != nil): // It has none, and `finish` can run every group.

@@ -10,7 +10,8 @@ import (
 
 // readPack gives a customer its own ciphertext.
 func (c *caller) readPack(ctx context.Context, request api.PackRequest) (page api.SegmentBytes, _ error) {
-	if err := c.checkKept(api.SegmentsRequest{Job: request.Job}); err != nil {
+	kept, err := c.findKept(request.Job)
+	if err != nil {
 		return page, err
 	}
 	key, offset := pack.Layout{Job: request.Job, First: request.First}.Key(), int64(request.Offset)
@@ -22,5 +23,5 @@ func (c *caller) readPack(ctx context.Context, request api.PackRequest) (page ap
 	if escrow.IsLost(err) {
 		err = api.Errorf(api.Damaged, "the blob store lacks some of the job's documents, in %s", key)
 	}
-	return page, err
+	return page, c.unlessOvertaken(ctx, &kept, err)
 }

@@ -80,7 +80,7 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 		return nil, err
 	}
 	after, err := c.Archives.SecureCharges(ctx, c.directory, input, id)
-	if err == nil {
+	if err = c.unlessOvertaken(ctx, latest, err); err == nil {
 		err = c.checkReaders(ctx, latest)
 	}
 	if errors.Is(err, archive.ErrUnknownCharges) {
@@ -96,7 +96,7 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 	})
 	return &job.Rerun{
 		Input: input, After: after, Charges: read.Sum, Readers: read.Readers, Earlier: latest.Order.EarlierRuns() + 1, Completes: manifest.Completes,
-	}, err
+	}, c.unlessOvertaken(ctx, latest, err)
 }
 
 func (c *caller) checkEnded(ctx context.Context, run *directory.Job) error {

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -10,8 +9,10 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/kernel"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/escrow"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
 
@@ -74,7 +75,8 @@ func (c *caller) segments(ctx context.Context, request api.SegmentsRequest) (api
 	if total > api.PageBytes || len(request.Extents) > api.MaxExtents {
 		return api.SegmentBytes{}, api.Errorf(api.Invalid, "a call reads at most %d bytes of results, in %d extents", api.PageBytes, api.MaxExtents)
 	}
-	if err := c.checkKept(request); err != nil {
+	kept, err := c.findKept(request.Job)
+	if err != nil {
 		return api.SegmentBytes{}, err
 	}
 	read := make([]byte, total)
@@ -88,24 +90,23 @@ func (c *caller) segments(ctx context.Context, request api.SegmentsRequest) (api
 			return c.readExtent(ctx, extent.At.Segment().Key(request.Job), into, extent.At.Offset(), request.Doubted)
 		})
 	}
-	err := reads.Wait()
-	if api.CodeOf(err) == api.Damaged { // A deletion removes segments, but only after the directory has recorded why.
-		err = cmp.Or(c.checkKept(request), err)
-	}
-	if api.CodeOf(err) == api.Damaged {
+	if err = c.unlessOvertaken(ctx, &kept, reads.Wait()); api.CodeOf(err) == api.Damaged {
 		if bound, _, _ := c.find(request.Job); bound.Archive != nil {
-			c.Archives.DoubtSegments(ctx, bound.Archive, func() bool { return c.checkKept(request) != nil })
+			c.Archives.DoubtSegments(ctx, bound.Archive, func() bool {
+				_, err := c.findKept(request.Job)
+				return err != nil
+			})
 		}
 	}
 	return api.SegmentBytes{Bytes: read}, err
 }
 
-func (c *caller) checkKept(request api.SegmentsRequest) error {
-	bound, _, err := c.find(request.Job)
+func (c *caller) findKept(id ident.Job) (directory.Job, error) {
+	bound, _, err := c.find(id)
 	if err == nil && bound.Place.Gone() {
-		return api.Errorf(api.NotFound, "job %s was deleted", request.Job)
+		err = errDeleted(id)
 	}
-	return err
+	return bound, err
 }
 
 func (c *caller) readExtent(ctx context.Context, key string, into []byte, offset uint32, doubted bool) error {
