@@ -49,7 +49,7 @@ type trial struct {
 	Bytes  int64  `json:"bytes"`
 	// InParts hides a write's size from the store, which then takes it as it does the largest blobs.
 	InParts bool `json:"in_parts,omitempty"`
-	// Key, if set, is a blob of which it reads as many.
+	// Key, if set, is a blob of which it reads as many, or the prefix that it lists.
 	Key string `json:"key,omitempty"`
 	// Verb, if set, is made in place of a plain write.
 	Verb verb `json:"verb,omitempty"`
@@ -76,6 +76,9 @@ var trialSizes = []struct {
 }
 
 const onePacket, largestTrial = 512, blob.MaxWhole + 1
+
+// pageBytes is about the size of a full page of a listing.
+const pageBytes = 256 << 10
 
 // A trial that still moves after longestTrial has shown only that its line is thin.
 const longestTrial = 30 * time.Second
@@ -116,6 +119,8 @@ type storeLine struct {
 	failedBytes sync.Map
 	// failedRead is the last blob whose read has failed.
 	failedRead atomic.Pointer[string]
+	// failedListing has, for each top folder, the last prefix whose listing has failed.
+	failedListing sync.Map
 	// try and tryPeers time a request, here and at the quickest peer.
 	try, tryPeers func(context.Context, trial) time.Duration
 	ails          atomic.Bool
@@ -129,9 +134,12 @@ type storeLine struct {
 	bulkAt    time.Time
 }
 
-func (l *storeLine) suspect(folder string) { l.suspectVerb(folder, "") }
+func (l *storeLine) suspect(folder string) { l.suspects.Store(trial{Folder: folder}, true) }
 
-func (l *storeLine) suspectVerb(folder string, v verb) {
+func (l *storeLine) suspectVerb(folder, key string, v verb) {
+	if v == listing {
+		l.failedListing.Store(folder, key)
+	}
 	l.suspects.Store(trial{Folder: folder, Verb: v}, true)
 }
 
@@ -206,7 +214,7 @@ func (l *storeLine) look(ctx context.Context) (worst look, bytes int64) {
 			l.acquit(suspect)
 		} else if worst, bytes = l.compare(ctx, t, own), t.Bytes; worst.outdone() {
 			break
-		} else if t.Verb == listing && own == never { // Nothing else would tell the status of that.
+		} else if t.Verb == listing && t.Key == "" && own == never { // Nothing else would tell the status of that.
 			l.unlisted.Store(suspect, true)
 		} else if !l.ails.Load() { // It is as bad for the others. Only a real request raises the question again.
 			l.acquit(suspect)
@@ -238,7 +246,14 @@ func (l *storeLine) compare(ctx context.Context, t trial, own time.Duration) loo
 func (l *storeLine) findBad(ctx context.Context, t trial) (trial, time.Duration) {
 	if own := l.try(ctx, t); own >= probeTimeout || own >= slowRequest && t.Verb == "" {
 		return t, own
-	} else if t.Verb != "" {
+	} else if prefix, known := l.failedListing.Load(t.Folder); known && t.Verb == listing {
+		// An empty listing fits in one packet.
+		t.Key, t.Bytes = prefix.(string), pageBytes
+		if own := l.try(ctx, t); own >= probeTimeout {
+			return t, own
+		}
+	}
+	if t.Verb != "" {
 		return t, 0
 	}
 	folder := t.Folder
@@ -300,7 +315,7 @@ func (n *node) timeRequest(ctx context.Context, t trial) time.Duration {
 	key := fmt.Sprintf("%s/trial-%.16s-%d%s", t.Folder, n.config.Incarnation, n.config.Node, t.Verb)
 	switch {
 	case t.Verb == listing:
-		took, err = t.time(ctx, func(ctx context.Context) error { return tryListing(ctx, n.store, key) })
+		took, err = t.time(ctx, func(ctx context.Context) error { return tryListing(ctx, n.store, cmp.Or(t.Key, key)) })
 	case t.Key != "":
 		took, err = t.time(ctx, func(ctx context.Context) error { return tryReading(ctx, n.store.Store, t.Key, t.Bytes) })
 	case t.Folder == reading:

@@ -34,8 +34,8 @@ type writeWatch struct {
 	load        storeLoad
 	// suspectRead, if set, hears of each blob whose read fails.
 	suspectRead func(key string)
-	// suspectVerb, if set, hears of the top folder of each listing or creation that fails.
-	suspectVerb func(folder string, v verb)
+	// suspectVerb, if set, hears of each listing or creation that fails, and its top folder.
+	suspectVerb func(folder, key string, v verb)
 	// throttled is set from a swap that was throttled until the store has taken a burst of them.
 	throttled atomic.Pointer[error]
 }
@@ -113,7 +113,7 @@ func (w *writeWatch) Create(ctx context.Context, key string, data []byte) error 
 
 func (w *writeWatch) judgeVerb(v verb, key string, began time.Time, err error) {
 	if top, _, _ := strings.Cut(key, "/"); top != "" && w.suspectVerb != nil && wentBadly(began, err) {
-		w.suspectVerb(top, v)
+		w.suspectVerb(top, key, v)
 	}
 }
 

@@ -29,7 +29,16 @@ func (l fussyLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info,
 	if err := l.fault(ctx, "list"); err != nil {
 		return func(yield func(blob.Info, error) bool) { yield(blob.Info{}, err) }
 	}
-	return l.Store.List(ctx, prefix)
+	return func(yield func(blob.Info, error) bool) {
+		for info, err := range l.Store.List(ctx, prefix) {
+			if err == nil {
+				err = l.fault(ctx, "list-some") // as with a wrong MTU, which lets an empty listing pass
+			}
+			if !yield(info, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 // openFussy founds a cluster in which one verb fails for the hosts that are chosen later.
@@ -57,10 +66,13 @@ func TestALeaderGivesWayWhileOneKindOfItsRequestsFails(t *testing.T) {
 	for name, c := range map[string]struct {
 		verb   string
 		stalls bool
-	}{"listings-refused": {"list", false}, "listings-stalled": {"list", true}, "creations-refused": {"create", false}} {
+	}{"listings-refused": {"list", false}, "listings-stalled": {"list", true}, "longer-listings-stalled": {"list-some", true}, "creations-refused": {"create", false}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(w *world) {
 				choose := w.openFussy(c.verb, c.stalls)
+				if c.verb == "list-some" {
+					w.demand(errorOf(w.submit(w.ctx, w.customer)), "giving the customer a list")
+				}
 				leader := w.health().Leader(layout.Directory)
 				choose(func(h *host) bool { return h == w.ledgers[leader-1].host })
 				for began := time.Now(); errorOf(w.submit(w.ctx, w.customer)) != nil; {
