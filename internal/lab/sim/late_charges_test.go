@@ -34,8 +34,13 @@ func (w *world) holdCharges() (j *client.Job, writer *program, release func()) {
 	return j, writer, func() { close(released) }
 }
 
-func (w *world) expectNoCharges() {
-	w.expectStoreAsAt(nil, "archives/charges/")
+// expectNothingOf allows only the list of what the job sent, which outlasts it.
+func (w *world) expectNothingOf(j *client.Job) {
+	for key := range w.storeNow() {
+		if strings.Contains(key, j.ID().String()) && !strings.HasPrefix(key, "archives/sent/") {
+			w.failf("the deletion left %s", key)
+		}
+	}
 	if copies := w.copiesOf("archives/charges/"); copies > 0 {
 		w.failf("the ledgers have %d copies of charges", copies)
 	}
@@ -51,7 +56,7 @@ func (w *world) expectDeletionToWait(j *client.Job, release func()) {
 		time.Sleep(10 * time.Millisecond)
 		err = w.customer.Delete(w.ctx, j.ID())
 	}
-	w.expectNoCharges()
+	w.expectNothingOf(j)
 }
 
 func TestADeletionWaitsForChargesThatAreBeingSaved(t *testing.T) {
@@ -97,6 +102,6 @@ func TestALedgerThatADeletionPassedOverTakesBackWhatItWrites(t *testing.T) {
 		}
 		rejoin()
 		time.Sleep(10 * time.Second)
-		w.expectNoCharges()
+		w.expectNothingOf(j)
 	})
 }
