@@ -103,7 +103,8 @@ func failedEarlier(bundle *Bundle, known Known, earlier *Report) (*Report, *repl
 }
 
 func newReport(bundle *Bundle) *Report {
-	return &Report{Cluster: bundle.signer(), Rehearsed: bundle.isRehearsed(), Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
+	rehearsed := bundle.isRehearsed()
+	return &Report{Cluster: bundle.signerIf(rehearsed), Rehearsed: rehearsed, Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
 }
 
 func verifyRun(ctx context.Context, bundle *Bundle, known Known, before lineage) (*Report, *replay, error) {

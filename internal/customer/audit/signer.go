@@ -10,8 +10,10 @@ import (
 )
 
 // signer returns the fingerprint of the cluster that ran the job. A rehearsal has the real one's keys, and must not pass for it.
-func (b *Bundle) signer() ident.Hash {
-	if b.isRehearsed() {
+func (b *Bundle) signer() ident.Hash { return b.signerIf(b.isRehearsed()) }
+
+func (b *Bundle) signerIf(rehearsed bool) ident.Hash {
+	if rehearsed {
 		return api.AttestPin(slices.Concat([]byte("rehearsal of "), b.Keys))
 	}
 	return api.AttestPin(b.Keys)

@@ -55,11 +55,10 @@ func (s *Server) servePartPlea(ctx context.Context, plea partPlea) (key string, 
 	if err := c.authenticate(ctx, api.Call{Method: api.PutList.Name, Token: plea.Token}, h); err != nil {
 		return "", err
 	}
-	if _, _, notBound := c.find(plea.Job); notBound == nil {
-		if added, err := c.isListStored(ctx, plea.Job); added || err != nil {
-			return "", err
-		}
+	key, added, err := c.admitPart(ctx, plea.Job, plea.Number, plea.Bytes)
+	if added || err != nil {
+		return "", err
 	}
-	key, _, err = c.admitPart(ctx, plea.Job, plea.Number, plea.Bytes)
-	return key, err
+	c.Room.AddToLists(c.id, int64(plea.Bytes))
+	return key, nil
 }

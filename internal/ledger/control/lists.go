@@ -174,11 +174,12 @@ func (c *caller) setListKey(ctx context.Context, offered ident.Hash) (ident.Hash
 func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, error) {
 	bound, _, notBound := c.find(part.Job)
 	key, added, err := c.admitPart(ctx, part.Job, part.Number, len(part.Sealed))
-	switch {
-	case err != nil:
-	case added:
+	if err != nil {
+		return api.None{}, err
+	}
+	if c.Room.AddToLists(c.id, int64(len(part.Sealed))); added {
 		err = c.addPart(ctx, directory.Part{Key: key, Sealed: part.Sealed})
-	default:
+	} else {
 		err = c.storePart(ctx, key, part.Sealed)
 	}
 	if err != nil || part.Number > 0 || notBound != nil || bound.Order.Rerun != nil {
@@ -188,7 +189,7 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	return api.None{}, err
 }
 
-// admitPart does all that must come before a part is stored, and returns its key. An added one is for addPart.
+// admitPart does all that must come before a part is counted and stored, and returns its key. An added one is for addPart.
 func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, added bool, err error) {
 	if number >= api.MaxListParts || bytes == 0 || bytes > api.ListPartBytes+sealingBytes {
 		return "", false, api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
@@ -211,7 +212,6 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 			return "", false, err
 		}
 	}
-	c.Room.AddToLists(c.id, int64(bytes))
 	return c.shelf().part(c.Vault.Incarnation(), id, number), added, nil
 }
 
