@@ -230,7 +230,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result.Group, result.IDs, result.Marked, result.StandsIn = before.Place, checksumOfIDs(before.IDs), true, before.lost
+	result.Group, result.IDs, result.Marked, result.StandsIn = before.Place, checksumOfIDs(before.IDs), true, before.awaitsLostResults()
 	result.Module, result.Data, result.Params = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256), f.params
 	if err := f.job.NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
 		return err

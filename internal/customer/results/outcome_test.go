@@ -61,5 +61,9 @@ func TestStandInsChangeNoSoundRowOfARerunInSilence(t *testing.T) {
 		if !slices.EqualFunc(own.rows, c.want, func(r row, want string) bool { return r.Label+" "+string(r.state) == want }) {
 			t.Errorf("if %s, the rows are %+v", name, own.rows)
 		}
+		// What finish makes of an uncertain row must give way to the lost one, though the rerun's own results are there.
+		if own.awaitsLostResults() != (c.behind != nil) {
+			t.Errorf("if %s, the next rows would be stand-ins: %t", name, own.awaitsLostResults())
+		}
 	}
 }

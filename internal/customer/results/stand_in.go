@@ -37,6 +37,11 @@ func (o *outcome) doubtRivals(rerun ident.Job, earlier []row) {
 	}
 }
 
+// awaitsLostResults reports whether rows that are made for the group now are stand-ins, for its own run's or for an earlier one's.
+func (o outcome) awaitsLostResults() bool {
+	return o.lost || slices.ContainsFunc(o.rows, func(r row) bool { return r.state == Uncertain })
+}
+
 // errStandInsDiffer keeps a document that had a sound label from getting another.
 var errStandInsDiffer = api.Errorf(api.Refused, "the blob store has lost the job's results, and only the job's own function can make the same rows again: "+
 	"finish it with that first, and then give the other for the documents that still lack a label")
