@@ -90,7 +90,8 @@ func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
 		switch {
 		case s.parts&^w.quoted == 0:
 			return noClue
-		case s.has(firstRunPart) && s.has(secondRunPart) && 4*max(listed-core.width(), core.width()-listed) <= listed:
+		// A quoted run may be a signature that the sample missed, and the other run may lie there too.
+		case w.quoted == 0 && s.has(firstRunPart) && s.has(secondRunPart) && 4*max(listed-core.width(), core.width()-listed) <= listed:
 			return sureClue
 		case s.has(firstRunPart) && (s.has(secondRunPart) || (w.parts[secondRunPart] == 0 || w.quoted != 0) && listed < 4*runBytes):
 			return faintClue

@@ -98,3 +98,8 @@ func TestKnownIssueParametersMayQuoteAMuchQuotedMailOfAnotherUpload(t *testing.T
 	sent, kept := quotesOther(t, Send, inFirst(6, mail))(mail), quotesOther(t, Keep, inFirst(40, mail))(mail)
 	knownbugs.Expect(t, "parameters-may-quote-a-much-quoted-mail", !sent || !kept, fmt.Sprint("found a sent one: ", sent, ", and a kept one: ", kept))
 }
+
+func TestKnownIssueARareSignatureCanMakeANewMailKnown(t *testing.T) {
+	known := knownBySignature(t)
+	knownbugs.Expect(t, "rare-signature-counts-as-sent", known > 0, fmt.Sprint(known, " new mails are known"))
+}

@@ -217,3 +217,24 @@ func TestATextIsKnownThoughSomeOfItsEscapesSpellUTF8(t *testing.T) {
 		}
 	}
 }
+
+// knownBySignature counts the known mails of another matter by the same senders. They are too many for the sample to show each signature.
+func knownBySignature(t *testing.T) int {
+	const senders, mails = 600, 9000
+	matter := func(seed uint64) (docs []intake.Document) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		for row := range mails {
+			signature := someWords(rand.New(rand.NewPCG(uint64(row%senders), 5)), 32)
+			docs = append(docs, document(fmt.Sprint(seed, "-", row), someWords(dice, 10+dice.IntN(150))+"\n"+signature))
+		}
+		return docs
+	}
+	return compare(t, encoded(t, version, api.Secret{1}, nil, matter(1)...), matter(2)...).Known
+}
+
+func TestARunThatSeveralMailsChoseIsNoSureSignOfOne(t *testing.T) {
+	// One has two runs that no others chose, which is a known issue.
+	if known := knownBySignature(t); known > 1 {
+		t.Errorf("%d are known", known)
+	}
+}
