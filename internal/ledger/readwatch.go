@@ -72,13 +72,16 @@ func tryListing(ctx context.Context, store blob.Store, prefix string) error {
 	return nil
 }
 
-// tryReading reads the first bytes of a blob. One that has been deleted meanwhile is no failure.
+// tryReading reads the first bytes of a blob. One that is not there is no failure, if the read says so too.
 func tryReading(ctx context.Context, store blob.Store, key string, bytes int64) error {
 	info, err := store.Stat(ctx, key)
+	if errors.Is(err, blob.ErrNotFound) {
+		info.Size, err = 1, nil
+	}
 	if bytes = min(bytes, info.Size, blob.MaxWhole); err == nil && bytes > 0 {
 		err = store.ReadAt(ctx, key, make([]byte, bytes), 0)
 	}
-	if errors.Is(err, blob.ErrNotFound) {
+	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrRange) {
 		return nil
 	}
 	return err

@@ -12,7 +12,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// A fussyLine puts each listing and creation to a fault first.
+// A fussyLine puts each listing, creation and read of a range to a fault first.
 type fussyLine struct {
 	blob.Store
 	fault func(ctx context.Context, verb string) error
@@ -23,6 +23,13 @@ func (l fussyLine) Create(ctx context.Context, key string, data []byte) error {
 		return err
 	}
 	return l.Store.Create(ctx, key, data)
+}
+
+func (l fussyLine) ReadAt(ctx context.Context, key string, p []byte, off int64) error {
+	if err := l.fault(ctx, "range"); err != nil {
+		return err
+	}
+	return l.Store.ReadAt(ctx, key, p, off)
 }
 
 func (l fussyLine) List(ctx context.Context, prefix string) iter.Seq2[blob.Info, error] {
@@ -66,7 +73,10 @@ func TestALeaderGivesWayWhileOneKindOfItsRequestsFails(t *testing.T) {
 	for name, c := range map[string]struct {
 		verb   string
 		stalls bool
-	}{"listings-refused": {"list", false}, "listings-stalled": {"list", true}, "longer-listings-stalled": {"list-some", true}, "creations-refused": {"create", false}} {
+	}{
+		"listings-refused": {"list", false}, "listings-stalled": {"list", true}, "longer-listings-stalled": {"list-some", true},
+		"creations-refused": {"create", false}, "ranges-refused": {"range", false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(w *world) {
 				choose := w.openFussy(c.verb, c.stalls)
