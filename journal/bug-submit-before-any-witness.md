@@ -1,9 +1,10 @@
-# A submit passes on an old store before any machine is back
+# A lost upload can be sent again before any machine is back
 
-- **Found by** the model that built [the stop](bug-colleague-resends-upload-lost-with-the-store.md).
-- **Shows:** A profile that never saw a lost upload sends its documents again, unwarned.
-- **Cause:** The stop needs proof that the store was old.
-- **Tried:** Each customer was also stopped once while the inquest was open. That closed the case. But it refused the first submit after sound restores, in three tests and three bugs' scripts, since their fleets were away or had no watermarks. So it was taken out.
-- **Not tried:** To take the submit, and hold the job if a machine then proves the store old.
-- **Fixed, the second half:** Only a customer's first submit was stopped. Each profile now keeps the last loss that it was told of, and the cluster stops it until that is the latest. `TestEachProfileFromBeforeAnOldStoreIsStoppedOnce` shows it. It costs a file in the profile, and two optional fields in calls.
-- **A profile that gets the customer's key after the loss** is not stopped for itself, or a program that starts with a new one each time would never get through.
+- **Found by** reading the rules of the [stop](bug-colleague-resends-upload-lost-with-the-store.md).
+- **Shows:** After a restore on an old store, with no machine back, a submit is not stopped. `TestASubmitOnAnOldStoreBeforeAnyMachineIsBack` is expected to fail.
+- **Cause:** The lists went back with the store, and only machines can show that.
+- **Tried:** To take the submit, and hold its job like an earlier upload's while a doubt or an inquest is open. A watermark that proves the store old cancels it unread, and a submit that races the finding is compared again. That took about 25 lines.
+  In the simulator no key left after an old store or a rollback, and on the latest store the job went on when the fleet came back.
+- **Why it was not kept:** A cluster that lost nothing, and whose fleet has gone, has the same bytes. So after any cold start or restore it ran no job at all, however many new owners it had, until the operator vouched. That breaks the promise that jobs finish once enough owners are reachable.
+  Seven of 59 related scenes failed. In one, three of five owners were revoked after a restore, and the inquest could then never end.
+- **Open.** While no witness has answered, a new upload must either wait or risk being a repeat. The wait that exists, a minute after a cold start and 15 s after a restore, covers a fleet that is there.
