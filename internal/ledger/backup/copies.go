@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +23,7 @@ import (
 	"capline/internal/base/safefile"
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
 )
@@ -38,12 +41,15 @@ func (f folder) copyNamed(name string) sealedFile {
 }
 
 func (f folder) saveCopies(disks []setup.LedgerConfig) error {
-	paths := map[string]string{}
+	paths, keys := map[string]string{}, map[string]string{}
 	for _, disk := range disks {
 		for _, path := range escrow.SoundFiles(disk.CopiesDir()) {
-			paths[filepath.Base(path)] = path
+			paths[filepath.Base(path)], keys[filepath.Base(path)] = path, escrow.KeyIn(path)
 		}
 	}
+	// A ledger that stopped first has missed the pruning by the next leader. The store would be blamed for losing those pieces.
+	replaced := register.Replaced(slices.Collect(maps.Values(keys)))
+	maps.DeleteFunc(paths, func(name, _ string) bool { return replaced[keys[name]] })
 	saving := manyAtOnce()
 	for name, path := range paths {
 		saving.Go(func() error {

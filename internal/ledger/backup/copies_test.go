@@ -49,3 +49,35 @@ func TestASalvageTakesEveryCopyOrFails(t *testing.T) {
 		t.Error("one copy that could not be written was passed over")
 	}
 }
+
+func TestASalvageLeavesThePiecesThatAWholeOneHasReplaced(t *testing.T) {
+	piece := func(incarnation string, to, from int) string {
+		return fmt.Sprintf("register/cluster/%s/v3-f5-1-%020d-%020d", incarnation, to, from)
+	}
+	stoppedFirst, later := setup.LedgerConfig{Data: t.TempDir()}, setup.LedgerConfig{Data: t.TempDir()}
+	f := folder{dir: t.TempDir(), vault: custody.NewVault(custody.Secret{1}, ident.Hash{1})}
+	copies := []struct {
+		disk  setup.LedgerConfig
+		key   string
+		taken bool
+	}{
+		{stoppedFirst, piece("own", 2, 0), false},
+		{stoppedFirst, piece("own", 5, 2), false},
+		{stoppedFirst, piece("other", 3, 2), true},
+		{stoppedFirst, "register/cluster/own/v3-f4-1-3-2", true},
+		{later, piece("own", 6, 0), true},
+		{later, piece("own", 7, 5), true},
+		{later, piece("own", 9, 7), true},
+	}
+	for i, c := range copies {
+		check(t, os.MkdirAll(c.disk.CopiesDir(), 0o700))
+		content := fmt.Appendf(nil, "capline-copy 1 %s %020d %x\nx", c.key, 1, sha256.Sum256([]byte("x")))
+		check(t, os.WriteFile(filepath.Join(c.disk.CopiesDir(), fmt.Sprint(i)), content, 0o600))
+	}
+	check(t, f.saveCopies([]setup.LedgerConfig{stoppedFirst, later}))
+	for i, c := range copies {
+		if _, err := os.Stat(f.copyNamed(fmt.Sprint(i)).path); (err == nil) != c.taken {
+			t.Errorf("%s is taken: %t", c.key, !c.taken)
+		}
+	}
+}

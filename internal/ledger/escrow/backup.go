@@ -38,3 +38,9 @@ func addToTar(files *tar.Writer, path string) error {
 	}
 	return err
 }
+
+// KeyIn returns the key of the blob that one of the SoundFiles is a copy of, or nothing if it can no longer be read.
+func KeyIn(path string) string {
+	l, _ := readLabel(path)
+	return l.Key
+}

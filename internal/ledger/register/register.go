@@ -12,6 +12,7 @@ package register
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ const (
 	// A write may make no headway for writeTimeout, and a listing, a pruning or a reading for bulkTimeout.
 	writeTimeout = 10 * time.Second
 	bulkTimeout  = time.Minute
+	// glanceTimeout is for a read that a new leader can do without.
+	glanceTimeout = time.Second
 )
 
 // A Register is one cluster's, as one of its incarnations writes it.
@@ -79,8 +82,8 @@ func (r *Register) Begin(ctx context.Context, life uint32) (*Register, error) {
 	begun := *r
 	begun.life = life
 	return &begun, errors.Join(
-		r.put(ctx, fmt.Sprintf("%s%020d-%020[2]d", r.own, gapAt), piece{Format: secondFormat}),
-		r.put(ctx, fmt.Sprintf("%slater/%s0-%020d-%020[3]d", r.own, thirdName, gapAt-1), piece{Format: thirdFormat}),
+		r.putAgain(ctx, fmt.Sprintf("%s%020d-%020[2]d", r.own, gapAt), piece{Format: secondFormat}),
+		r.putAgain(ctx, fmt.Sprintf("%slater/%s0-%020d-%020[3]d", r.own, thirdName, gapAt-1), piece{Format: thirdFormat}),
 	)
 }
 
@@ -94,7 +97,11 @@ const thirdName, fourthName, pieceName = "v3-", "v3-f4-", "v3-f5-"
 
 // Save stores the facts of the versions after from, up to to.
 func (r *Register) Save(ctx context.Context, from, to uint64, facts []directory.Fact) error {
-	if err := r.put(ctx, r.key(from, to), piece{format, facts}); err != nil {
+	put := r.put
+	if from == 0 { // The last leader may have saved the same version.
+		put = r.putAgain
+	}
+	if err := put(ctx, r.key(from, to), piece{format, facts}); err != nil {
 		return err
 	}
 	return r.reach(ctx, to)
@@ -105,6 +112,24 @@ func (r *Register) put(ctx context.Context, key string, p piece) error {
 	if err != nil {
 		return err
 	}
+	return r.putSealed(ctx, key, sealed)
+}
+
+// putAgain is for a piece that another leader may have written. It keeps the stored bytes if they say the same,
+// since a ledger whose copy has others would report that the store had lost it.
+func (r *Register) putAgain(ctx context.Context, key string, p piece) error {
+	reading, cancel := context.WithTimeout(ctx, glanceTimeout)
+	defer cancel()
+	var stored json.RawMessage
+	if sealed, err := r.read(reading, key); err == nil && r.vault.OpenJSON(bytes.NewReader(sealed), key, &stored) == nil {
+		if text, err := json.Marshal(p); err == nil && bytes.Equal(text, stored) {
+			return r.putSealed(ctx, key, sealed)
+		}
+	}
+	return r.put(ctx, key, p)
+}
+
+func (r *Register) putSealed(ctx context.Context, key string, sealed []byte) error {
 	ctx, cancel := headway.Within(ctx, writeTimeout)
 	defer cancel()
 	return r.store.Put(ctx, key, bytes.NewReader(sealed), int64(len(sealed)))
@@ -128,11 +153,29 @@ func (r *Register) Prune(ctx context.Context, whole uint64) error {
 // Pruned reports whether a key is that of a piece which this ledger's last Prune was to remove.
 func (r *Register) Pruned(key string) bool {
 	kept := r.whole.Load()
-	if kept == nil || !strings.HasPrefix(key, r.own+pieceName) {
+	return kept != nil && kept.replaces(key)
+}
+
+// Replaced returns those of some keys that Prune removes for a whole piece among them.
+func Replaced(keys []string) map[string]bool {
+	replaced := map[string]bool{}
+	for _, whole := range spansOf(keys) {
+		if whole.from == 0 && strings.HasPrefix(whole.key, "register/") {
+			for _, key := range keys {
+				replaced[key] = replaced[key] || whole.replaces(key)
+			}
+		}
+	}
+	return replaced
+}
+
+// replaces is for a whole piece.
+func (s span) replaces(key string) bool {
+	if !strings.HasPrefix(key, s.incarnation+"/"+pieceName) {
 		return false
 	}
-	s, ok := spanOf(key)
-	return ok && s.compare(*kept) < 0
+	other, ok := spanOf(key)
+	return ok && other.compare(s) < 0
 }
 
 // Earlier yields the facts of the other incarnations, the latest first and a piece at a time, and stops after an error.
@@ -198,8 +241,7 @@ func (r *Register) list(ctx context.Context, prefix string) (keys []string, err 
 
 var errDamaged = errors.New("damaged")
 
-// load gives no facts, and no error, for a spare piece that is damaged.
-func (r *Register) load(ctx context.Context, key string, spare bool) ([]directory.Fact, error) {
+func (r *Register) read(ctx context.Context, key string) ([]byte, error) {
 	ctx, cancel := headway.Within(ctx, bulkTimeout)
 	defer cancel()
 	stored, err := r.store.Get(ctx, key)
@@ -210,6 +252,15 @@ func (r *Register) load(ctx context.Context, key string, spare bool) ([]director
 	sealed, err := io.ReadAll(stored)
 	if err != nil {
 		return nil, fmt.Errorf("the blob store failed while reading %s: %w", key, err)
+	}
+	return sealed, nil
+}
+
+// load gives no facts, and no error, for a spare piece that is damaged.
+func (r *Register) load(ctx context.Context, key string, spare bool) ([]directory.Fact, error) {
+	sealed, err := r.read(ctx, key)
+	if err != nil {
+		return nil, err
 	}
 	var p piece
 	switch err := r.vault.OpenJSON(bytes.NewReader(sealed), key, &p); {

@@ -6,8 +6,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/must"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
@@ -85,6 +87,32 @@ func TestADeposedLeadersPruningRemovesNothingNewer(t *testing.T) {
 }
 
 // FuzzPiece changes a stored piece. It must be unreadable in the store, and any change must be refused by its key.
+func TestALaterLeaderChangesAPieceOnlyIfItIsDamagedOrDiffers(t *testing.T) {
+	r := registerOf(newStore(t), 1, 1)
+	synctest.Test(t, func(t *testing.T) {
+		lead := func() { save(t, must.Get(r.Begin(t.Context(), 0)), 0, 7) }
+		lead()
+		keys := must.Get(r.list(t.Context(), r.own))
+		if len(keys) != 3 {
+			t.Fatalf("a life begins with %q", keys)
+		}
+		for _, key := range keys {
+			first := must.Get(r.read(t.Context(), key))
+			if lead(); !bytes.Equal(first, must.Get(r.read(t.Context(), key))) {
+				t.Errorf("%s has other bytes", key)
+			}
+			check(t, r.putSealed(t.Context(), key, first[:len(first)-1]))
+			lead()
+			_, err := r.load(t.Context(), key, false)
+			check(t, err)
+		}
+		check(t, r.Save(t.Context(), 0, 7, nil))
+		if facts := must.Get(r.load(t.Context(), r.key(0, 7), false)); len(facts) > 0 {
+			t.Errorf("the earlier facts stand: %+v", facts)
+		}
+	})
+}
+
 func FuzzPiece(f *testing.F) {
 	store := newStore(f)
 	old, present := registerOf(store, 1, 1), registerOf(store, 1, 2)
