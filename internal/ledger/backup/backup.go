@@ -146,7 +146,7 @@ func write(dir string, vault *custody.Vault, shards []ident.Shard, save func(fol
 			return err
 		}
 		return safefile.Write(filepath.Join(dir, labelName), append(text, '\n'))
-	})
+	}, labelName) // A salvage that had its label and lacked its tails would pass for a backup, whose jobs end.
 }
 
 func open(dir string, vault *custody.Vault) (folder, error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/ident"
 )
 
 func TestARestoredFolderIsWholeFromTheMomentThatItAppears(t *testing.T) {
@@ -57,5 +59,16 @@ func TestRestoredLedgersExpectTheSalvagedOnesPlacers(t *testing.T) {
 		if got := must.Get(setup.LoadLedger(filepath.Join(dir, setup.LedgerName(node.ID)))).KnownPlacers(); !slices.Equal(got, want) {
 			t.Errorf("with %+v a ledger expects %v", options, got)
 		}
+	}
+}
+
+func TestABackupWhoseLastFileDidNotArriveDoesNotOpen(t *testing.T) {
+	dir, vault := t.TempDir(), founded(t, 3, unchanged)[0].Vault()
+	_, err := write(dir, vault, nil, func(f folder, _ ident.Shard) error {
+		inTheWay := filepath.Join(dir, filepath.Base(f.tailsFile().path), "in the way")
+		return errors.Join(f.saveTails(tails{}), os.MkdirAll(inTheWay, 0o700))
+	})
+	if _, unopened := open(dir, vault); err == nil || unopened == nil {
+		t.Errorf("writing it gives %v, and opening it %v", err, unopened)
 	}
 }

@@ -39,7 +39,8 @@ func isDraft(dir string, entry os.DirEntry) bool {
 
 // WriteFolder gives dir, which must be empty or absent, what fill writes. If fill fails, dir is left empty or absent.
 // The draft is inside dir, since that may be a mount point or the working directory, which cannot be renamed over.
-func WriteFolder(dir string, fill func(dir string) error) (err error) {
+// So its entries appear one by one, and those that are named last only once all others have.
+func WriteFolder(dir string, fill func(dir string) error, last ...string) (err error) {
 	_, absent := os.Stat(dir)
 	if err := errors.Join(CheckEmpty(dir), safefile.MkdirAll(dir)); err != nil {
 		return err
@@ -62,7 +63,20 @@ func WriteFolder(dir string, fill func(dir string) error) (err error) {
 	if err := fill(draft); err != nil {
 		return errors.Join(err, eachDrafted(draft, discard))
 	}
-	return eachDrafted(draft, func(name string) error { return os.Rename(filepath.Join(draft, name), filepath.Join(dir, name)) })
+	publish := func(name string) error { return os.Rename(filepath.Join(draft, name), filepath.Join(dir, name)) }
+	err = eachDrafted(draft, func(name string) error {
+		if slices.Contains(last, name) {
+			return nil
+		}
+		return publish(name)
+	})
+	if err != nil || len(last) == 0 {
+		return err
+	}
+	if err := safefile.SyncDir(dir); err != nil {
+		return err
+	}
+	return eachDrafted(draft, publish)
 }
 
 // lockDraft makes a draft, or takes over that of a command which was killed.
