@@ -13,3 +13,8 @@ The simulator now also demands that nobody lead the directory once the ledgers' 
 
 `TestATrialPassesWhatIsNoDifference` demands four compared documents, and a trial gives the interpreter 15 s to start. That took up to 6 s here. The test never failed, but its like in `cmd/capline` did.
 It now gives the trial ten minutes, and demands the same. Customers' trials are unchanged.
+
+## A slow document that was too slow
+
+`TestEachCommandThatAHoldShowsDoesWhatItSays` has a document that passes a limit of 1 s, and then reruns it with the 60 s that the status advises. It took about 11 s of CPU, and 29 s by the clock at a load of 250.
+So it would fail at about twice that load, though it passed in every run that ended. It now counts a third as far, which is still a few times the first limit.

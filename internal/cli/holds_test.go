@@ -180,7 +180,7 @@ func finishesWith(code int, text string) func(*heldJob) {
 // withASlowDocument has one that takes a few times its limit. Machines fail it in the first run however fast this one is.
 func withASlowDocument(owners int) func(*heldJob) {
 	return func(h *heldJob) {
-		h.send(6, []string{"count 3000000000"}, "--cap", "100%", "--function", h.module(functiontest.Reactor(h.t, functiontest.Probe)), "--function-time", "1s")
+		h.send(6, []string{"count 1000000000"}, "--cap", "100%", "--function", h.module(functiontest.Reactor(h.t, functiontest.Probe)), "--function-time", "1s")
 		first := h.was.ID
 		h.join(owners, func(id ident.Job, _ ident.Task, result []byte, failure exchange.Failure) ([]byte, exchange.Failure) {
 			if id == first && bytes.Contains(result, []byte("counted")) {
