@@ -20,6 +20,8 @@ const (
 	faintClue
 	// formClue is a text between more numbers than a stamp has, which differ from the listed ones. In several rows it is a form letter.
 	formClue
+	// runsClue is both runs, in a row of about the listed length. In several such rows they are a standard clause.
+	runsClue
 	// sureClue counts unless the text is in many different rows, as a disclaimer is that was once a document.
 	sureClue
 	// mainClue is one that is most of its row. It is no disclaimer if it is that in most rows.
@@ -75,7 +77,7 @@ func (r *rowSearch) finds(row uint32) iter.Seq2[*findings, find] {
 			if first != noClue && !yield(w.into, f) {
 				return
 			}
-			if f.clue = w.clueInThread(s, core); f.clue != noClue && first < sureClue && !yield(w.into, f) {
+			if f.clue = w.clueInThread(s, core); f.clue != noClue && first < runsClue && !yield(w.into, f) {
 				return
 			}
 		}
@@ -92,7 +94,7 @@ func (r *rowSearch) judge(w *wanted, s sighting, core stretch) clue {
 			return noClue
 		// A quoted run may be a signature that the sample missed, and the other run may lie there too.
 		case w.quoted == 0 && s.has(firstRunPart) && s.has(secondRunPart) && 4*max(listed-core.width(), core.width()-listed) <= listed:
-			return sureClue
+			return runsClue
 		case s.has(firstRunPart) && (s.has(secondRunPart) || (w.parts[secondRunPart] == 0 || w.quoted != 0) && listed < 4*runBytes):
 			return faintClue
 		}
@@ -150,9 +152,9 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 				bearers++
 			}
 		}
-		isCommon := isBoilerplate(rest[:n], bearers, rows)
+		isCommon, isClause := isBoilerplate(rest[:n], bearers, rows), !f.isSecret && bearersWith(runsClue, rest[:n]) > mostSharers
 		for _, one := range rest[:n] {
-			if one.clue == formClue && bearers > mostSharers {
+			if one.clue == formClue && bearers > mostSharers || one.clue == runsClue && isClause && !isCommon {
 				one.clue = trace
 			} else if one.clue < formClue && bearers > mostSharers || one.clue < wholeClue && isCommon {
 				continue
@@ -164,7 +166,7 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 		texts[best]++
 		rest = rest[n:]
 	}
-	sure := texts[formClue] + texts[sureClue] + texts[mainClue] + texts[wholeClue] + texts[bareClue]
+	sure := texts[formClue] + texts[runsClue] + texts[sureClue] + texts[mainClue] + texts[wholeClue] + texts[bareClue]
 	if all := sure + texts[faintClue]; sure < leastChanged && (all < leastChanged || 4*all <= min(listed, rows)) {
 		counted = slices.DeleteFunc(counted, func(one find) bool { return one.clue < formClue })
 	}
@@ -174,6 +176,17 @@ func (f *findings) weigh(listed, rows int, isNew func(row uint32) bool) []find {
 		counted = append(counted, f.weighQuoted(closeQuotedClue)...)
 	}
 	return counted
+}
+
+// bearersWith takes finds that are in the order of their bearers.
+func bearersWith(c clue, finds []find) (count int) {
+	var last uint32
+	for _, one := range finds {
+		if one.clue == c && (count == 0 || one.bearer != last) {
+			count, last = count+1, one.bearer
+		}
+	}
+	return count
 }
 
 // longestThread is how many rows may have a text that is no boilerplate.

@@ -54,6 +54,15 @@ func TestKnownIssueAQuotedMailThatComesBackAloneLooksNew(t *testing.T) {
 	knownbugs.Expect(t, "some-changed-texts-look-new", known == 0, fmt.Sprint(known, " of 1 is known"))
 }
 
+func TestKnownIssueThreeDraftsOfOneTextLookNew(t *testing.T) {
+	sent, drafts := prose(300).matter(1, unchanged), prose(300).matter(2, unchanged)
+	for row := range 3 {
+		drafts[row].Bytes = slices.Concat(sent[0].Bytes[:900], fmt.Append(nil, " draft ", row, " "), sent[0].Bytes[900:])
+	}
+	known := compare(t, encoded(t, version, api.Secret{1}, nil, sent...), renumbered(drafts)...).Known
+	knownbugs.Expect(t, "some-changed-texts-look-new", known < 3, fmt.Sprint(known, " of 3 are known"))
+}
+
 func TestKnownIssueAFewRestampedMailsOfALargeExportLookNew(t *testing.T) {
 	const rows = 2000
 	export := func(prefix string) (docs []intake.Document) {

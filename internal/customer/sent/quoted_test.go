@@ -238,3 +238,22 @@ func TestARunThatSeveralMailsChoseIsNoSureSignOfOne(t *testing.T) {
 		t.Errorf("%d are known", known)
 	}
 }
+
+func TestStandardClausesThatTheSampleMissesMakeFewNewContractsKnown(t *testing.T) {
+	const clauses, contracts = 2000, 5000
+	matter := func(seed uint64) (docs []intake.Document) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		for row := range contracts {
+			text := someWords(dice, 36)
+			for range 3 {
+				text += "\n" + someWords(rand.New(rand.NewPCG(dice.Uint64N(clauses), 5)), 55)
+			}
+			docs = append(docs, document(fmt.Sprint(seed, "-", row), text+"\n"+someWords(dice, 4)))
+		}
+		return docs
+	}
+	// A clause that only two new contracts have is as the signature of the known issue.
+	if known := compare(t, encoded(t, version, api.Secret{1}, nil, matter(1)...), matter(2)...).Known; known > contracts/1000 {
+		t.Errorf("%d are known", known)
+	}
+}
