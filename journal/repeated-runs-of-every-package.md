@@ -18,3 +18,10 @@ It now gives the trial ten minutes, and demands the same. Customers' trials are 
 
 `TestEachCommandThatAHoldShowsDoesWhatItSays` has a document that passes a limit of 1 s, and then reruns it with the 60 s that the status advises. It took about 11 s of CPU, and 29 s by the clock at a load of 250.
 So it would fail at about twice that load, though it passed in every run that ended. It now counts a third as far, which is still a few times the first limit.
+
+## Tasks with no record
+
+`TestWhileAModuleCompilesAgainABidHoldsNothingAheadAndPutsJobsOffWithoutBlame` panicked in 1 of 4 runs of its package. It starts two tasks that have no record, which an agent never does, and looks at the next bid.
+Usually the test has ended by the time that their runs wake. If it loses its core first, they go on to open the records.
+
+The tasks now have empty records, and the machine ends before the test lets go of its lock. With a pause of 20 ms after the start it panicked in 10 of 10 runs before, and in none of 10 after.
