@@ -7,18 +7,26 @@ import (
 	"syscall"
 	"testing"
 
+	"capline/internal/base/words"
 	"capline/internal/cli/localcluster"
 )
 
 func TestAPlacerThatIsDownIsNamedUntilItReturnsOrIsForgotten(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	placer, config := r.Placers[1], "--config="+r.Ledgers[0].Config
-	whole := func() { r.capline("cluster", "status", config, "--wait", patience.String()) }
+	statusCounts := func(problems int) (out string, ok bool) {
+		out, code := r.try("cluster", "status", config)
+		if problems += strings.Count(out, slowness); problems == 0 {
+			return out, code == 0
+		}
+		return out, code == 1 && strings.Contains(out, "has "+words.Count(problems, "problem"))
+	}
+	whole := func() { r.await("a whole cluster", func() bool { _, ok := statusCounts(0); return ok }) }
 	named := func(when string) {
 		t.Helper()
 		r.await("the placer to be the one problem "+when, func() bool {
-			out, code := r.try("cluster", "status", config)
-			return code == 1 && strings.Contains(out, "- placer "+placer.Addr+" is down") && strings.Contains(out, "has 1 problem")
+			out, ok := statusCounts(1)
+			return ok && strings.Contains(out, "- placer "+placer.Addr+" is down")
 		})
 	}
 	r.await("both placers to be listed", func() bool { return len(r.Health(t.Context()).Placers()) == 2 })

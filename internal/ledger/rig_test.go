@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -308,4 +309,11 @@ func (r *rig) whole() (health layout.Health) {
 		return !slices.ContainsFunc(health.Layout.Groups, func(g layout.Group) bool { return !g.Abandoned() && health.Leader(g.ID) == 0 })
 	})
 	return health
+}
+
+// slowness is in the one problem that a busy machine gives every ledger, for as long as it stays busy.
+const slowness = " is slow, "
+
+func (r *rig) hasNoProblem() bool {
+	return !slices.ContainsFunc(r.Health(r.t.Context()).Problems(), func(p string) bool { return !strings.Contains(p, slowness) })
 }

@@ -246,10 +246,13 @@ func TestARefusedRerunLeavesNoKeyToItsInputsSecret(t *testing.T) {
 	data, hash, err := manifest.Encode()
 	check(t, err)
 	r.putBlob(0, prepared.Ticket, pack.Manifests.Key(prepared.Job, hash), data)
-	_, err = api.Submit.Call(t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: secret, Manifest: hash, Input: r.secretOf(input)})
-	if err == nil || !strings.Contains(err.Error(), "every run of these documents has their cap") || len(r.keyedJobs()) != 1 {
-		t.Fatalf("the rerun gave %v, and the keys are %q", err, r.jobKeys())
-	}
+	r.await("a refused rerun's key", func() bool { // A sweep may take it before the answer has come.
+		_, err = api.Submit.Call(t.Context(), r.customer.Caller(), api.SubmitRequest{Secret: secret, Manifest: hash, Input: r.secretOf(input)})
+		if err == nil || !strings.Contains(err.Error(), "every run of these documents has their cap") {
+			t.Fatalf("the rerun gave %v", err)
+		}
+		return slices.Equal(r.keyedJobs(), []string{prepared.Job.String()})
+	})
 
 	running, _ := r.halfRun()
 	r.await("the refused rerun's key to go", func() bool { return len(r.keyedJobs()) < 2 })

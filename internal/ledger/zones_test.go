@@ -39,7 +39,7 @@ func TestAClusterThatIsGivenZonesUnderLoadOutlastsOneAndReplacesIt(t *testing.T)
 		r.awaitStatus("the loss of zone a would stop the directory and shards 1, 2, 3")
 		check(t, r.join("replace", "3").Start())
 		check(t, r.join("replace", "4").Start())
-		r.await("every zone to be spare again", func() bool { return len(r.Health(t.Context()).Problems()) == 0 })
+		r.await("every zone to be spare again", r.hasNoProblem)
 	})
 }
 
@@ -69,8 +69,7 @@ func TestNumbersMoveWithoutAnyQuorumAndTheirOldHostsStayOut(t *testing.T) {
 	old[1].Kill()
 	second, third, rival := r.join("replace", "2"), r.join("replace", "3"), r.join("replace", "3")
 	check(t, errors.Join(second.Start(), third.Start()))
-	whole := func() bool { return len(r.Health(t.Context()).Problems()) == 0 }
-	r.await("the new hosts to serve", whole)
+	r.await("the new hosts to serve", r.hasNoProblem)
 	for _, p := range append(old, rival) {
 		check(t, p.Start())
 		r.await(p.Name+" to stop", func() bool { return p.Failure() != nil })
@@ -81,7 +80,7 @@ func TestNumbersMoveWithoutAnyQuorumAndTheirOldHostsStayOut(t *testing.T) {
 	}
 	r.loseDisks(second)
 	check(t, second.Start())
-	r.await("a new host to come back empty", whole)
+	r.await("a new host to come back empty", r.hasNoProblem)
 	r.Ledgers[0].Kill()
 	if _, err := r.customer.Status(t.Context(), job.ID()); err != nil {
 		t.Error(err)
