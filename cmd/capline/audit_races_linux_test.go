@@ -75,7 +75,11 @@ func TestAnAuditThatADeletionOvertakesDoesNotBlameTheStore(t *testing.T) {
 	}()
 	pipe, err := os.OpenFile(manifest, os.O_WRONLY, 0)
 	must(t, err)
-	must(t, errors.Join(c.Delete(t.Context(), job.ID), pipe.Close()))
+	eventually(t, func() (bool, any) { // A write of the register may have met the loss of the copies, and is tried again.
+		err = c.Delete(t.Context(), job.ID)
+		return !errors.As(err, new(*client.PendingDeletion)), err
+	})
+	must(t, errors.Join(err, pipe.Close()))
 	if err := <-answer; client.CodeOf(err) != client.NotFound {
 		t.Errorf("got %v", err)
 	}

@@ -56,6 +56,7 @@ func TestAJobsWorkCountsOnceWhicheverCopiesAreRestored(t *testing.T) {
 			t.Errorf("from %s, owners are credited with %d results, and reported %d", filepath.Base(backup), credited, reported)
 		}
 	}
+	r.capline("customers", "quota", "default", "--stored", "3GiB", "--token", r.OperatorToken) // so that the register has the credit
 	archives := filepath.Join(blobs, "archives", job.ID().String())
 	check(t, os.Rename(archives, filepath.Join(t.TempDir(), "lost")))
 	if credited, _ := restore(monday); credited != most {
