@@ -66,4 +66,4 @@ It now damages all of them. Two other tests counted keys where they meant jobs, 
 
 ## A trial that a busy host did not finish
 
-`TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing` demanded that a module in Go agree with an interpreter. At ten times the host's cores, the interpreter did not finish a document in the trial's 15 s, and the command said so, as `trial-may-compare-nothing` describes. The sound module is now the two-faced one without its NaN, which takes no time to interpret. A model that checked this noted the price: no test of the command now demands that a module with Go's runtime is compared, though a difference would still fail every test that submits one.
+`TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing` demanded that a module in Go agree with an interpreter. At ten times the host's cores, the interpreter did not finish a document in the trial's 15 s, and the command said so, as `trial-may-compare-nothing` describes. The sound module is now the two-faced one without its NaN, which takes no time to interpret. Two models that checked this noted that no test then showed a module with Go's runtime being compared in time. `TestAModuleInGoIsComparedWithinATrialsPatience` does, and CI runs it once the other tests have ended.

@@ -2,12 +2,24 @@ package function
 
 import (
 	"errors"
+	"flag"
 	"testing"
 	"time"
 
 	"capline/internal/lab/functiontest"
 	"capline/internal/lab/knownbugs"
 )
+
+var hostIsQuiet = flag.Bool("quiet-host", false, "also run the tests that need a core to themselves")
+
+func TestAModuleInGoIsComparedWithinATrialsPatience(t *testing.T) {
+	if !*hostIsQuiet {
+		t.Skip("needs -quiet-host, since a trial is bounded by the clock")
+	}
+	if trial, err := Try(t.Context(), load(t, functiontest.Example(t)), Sample{group("a", "b")}); err != nil || trial.Documents != 2 {
+		t.Errorf("%+v, %v", trial, err)
+	}
+}
 
 func TestATrialFailsIfTheEnginesDiffer(t *testing.T) {
 	t.Parallel()
