@@ -4,8 +4,10 @@
 
 **Cause.** [The earlier fix](bug-pythons-ascii-escapes-get-a-second-budget.md) read as Latin-1 only the bytes that were not UTF-8, and `\xe9\xa0\xbb` is.
 
-**Fix.** The further form reads every `\xNN` as a character, in Latin-1 and in Windows-1252.
+**Fix.** Further forms read every `\xNN` as a character, in Latin-1 and in Windows-1252.
+
+**A regression,** which a model that tested the fix found: it first replaced the earlier form, which raw Latin-1 with an `&amp;` needs, as do bytes in two charsets. That form is back.
 
 **Test.** `TestATextIsKnownThoughSomeOfItsEscapesSpellUTF8`.
 
-**Cost.** Up to two forms in the list, and three more readings, for a text that has `\x`.
+**Cost.** Up to two more forms in the list, and two more readings, for a text that has `\x`.

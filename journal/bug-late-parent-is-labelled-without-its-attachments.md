@@ -6,6 +6,8 @@
 
 **Fix.** A name also counts if the job had a family of that name and no such document, and the batch shows that it is a document's. New documents in no family are asked about by their IDs.
 
+**A regression,** which a model that tested the fix found: a lone attachment with a new text looked like a late sibling of itself. The list now has the members of such a family too.
+
 **Test.** `TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile`.
 
 **Cost.** Those documents' rows are read once more, under a function without `each`. A bare number does not count, since another matter may count its families with it: that is in `numbered-familys-new-members-look-sound`.

@@ -224,6 +224,10 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 			firm.submit(batch(t, 2, fmt.Sprintf(other, 2)+c.early+c.late)...)
 		}
 	}
+	stories["a corrected orphan"] = func(t *testing.T, firm idleCustomer) {
+		firm.submit(batch(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n")...)
+		firm.submit(batch(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\n")...)
+	}
 	stories["weekly batches"] = func(t *testing.T, firm idleCustomer) {
 		args := slices.Clone(terms)
 		for week := range 3 {

@@ -78,3 +78,16 @@ func appendUnescaped(dst []byte, parts [][]byte, charset *charmap.Charmap) []byt
 	}
 	return append(dst, html.UnescapeString("&"+string(bytes.ToLower(parts[6])))...)
 }
+
+// withLatin1 reads each byte that is not UTF-8 as the character of that number.
+func withLatin1(text []byte) []byte {
+	out := make([]byte, 0, len(text))
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		if size == 1 {
+			r = rune(text[0])
+		}
+		out, text = utf8.AppendRune(out, r), text[size:]
+	}
+	return out
+}

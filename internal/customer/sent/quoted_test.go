@@ -207,7 +207,9 @@ func TestATextIsKnownThoughSomeOfItsEscapesSpellUTF8(t *testing.T) {
 	for plain, escaped := range map[string]string{
 		"«\u00a0accepté\u00a0»": `\xab\xa0accept\xe9\xa0\xbb`,
 		"»Gruß«":                `\xbbGru\xdf\xab`,
-		"l’été\u00a0»":          `l\x92\xe9t\xe9\xa0\xbb`, // These are bytes of Windows-1252.
+		"l’été\u00a0»":          `l\x92\xe9t\xe9\xa0\xbb`,  // These are bytes of Windows-1252.
+		"été & payé":            "\xe9t\xe9 &amp; pay\xe9", // These are not escaped.
+		"déjà payé":             `d\xc3\xa9j\xc3\xa0 pay\xe9`,
 	} {
 		mails := func(middle string) []intake.Document { return filled("* "+middle+" *").matter(1, unchanged) }
 		there := compare(t, encoded(t, version, api.Secret{1}, nil, mails(plain)...), renumbered(mails(escaped))...).sure()

@@ -57,6 +57,9 @@ func factsOf(in *intake.Input, secret []uint32) (iter.Seq[uint64], error) {
 		if len(rows) == 1 && !isLasting(name) && !awaitsParent {
 			return nil
 		}
+		if len(rows) == 1 { // Those above are only of larger families.
+			facts = append(facts, digestsOf(in, []intake.Family{{Rows: rows}})...)
+		}
 		texts := textsOf(in, rows)
 		add := func(f fact, subject uint64) { facts = append(facts, f.of(subject, anySize), f.of(subject, len(texts))) }
 		add(hasName, intake.KinName(string(name)))
