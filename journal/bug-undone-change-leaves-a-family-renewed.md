@@ -7,6 +7,9 @@ It was a regression of [renewed rows](bug-late-attachment-leaves-its-familys-row
 
 **Fix.** A member counts as changed if its text differs from that with which its family last ran beside earlier rows. It gets another row, and the family runs whole.
 
-**Test.** `TestAMemberWhoseTextIsRestoredRunsWithItsFamilyOnceMore`.
+**Missed at first,** as a model that tested the fix found: once a further batch had run the family, the placeholder was itself beside, and its other text passed for another matter's. One member with the same text now shows the matter.
 
-**Cost.** `--only-new` reads what earlier batches kept from their folders. It goes by the folder of the batch that made the change, so a profile that lacks it leaves the family out, as does a batch with nothing to send.
+**Tests.** `TestAMemberWhoseTextIsRestoredRunsWithItsFamilyOnceMore` and `TestATextThatIsRestoredAfterAnotherChangeRunsOnceMore`.
+
+**Cost.** `--only-new` reads what earlier batches kept from their folders. It goes by the folder of the batch that made the change, so a profile that lacks it leaves the family out, as does a batch with nothing to send, or one that restores every member.
+Another matter's family with the same IDs, and the same logo under one of them, can give the others a second row.

@@ -279,6 +279,20 @@ func TestKnownIssueAColleaguesBatchUndoesNoChange(t *testing.T) {
 	knownbugs.Expect(t, "colleagues-batch-undoes-no-change", job.Local == 0, fmt.Sprint(job.Local, " ran again"))
 }
 
+func TestATextThatIsRestoredAfterAnotherChangeRunsOnceMore(t *testing.T) {
+	t.Parallel()
+	firm := newIdleCustomer(t)
+	for week, attachment := range []string{"the advice", "Extraction failed.", "Extraction failed.", "the advice"} {
+		export := exportOfWeek(t, week, attachment)
+		if week >= 2 {
+			export = edited(t, export, `"id":"D70","family":""`, `"id":"D70","family":"D0"`)
+		}
+		if job := firm.submit(append([]string{export}, keepingLarge...)...); job.Local != min(week, 1) {
+			t.Errorf("in week %d, %d ran here", week+1, job.Local)
+		}
+	}
+}
+
 func TestAMemberWhoseTextIsRestoredRunsWithItsFamilyOnceMore(t *testing.T) {
 	t.Parallel()
 	firm := newIdleCustomer(t)

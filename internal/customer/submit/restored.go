@@ -10,9 +10,8 @@ import (
 
 // A lastRun is how a document stood in the latest job that ran its family beside members with earlier rows.
 type lastRun struct {
-	job      *Earlier
-	text     uint64
-	isBeside bool
+	job  *Earlier
+	text uint64
 }
 
 // keepRestored runs again a member whose text is back to an earlier one. It has a row for that text,
@@ -23,20 +22,16 @@ func (s *submission) keepRestored(h *History, fates []sent.Fate) {
 		return
 	}
 	for _, family := range s.scanned.LargeFamilies(1, nil) {
-		var changed []uint32
-		job, besides := last[s.scanned.Digest(family.Rows[0]).ID].job, 0
-		// Another matter may have the same IDs, but not with the same texts beside the changed ones.
-		isOther := job == nil || slices.ContainsFunc(family.Rows, func(row uint32) bool {
+		job := last[s.scanned.Digest(family.Rows[0]).ID].job
+		if job == nil || slices.ContainsFunc(family.Rows, func(row uint32) bool { return fates[row] != sent.Leave || last[s.scanned.Digest(row).ID].job != job }) {
+			continue
+		}
+		changed := slices.DeleteFunc(slices.Clone(family.Rows), func(row uint32) bool {
 			own := s.scanned.Digest(row)
-			ran := last[own.ID]
-			if ran.isBeside {
-				besides++
-			} else if ran.text != own.Text {
-				changed = append(changed, row)
-			}
-			return fates[row] != sent.Leave || ran.job != job || ran.isBeside && ran.text != own.Text
+			return last[own.ID].text == own.Text
 		})
-		if !isOther && besides > 0 {
+		// Another matter may have the same IDs, but hardly with one of the texts.
+		if len(changed) < len(family.Rows) {
 			for _, row := range changed {
 				fates[row] = sent.Keep
 			}
@@ -62,7 +57,7 @@ func lastRuns(h *History) map[uint64]lastRun {
 			}
 			stamps := roll.AppendStamps(nil, int(g.Place))
 			for i, id := range g.IDs[:min(len(g.IDs), len(stamps))] {
-				last[intake.DigestOfID([]byte(id))] = lastRun{j, stamps[i].Text, slices.Contains(g.Beside, i)}
+				last[intake.DigestOfID([]byte(id))] = lastRun{j, stamps[i].Text}
 			}
 		}
 	}
