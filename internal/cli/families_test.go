@@ -252,6 +252,19 @@ func TestKnownIssueNewMembersOfANumberedFamilyAreRunWithoutIt(t *testing.T) {
 	knownbugs.Expect(t, "numbered-familys-new-members-look-sound", code == exitOK, said.String())
 }
 
+func TestKnownIssueALateNestedParentIsRunWithoutItsAttachments(t *testing.T) {
+	t.Parallel()
+	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
+	early := exportOf(t, 100, func(row int) (string, string) {
+		return map[int]string{0: "N0", 1: "N0", 3: "D2"}[row], fmt.Sprint("note ", row)
+	})
+	firm.submit(append(terms, edited(t, early, `"family":`, `"ParentID":`))...)
+	late := edited(t, underOtherIDs(t, batchOf(t, 1000, 100, "N1", 1)), `"family":`, `"ParentID":`)
+	var said strings.Builder
+	code := Run(t.Context(), append([]string{"submit", late, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
+	knownbugs.Expect(t, "late-nested-parent-looks-sound", code == exitOK, said.String())
+}
+
 func TestARerunIsNotPromisedToMendASplitFamily(t *testing.T) {
 	var status client.JobStatus
 	status.State, status.Terms.Documents = client.Finished, 1
