@@ -155,6 +155,9 @@ func (a *archiver) persist(ctx context.Context, id ident.Job, slots int64) {
 		if a.slots.Release(slots); err == nil || ctx.Err() != nil {
 			return
 		}
+		if errors.Is(err, blob.ErrNotFound) && len(a.knownUnwanted(ctx, Prefix(id))) > 0 {
+			return // A rerun's charges go with its documents, whose deletion does not wait for it.
+		}
 		a.Logger.Warn("cannot archive a job, which stays in its shard meanwhile", "job", id, "error", err)
 		a.unreadable.awaited.Store(id, awaitedArchive{since, err})
 		sleep.For(ctx, retryAfter(failures))

@@ -50,6 +50,10 @@ func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) 
 			return api.None{}, api.Errorf(api.Invalid, "job %s is no run of the documents of job %s", id, request.Job)
 		}
 	}
+	if !inputStays {
+		c.deletingRuns.Store(c, bound.Order.Input())
+		defer c.deletingRuns.Delete(c)
+	}
 	for i := 0; i < len(named) && err == nil; i++ {
 		err = c.recordDeletion(ctx, named[i], inputStays)
 	}

@@ -31,6 +31,11 @@ func (c *caller) unlessOvertaken(ctx context.Context, run *directory.Job, missed
 	if !isLostRecord(missed) {
 		return missed
 	}
+	for _, input := range c.deletingRuns.Range { // The reruns go first, and leave no charges.
+		if input == run.Order.Input() {
+			return errOvertaken
+		}
+	}
 	var runs []directory.Job
 	if err := c.lookAgain(ctx, run, missed, func(state *directory.State) { runs = state.Runs(run.Order.Input()) }); err != nil {
 		return err
