@@ -6,7 +6,7 @@
 
 **Fix.** A name also counts if the job had a family of that name and no such document, and the batch shows that it is a document's. New documents in no family are asked about by their IDs.
 
-**A regression,** which a model that tested the fix found: a lone attachment with a new text looked like a late sibling of itself. The list now has the members of such a family too.
+**A regression,** which a model that tested the fix found: a lone attachment with a new text looked like a late sibling of itself. The list now has the members of such a family too. Where its parent comes with it, it counts by its ID.
 
 **Test.** `TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile`.
 

@@ -11,5 +11,5 @@ It was a regression of [renewed rows](bug-late-attachment-leaves-its-familys-row
 
 **Tests.** `TestAMemberWhoseTextIsRestoredRunsWithItsFamilyOnceMore` and `TestATextThatIsRestoredAfterAnotherChangeRunsOnceMore`.
 
-**Cost.** `--only-new` reads what earlier batches kept from their folders. It goes by the folder of the batch that made the change, so a profile that lacks it leaves the family out, as does a batch with nothing to send, or one that restores every member.
+**Cost.** `--only-new` reads what earlier batches kept from their folders. It goes by the folder of the batch that made the change, so a profile that lacks it leaves the family out, as does a batch with nothing to send, or one that restores every member. A batch that changed every member hides the change too: 21 of a tester's 128 histories of four weeks still end so, where 65 did.
 Another matter's family with the same IDs, and the same logo under one of them, can give the others a second row.

@@ -228,6 +228,10 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 		firm.submit(batch(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n")...)
 		firm.submit(batch(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\n")...)
 	}
+	stories["a corrected orphan and its parent"] = func(t *testing.T, firm idleCustomer) {
+		firm.submit(batch(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n")...)
+		firm.submit(batch(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\nA1,,see these\n")...)
+	}
 	stories["weekly batches"] = func(t *testing.T, firm idleCustomer) {
 		args := slices.Clone(terms)
 		for week := range 3 {

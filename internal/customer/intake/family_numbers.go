@@ -2,13 +2,16 @@ package intake
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 )
 
 // Under a heading such as "Attachments" a number may be an ID, or a count, a flag or a position. An ID belongs with one family,
 // where the others recur in many.
 
-// weighNumbers takes the numbers of each such column for relatives, unless they recur so.
+var promisesIDs = regexp.MustCompile(`(att|attach|attachment|child|children|parent)s?(doc|document)?(id|bates)`)
+
+// weighNumbers takes the numbers of each such column for relatives, unless they recur so and its heading leaves that open.
 func (s *scanner) weighNumbers(byID []uint32) {
 	for _, name := range slices.Sorted(maps.Keys(s.others.numbers)) {
 		isParted := false
@@ -17,7 +20,7 @@ func (s *scanner) weighNumbers(byID []uint32) {
 			isParted = isParted || found && s.family(other) != s.family(c.row)
 			return !found
 		})
-		if isParted && !s.mostRecur(claims) {
+		if isParted && (promisesIDs.MatchString(plainName(name)) || !s.mostRecur(claims)) {
 			for _, c := range claims {
 				s.others.relatives.add(c)
 			}

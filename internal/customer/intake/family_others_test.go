@@ -112,5 +112,7 @@ func TestACountOfAttachmentsIsNoDocumentsID(t *testing.T) {
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%s: %v", name, err)
 		}
+		// A heading that says so has IDs, however many mails share an attachment.
+		expectError(t, loadFile(t, strings.Replace(table, "Attachments", "AttachmentIDs", 1)), Options{}, parted)
 	}
 }

@@ -44,3 +44,11 @@ func TestKnownCountedFamiliesWithGapsAreRefused(t *testing.T) {
 	}
 	knownbugs.Expect(t, "counted-families-with-gaps-are-refused", err != nil, fmt.Sprint("the refusal is ", err))
 }
+
+func TestKnownAnAttachmentThatEveryMailSharesLooksLikeACount(t *testing.T) {
+	in, err := Scan(t.Context(), inputOf(t, load("id,family,Attachments,text\n1,A,7,a\n2,A,,b\n3,B,7,c\n4,B,,d\n5,C,7,e\n6,C,,f\n7,,,g\n")), Options{})
+	if err == nil {
+		defer func() { _ = in.Close() }()
+	}
+	knownbugs.Expect(t, "attachments-keyed-by-plain-ids-go-unseen", err == nil, fmt.Sprintf("the refusal to part the attachment from its mails is %v", err))
+}
