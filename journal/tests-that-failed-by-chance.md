@@ -67,3 +67,9 @@ It now damages all of them. Two other tests counted keys where they meant jobs, 
 ## A trial that a busy host did not finish
 
 `TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing` demanded that a module in Go agree with an interpreter. At ten times the host's cores, the interpreter did not finish a document in the trial's 15 s, and the command said so, as `trial-may-compare-nothing` describes. The sound module is now the two-faced one without its NaN, which takes no time to interpret. Two models that checked this noted that no test then showed a module with Go's runtime being compared in time. `TestAModuleInGoIsComparedWithinATrialsPatience` does, and CI runs it once the other tests have ended.
+
+## How busy a host may be
+
+Whole runs beside other work show the margin. At a load of about 300 on 32 cores, only the trial's test and the test of profiles failed, and the second had [found a leak](bug-goroutine-profile-shows-secrets.md). At about 1,000, seven tests of `lab/independent` and one of `control` failed, all but one by running out of time. In that one a machine gave back a task whose input kept failing, which by the code it does after two minutes. No limit was changed for these.
+
+To find more tests that assume one key for a job, a scratch build cut off every job's first submit after its key was stored. `cmd/capline`, `client`, `ledger` and `lab/independent` had no other.
