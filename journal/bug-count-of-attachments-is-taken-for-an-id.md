@@ -9,4 +9,4 @@ Rows that are alone in their families do not count, since attachments that were 
 
 **Test.** `TestACountOfAttachmentsIsNoDocumentsID`, which also has three columns that must still be refused.
 
-**Cost.** A column in which nearly every mail names only one shared attachment passes for a count, unless its heading says that it has IDs, as `AttachmentIDs` does. A model that tested the fix found that case. Numbers that seldom recur, such as sizes, are still refused under a heading that does not say so.
+**Cost.** A column in which nearly every mail names only one shared attachment passes for a count, unless its heading says that it has IDs, as `AttachmentIDs` does. A model that tested the fix found that case. The next found that `attachment_idx` then passed for such a heading, so it must now end there. Places under `attachment_id` are still refused. Numbers that seldom recur, such as sizes, are still refused under a heading that does not say so.

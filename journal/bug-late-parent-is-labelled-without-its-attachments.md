@@ -6,7 +6,9 @@
 
 **Fix.** A name also counts if the job had a family of that name and no such document, and the batch shows that it is a document's. New documents in no family are asked about by their IDs.
 
-**A regression,** which a model that tested the fix found: a lone attachment with a new text looked like a late sibling of itself. The list now has the members of such a family too. Where its parent comes with it, it counts by its ID.
+**A regression,** which a model that tested the fix found: a lone attachment with a new text looked like a late sibling of itself. The list now has the members of such a family too.
+
+**A mend that was undone.** Where its parent comes with it, the batch is still refused: `corrected-orphan-looks-missing`. Counting it by its ID let that through, but the list's size is of different texts. The next model to test it found that two corrected orphans with one earlier text made up for a missing sibling, and got sound rows. A needless refusal is the lesser bug.
 
 **Test.** `TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile`.
 

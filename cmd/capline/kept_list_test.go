@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/lab/knownbugs"
 )
 
 func TestTheListOfAJobThatNobodyReadIsNeededForWhatItKept(t *testing.T) {
@@ -38,4 +39,16 @@ func TestTheListOfAJobThatNobodyReadIsNeededForWhatItKept(t *testing.T) {
 		t.Fatal("a fresh budget made a job")
 	}
 	colleague.ok(append(next, "--send-kept", keeper)...)
+}
+
+func TestKnownAnUnreadUploadThatIsDeletedWithItsRerunCountsAsSent(t *testing.T) {
+	t.Parallel()
+	p, mail := newCluster(t), folderOf(t, documents(20))
+	id := p.ok("submit", mail, "--cap", "100%")
+	p.ok("cancel", id)
+	p.awaitJob(id, archived)
+	p.ok("cancel", p.ok("rerun", id, "--name", "again"))
+	p.run("delete", id, "--with-reruns", "--yes") // A busy cluster may finish that later.
+	again := p.run("submit", mail, "--cap", "100%")
+	knownbugs.Expect(t, "unread-upload-with-a-deleted-rerun-counts-as-sent", again.code == 6, again.stderr)
 }

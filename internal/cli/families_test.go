@@ -162,6 +162,16 @@ func TestCopiesOfOtherTextsDoNotStandInForAKeptFamilysMembers(t *testing.T) {
 	}
 }
 
+// exportWithParents has some rows of "id,parent,text", and twenty that are new and in no family.
+func exportWithParents(t *testing.T, number int, rows string) string {
+	for row := range 20 {
+		rows += fmt.Sprintf("L%d-%d,,note %[1]d of %[2]d\n", number, row)
+	}
+	path := filepath.Join(t.TempDir(), "export.csv")
+	noError(t, os.WriteFile(path, []byte("id,ParentID,text\n"+rows), 0o600))
+	return path
+}
+
 func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 	terms, stories := append([]string{"--function", familyModule(t)}, keepingLarge...), map[string]func(*testing.T, idleCustomer){}
 	for name, c := range map[string]struct {
@@ -203,14 +213,8 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 		}))
 		firm.refuses("lacks members", append([]string{late}, terms...)...)
 	}
-	// Each batch has some rows of "id,parent,text", and twenty that are new and in no family.
 	batch := func(t *testing.T, number int, rows string) []string {
-		for row := range 20 {
-			rows += fmt.Sprintf("L%d-%d,,note %[1]d of %[2]d\n", number, row)
-		}
-		path := filepath.Join(t.TempDir(), "export.csv")
-		noError(t, os.WriteFile(path, []byte("id,ParentID,text\n"+rows), 0o600))
-		return append([]string{path}, terms...)
+		return append([]string{exportWithParents(t, number, rows)}, terms...)
 	}
 	for name, c := range map[string]struct{ early, late string }{
 		"a late parent":             {"A2,A1,the terms\nA3,A1,the prices\n", "A1,,see these\n"},
@@ -228,9 +232,10 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 		firm.submit(batch(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n")...)
 		firm.submit(batch(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\n")...)
 	}
-	stories["a corrected orphan and its parent"] = func(t *testing.T, firm idleCustomer) {
-		firm.submit(batch(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n")...)
-		firm.submit(batch(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\nA1,,see these\n")...)
+	stories["corrected orphans make up for no missing sibling"] = func(t *testing.T, firm idleCustomer) {
+		const others = "B1,,see that\nC1,B1,the notes\nD1,B1,the dates\n"
+		firm.submit(batch(t, 1, others+"A2,A1,Extraction failed.\nA3,A1,Extraction failed.\nA4,A1,the prices\n")...)
+		firm.refuses("lacks members", batch(t, 2, others+"A1,,see these\nA2,A1,the terms\nA3,A1,the names\n")...)
 	}
 	stories["weekly batches"] = func(t *testing.T, firm idleCustomer) {
 		args := slices.Clone(terms)
@@ -267,6 +272,16 @@ func TestKnownIssueALateNestedParentIsRunWithoutItsAttachments(t *testing.T) {
 	var said strings.Builder
 	code := Run(t.Context(), append([]string{"submit", late, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
 	knownbugs.Expect(t, "late-nested-parent-looks-sound", code == exitOK, said.String())
+}
+
+func TestKnownIssueACorrectedOrphanIsRefusedBesideItsParent(t *testing.T) {
+	t.Parallel()
+	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
+	firm.submit(append(terms, exportWithParents(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n"))...)
+	whole := exportWithParents(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\nA1,,see these\n")
+	var said strings.Builder
+	code := Run(t.Context(), append([]string{"submit", whole, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
+	knownbugs.Expect(t, "corrected-orphan-looks-missing", code == exitHeld, said.String())
 }
 
 func TestARerunIsNotPromisedToMendASplitFamily(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 // Under a heading such as "Attachments" a number may be an ID, or a count, a flag or a position. An ID belongs with one family,
 // where the others recur in many.
 
-var promisesIDs = regexp.MustCompile(`(att|attach|attachment|child|children|parent)s?(doc|document)?(id|bates)`)
+var promisesIDs = regexp.MustCompile(`(att|attach|attachment|child|children|parent)s?(doc|document)?(ids?|bates)$`)
 
 // weighNumbers takes the numbers of each such column for relatives, unless they recur so and its heading leaves that open.
 func (s *scanner) weighNumbers(byID []uint32) {

@@ -114,5 +114,12 @@ func TestACountOfAttachmentsIsNoDocumentsID(t *testing.T) {
 		}
 		// A heading that says so has IDs, however many mails share an attachment.
 		expectError(t, loadFile(t, strings.Replace(table, "Attachments", "AttachmentIDs", 1)), Options{}, parted)
+		if c.refusal == "" {
+			in, err := Scan(t.Context(), inputOf(t, load(strings.Replace(table, "Attachments", "attachment_idx", 1))), Options{})
+			if err != nil {
+				t.Fatalf("%s, as places: %v", name, err)
+			}
+			_ = in.Close()
+		}
 	}
 }

@@ -45,6 +45,14 @@ func TestKnownCountedFamiliesWithGapsAreRefused(t *testing.T) {
 	knownbugs.Expect(t, "counted-families-with-gaps-are-refused", err != nil, fmt.Sprint("the refusal is ", err))
 }
 
+func TestKnownAnAttachmentsPlaceLooksLikeAnID(t *testing.T) {
+	in, err := Scan(t.Context(), inputOf(t, load("id,family,attachment_id,text\n1,A,,a\n2,A,1,b\n3,B,,c\n4,B,1,d\n5,C,,e\n6,C,1,f\n")), Options{})
+	if err == nil {
+		defer func() { _ = in.Close() }()
+	}
+	knownbugs.Expect(t, "attachments-keyed-by-plain-ids-go-unseen", err != nil, fmt.Sprint("the refusal is ", err))
+}
+
 func TestKnownAnAttachmentThatEveryMailSharesLooksLikeACount(t *testing.T) {
 	in, err := Scan(t.Context(), inputOf(t, load("id,family,Attachments,text\n1,A,7,a\n2,A,,b\n3,B,7,c\n4,B,,d\n5,C,7,e\n6,C,,f\n7,,,g\n")), Options{})
 	if err == nil {

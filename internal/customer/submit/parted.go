@@ -102,8 +102,6 @@ type batchFamily struct {
 	name, head uint64
 	// known has the texts of the members that some list has.
 	known []uint64
-	// unknown has the IDs of the others.
-	unknown []uint64
 	// keepsName tells that an earlier family of this name is this one. isLasting tells so unless the input gives out IDs afresh.
 	keepsName, isLasting bool
 	// lacksHead tells that the name may be that of a document which is not here.
@@ -115,11 +113,6 @@ type batchFamily struct {
 func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool) batchFamily {
 	f := batchFamily{name: intake.KinName(string(name)), head: intake.DigestOfID(name)}
 	f.known = textsOf(s.scanned, slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return !s.isListed[row] }))
-	for _, row := range rows {
-		if !s.isListed[row] {
-			f.unknown = append(f.unknown, s.scanned.Digest(row).ID)
-		}
-	}
 	head := slices.IndexFunc(rows, func(row uint32) bool { return s.scanned.Digest(row).ID == f.head })
 	f.namesDocument = !s.scanned.NamesByKey() && !isBareNumber(name) && (namesParents || head >= 0)
 	if head >= 0 {
@@ -134,9 +127,8 @@ func (s *submission) batchFamilyOf(name []byte, rows []uint32, namesParents bool
 // isPartOf reports whether a job's facts show that the family had further members. isNamed tells that the job kept one
 // of this name, and isCopied that this has many of the texts that it kept.
 func (f batchFamily) isPartOf(had func(uint64) bool, reusesIDs func() bool, isNamed, isCopied bool) bool {
-	present := len(f.known)
 	isAllHere := func(by fact, subject uint64) bool {
-		for texts := present; texts >= 0; texts-- {
+		for texts := len(f.known); texts >= 0; texts-- {
 			if had(by.of(subject, texts)) {
 				return true
 			}
@@ -161,11 +153,6 @@ func (f batchFamily) isPartOf(had func(uint64) bool, reusesIDs func() bool, isNa
 	isOrphan := f.lacksHead && had(hasID.of(f.head, anySize)) && (f.keepsName || !reusesIDs())
 	wasHeadless := f.namesDocument && !had(hasID.of(f.head, anySize))
 	if had(hasName.of(f.name, anySize)) && (isNamed || isOrphan || f.keepsName || (f.isLasting || wasHeadless) && !reusesIDs()) {
-		for _, id := range f.unknown { // A member whose text was replaced is here all the same.
-			if wasHeadless && had(hasID.of(id, anySize)) && !reusesIDs() {
-				present++
-			}
-		}
 		return !isAllHere(hasName, f.name)
 	}
 	return isOrphan && len(f.known) == 0
