@@ -187,3 +187,12 @@ The new check of late witnesses at first also blamed keys that a shard sent agai
 
 A model that read the checker saw that it allowed tags to go in any restore on an old store. It was tightened to those in which a ledger logged that tags are void.
 Seeds 9201 to 9203 then failed, because a restore after a proven rollback takes the tags itself, as the manual says, and logs no such line. The check now wants the line or that proof, and the three records pass it.
+
+## Seeds 9721 to 9730
+
+Nine found nothing. The checker objected to 9729 twice. Both objections seem to be its own fault, and it is unchanged until somebody else has checked that.
+
+- **The margin.** Three enrollments had 2 to 5 groups more than the limit. Each got those after a merge, and every one had already gone to an enrollment that it was merged with. So no owner read more. The check counts by enrollment, where it should count what is new to the owner.
+- **The same bytes.** One read of a running job began just before a restore from a plain backup, and ended after it. It had results that the restore lost, as such a restore may. The check dates a result by the end of its read, and so took them for shown afterwards.
+
+The second checker predates four documented rules, and objects wherever they apply: void tags, an audit that lacks a run, a rerun that is cancelled on an old store, and a cluster that has stopped after a rollback.
