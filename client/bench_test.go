@@ -29,7 +29,7 @@ func streamed(groups int) Input {
 // acceptAll makes full pages with a result for every group.
 func (m *mockCluster) acceptAll(j *Job) {
 	m.pages = map[Task]api.ResultsPage{}
-	jobKeys, end := j.folder().Keys(), GroupTask(j.Terms().Groups)
+	jobKeys, end := j.folder().Keys().Whole(), GroupTask(j.Terms().Groups)
 	for task := GroupTask(0); task < end; {
 		from, page := task, []byte(nil)
 		for ; task < end && len(page) < api.PageBytes; task += 2 {

@@ -4,8 +4,8 @@
 // each group of documents under its own key, uploads the ciphertext and opens the job. [Client.Labels] and
 // [Client.Summary] open the results.
 //
-// The folder holds the only lasting copy of the secret, and of the documents' IDs, which never leave this machine.
-// Losing the folder loses the results.
+// The folder holds the secret and the documents' IDs, so losing it loses the results. But once [Client.SharedLogin] has been
+// called, each new job's folder is deposited in the cluster, under a key in that login, and [Client.OpenJob] fetches it.
 //
 // The cap is counted for each upload, over all its runs: use [Client.Rerun] to run documents again. Submit refuses
 // documents that the customer has sent before, from any machine, but for those that a program sent with release 59ac79b
@@ -64,7 +64,9 @@ func New(token string, options Options) (*Client, error) {
 		caller.FollowPlacers(api.Added{}, func(api.Added) {})
 	}
 	caller.Patience = cmp.Or(options.Patience, caller.Patience)
-	return &Client{caller: caller, engine: submit.New(caller, options.SentDir, options.Tried), reader: results.NewReader(caller, options.Tried)}, nil
+	c := &Client{caller: caller, engine: submit.New(caller, options.SentDir, options.Tried), reader: results.NewReader(caller, options.Tried)}
+	c.reader.OpenBook, c.reader.OpenJob = c.engine.OpenBook, c.engine.OpenJob
+	return c, nil
 }
 
 // Close closes idle connections.

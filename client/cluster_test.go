@@ -181,6 +181,8 @@ func (m *mockCluster) answer(ctx context.Context, call api.Call) (any, error) {
 		return body, nil
 	case api.PutList.Name, api.HasRoom.Name:
 		return api.None{}, nil
+	case api.Cut.Name:
+		return job.Cut{}, nil
 	case api.Prepare.Name:
 		return api.Prepared{Job: id, Ticket: ticket.Issue(ticketKey, ticket.Claim{Job: id, Manifest: m.opened[id]}, time.Now()), Incarnation: m.incarnation, Submitted: m.opened[id]}, nil
 	case api.Submit.Name:
@@ -229,6 +231,31 @@ func (m *mockCluster) status(id JobID) JobStatus {
 	return status
 }
 
+// A request that a submit gave up may be answered after it has returned, so tests too need the lock.
+func (m *mockCluster) recorded(j *Job) uint32 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.stored[j.ID()]
+}
+
+func (m *mockCluster) setRecorded(j *Job, groups uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stored[j.ID()] = groups
+}
+
+func (m *mockCluster) openJobs() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.opened)
+}
+
+func (m *mockCluster) cancel() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cancelled = true
+}
+
 // page looks at only a few tasks, so that tests cross many pages, empty ones too.
 func (m *mockCluster) page(from ident.Task) api.ResultsPage {
 	if m.pages != nil {
@@ -267,7 +294,7 @@ func dealt(j *Job, task Task) Task {
 }
 
 func (m *mockCluster) accept(j *Job, task Task, plain []byte, inputs ...uint32) job.Result {
-	result := job.Result{Task: task, Sealed: j.folder().Keys().Result(dealt(j, task)).Seal(j.ID(), dealt(j, task), plain), Inputs: inputs}
+	result := job.Result{Task: task, Sealed: j.folder().Keys().Whole().Result(dealt(j, task)).Seal(j.ID(), dealt(j, task), plain), Inputs: inputs}
 	m.settle(j, result)
 	return result
 }
@@ -284,7 +311,7 @@ func (m *mockCluster) checkDelivers(status JobStatus, j *Job, groups [][]Documen
 		want := groups[j.InputGroup(group)]
 		r := codec.NewReader(must(s.Complete(m.t.Context(), nil, supply.NewBatch(supply.Job{ID: status.ID, Manifest: status.Manifest}, []uint32{group}))))
 		plaintext, witness, err := j.folder().Keys().Group(group).Open(nil, r.Bytes(pack.MaxRecord))
-		if err != nil || !j.folder().Keys().Genuine(group, witness) || witness.Documents() != len(want) {
+		if err != nil || !j.folder().Keys().Whole().Genuine(group, witness) || witness.Documents() != len(want) {
 			m.t.Fatalf("group %d is not genuine: %v", group, err)
 		}
 		if string(plaintext) != string(must(function.AppendGroup(nil, jobdir.ContentsOf(want)))) {

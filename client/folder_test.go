@@ -89,7 +89,7 @@ func TestLocalResultsNeverReplaceEachOther(t *testing.T) {
 	must(s.c.FinishKept(t.Context(), s.j, options))
 	must(s.c.Finish(t.Context(), s.j, options))
 	want := s.labels(s.j)
-	must(0, os.Remove(s.j.folder().Path(jobdir.LocalDir, must(s.j.folder().LocalFiles())[0])))
+	must(0, os.Remove(s.j.folder().Path(jobdir.LocalDir, must(s.j.folder().Local().LocalFiles())[0])))
 	if must(s.c.Finish(t.Context(), s.j, options)); !reflect.DeepEqual(s.labels(s.j), want) {
 		t.Errorf("got %v, want %v", s.labels(s.j), want)
 	}
@@ -251,7 +251,7 @@ func TestFinishWithTheJobsOwnFunctionGivesWayToOtherRuns(t *testing.T) {
 	s = submitGroups(t, corpus(4, 60), halfCap)
 	s.completingRerun()
 	must(s.c.Finish(t.Context(), s.j, FinishOptions{Documents: documentsOf(s.groups), Progress: func(groups int) { s.accept(s.j, GroupTask(uint32(groups-1)), s.right[groups-1]) }}))
-	if behind := must(must(s.j.folder().LocalResults())[0][0].Read()).Behind; len(behind) != 1 {
+	if behind := must(must(s.j.folder().Local().LocalResults())[0][0].Read()).Behind; len(behind) != 1 {
 		t.Errorf("the saved row is behind %v", behind)
 	}
 }

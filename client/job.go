@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"capline/internal/customer/intake"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/results"
 	"capline/internal/proto/api"
@@ -37,6 +38,15 @@ func Percent(percent float64) Share { return jobdir.Percent(percent) }
 
 // InputOf returns the Input of groups that are in memory.
 func InputOf(groups [][]Document) Input { return jobdir.InputOf(groups) }
+
+// Extract returns a mail, a web page, a PDF or a file of Office as a person reads it, followed by a document for each attachment.
+// A text comes back alone. A function that declares "extracted", as a model's module does, takes these in the file's place: put them in one group, as they are.
+// An attachment's ID begins with its parent's, and the label of a document that has no text is [Unreadable]. It is safe for concurrent use.
+func Extract(doc Document) []Document { return intake.Extract(doc) }
+
+// Unpack yields each message of a mailbox and each file of a ZIP archive, under the ID that the command gives it. Any other document comes back alone.
+// Each is a family of its own, once it has been through [Extract].
+func Unpack(doc Document) iter.Seq[Document] { return intake.Unpack(doc) }
 
 // OpenData reads a file of up to 32 GiB, to pin it by its hash. A job keeps a copy of it in its folder.
 func OpenData(path string) (Data, error) {
@@ -102,18 +112,18 @@ func (j *Job) Settled() bool { return j.folder().Settled() }
 func (j *Job) FreshBudget() bool { return j.folder().FreshBudget() }
 
 // ModuleFile is the path of the job's copy of its module. A job of the built-in classifier has none.
-func (j *Job) ModuleFile() string { return j.folder().ModuleFile() }
+func (j *Job) ModuleFile() string { return j.folder().Code().ModuleFile() }
 
 // Discard removes the folder of a job that was never offered, so that it never will be.
 func (j *Job) Discard() error { return j.folder().Discard() }
 
 // IDs yields the ID of every document that was sealed, and stops after an error.
-func (j *Job) IDs() iter.Seq2[string, error] { return j.folder().IDs() }
+func (j *Job) IDs() iter.Seq2[string, error] { return j.folder().Contents().IDs() }
 
 // DocumentIDs returns the IDs of the documents in each of the groups that the cluster knows by these numbers,
 // such as those that an overrun names.
 func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
-	return j.folder().DocumentIDs(groups)
+	return j.folder().Contents().DocumentIDs(groups)
 }
 
 // InputGroup returns the place in the input of the group that the cluster knows by this number,
@@ -123,26 +133,28 @@ func (j *Job) InputGroup(number uint32) uint32 { return j.folder().InputGroup(nu
 // Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
 // They are Pending until [Client.FinishKept] or [Client.Finish] has run them. It replaces those of an earlier call.
 // [Client.Submit] puts them on record, so that no later job sends them. They must be run before that, and cannot change afterwards.
-func (j *Job) Keep(groups [][]string) error { return j.folder().Keep(groups) }
+func (j *Job) Keep(groups [][]string) error { return j.folder().Listing().Keep(groups) }
 
 // Seal seals the input into the job's folder, without the cluster, so that Submit needs no input and has only
 // to upload. It is optional, and takes as much disk as the compressed input until the job is submitted.
-// progress may be nil. It is never called concurrently.
+// Call [Client.Cut] first for a job of millions of groups. progress may be nil. It is never called concurrently.
 func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error {
-	return j.folder().Seal(ctx, in, progress)
+	return j.folder().Packer().Seal(ctx, in, progress)
 }
 
 // SaveSizes keeps the sizes of the job's groups in its folder.
-func (j *Job) SaveSizes(sizes Sizes) error { return j.folder().SaveSizes(sizes) }
+func (j *Job) SaveSizes(sizes Sizes) error { return j.folder().Contents().SaveSizes(sizes) }
 
 // Sizes returns what SaveSizes kept, or else the documents of each group without their bytes.
-func (j *Job) Sizes() (Sizes, error) { return j.folder().Sizes() }
+func (j *Job) Sizes() (Sizes, error) { return j.folder().Contents().Sizes() }
 
 // SizeOf adds up some groups of the job, which are given by the cluster's numbers. sizes must be the job's.
-func (j *Job) SizeOf(sizes Sizes, groups []uint32) Size { return j.folder().SizeOf(sizes, groups) }
+func (j *Job) SizeOf(sizes Sizes, groups []uint32) Size {
+	return j.folder().Contents().SizeOf(sizes, groups)
+}
 
 // HasLocalResults reports whether any of the job's groups has been run on this machine.
-func (j *Job) HasLocalResults() (bool, error) { return j.folder().HasLocalResults() }
+func (j *Job) HasLocalResults() (bool, error) { return j.folder().Local().HasLocalResults() }
 
 // Input returns the job that uploaded this one's documents, which is itself unless it is a rerun.
 func (j *Job) Input() *Job { return (*Job)(j.folder().Input()) }

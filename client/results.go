@@ -48,6 +48,8 @@ const (
 	Uncertain = results.Uncertain
 	// Unmatched labels may be other documents', since their module printed a line too few or too many in an earlier release's job.
 	Unmatched = results.Unmatched
+	// Unreadable documents are from [Extract], which found no text in them, for the reason in Why.
+	Unreadable = results.Unreadable
 )
 
 // Fields names the values that a job's function gives a document besides its label.
@@ -108,6 +110,12 @@ func (c *Client) SealedResults(ctx context.Context, id JobID, from Task) iter.Se
 	return c.reader.SealedResults(ctx, id, from)
 }
 
+// SliceResults is SealedResults for one of the Slices in a job's status, with that slice's own numbers for its tasks, as an audit needs them.
+// For a job in one piece the two are the same.
+func (c *Client) SliceResults(ctx context.Context, slice JobID, from Task) iter.Seq2[SealedResult, error] {
+	return c.reader.SliceResults(ctx, slice, from)
+}
+
 // Results is SealedResults with each result opened, and with the groups numbered and ordered as in the input.
 func (c *Client) Results(ctx context.Context, j *Job, from Task) iter.Seq2[Result, error] {
 	return c.reader.Results(ctx, j.folder(), from)
@@ -117,7 +125,14 @@ func (c *Client) Results(ctx context.Context, j *Job, from Task) iter.Seq2[Resul
 // reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
 // and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
 func (c *Client) Finish(ctx context.Context, j *Job, options FinishOptions) (int, error) {
-	return c.reader.Finish(ctx, j.folder(), options)
+	if err := c.engine.FetchReruns(ctx, j.folder()); err != nil {
+		return 0, err
+	}
+	ran, err := c.reader.Finish(ctx, j.folder(), options)
+	if err == nil {
+		err = c.engine.UpdateDeposit(ctx, j.folder())
+	}
+	return ran, err
 }
 
 // FinishKept is Finish for the groups of [Job.Keep] alone. It needs no cluster.

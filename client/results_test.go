@@ -36,7 +36,7 @@ func submitGroups(t *testing.T, groups [][]Document, options JobOptions, kept ..
 		must(0, os.RemoveAll(s.j.folder().Path(jobdir.LocalDir))) // It is Pending again.
 	}
 	must(s.c.Submit(t.Context(), s.j, InputOf(groups), nil))
-	s.program = must(s.j.folder().Program(t.Context()))
+	s.program = must(s.j.folder().Code().Program(t.Context()))
 	for _, docs := range groups {
 		s.right = append(s.right, must(s.program.Run(t.Context(), jobdir.ContentsOf(docs))))
 	}

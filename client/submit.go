@@ -41,10 +41,19 @@ func (c *Client) Submit(ctx context.Context, j *Job, in Input, progress func(Pro
 	return c.engine.Submit(ctx, j.folder(), in, progress)
 }
 
-// SharedLogin returns the client's token with the customer's key in it, for colleagues and programs that submit from
-// elsewhere. Keep it from the operator. root is the folder of this machine's jobs, whose record it brings into the cluster.
+// Cut lets the cluster cut a large job into slices, which it deals side by side. Submit does that by itself, unless the job
+// is sealed already. So call it before [Job.Seal], or the job stays in one piece. It sends only the job's terms.
+func (c *Client) Cut(ctx context.Context, j *Job) error { return c.engine.Cut(ctx, j.folder()) }
+
+// SharedLogin returns the client's token with the customer's keys in it, for colleagues and programs elsewhere.
+// From then on new jobs are deposited in the cluster, and that login opens their documents and results. Keep it from the operator.
+// root is the folder of this machine's jobs, whose record it brings into the cluster.
 func (c *Client) SharedLogin(ctx context.Context, root string) (string, error) {
-	return c.engine.SharedLogin(ctx, root)
+	token, err := c.engine.SharedLogin(ctx, root)
+	if err != nil {
+		return "", err
+	}
+	return token.Encode(), nil
 }
 
 // A Rerun is a job that runs another's documents again.
@@ -59,7 +68,7 @@ type Rerun struct {
 // Documents have one run at a time, so it is Refused until the last has ended.
 //
 // The rerun's folder goes beside the job's, and needs it. Repeating the call returns the same run, unless that was cancelled.
-// It is Refused if that run's folder is elsewhere.
+// It is Refused if that run's folder is elsewhere, and is not deposited.
 func (c *Client) Rerun(ctx context.Context, j *Job, options RerunOptions) (Rerun, error) {
 	rerun, err := c.engine.Rerun(ctx, j.folder(), options)
 	return Rerun{(*Job)(rerun.Job), rerun.Status, rerun.Existing}, err

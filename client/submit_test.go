@@ -94,12 +94,6 @@ func (m *mockCluster) breakOff(j *Job, in Input) {
 	}
 }
 
-func (m *mockCluster) recorded(j *Job) uint32 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.stored[j.ID()]
-}
-
 func TestSubmitUploadsEveryGroupAndNothingInTheClear(t *testing.T) {
 	for name, inputOf := range inputKinds {
 		t.Run(name, func(t *testing.T) { submitsEveryGroup(t, inputOf) })
@@ -134,8 +128,8 @@ func TestAJobOpensFromItsHeaderBeforeAnyGroupIsSealed(t *testing.T) {
 	j, first := must(NewJob(t.TempDir(), in, halfCap)), true
 	status := must(m.client(Options{}).Submit(t.Context(), j, in, func(p Progress) {
 		if first {
-			if in.Index.(*index).reads.Store(0); must(j.folder().LoadPart(0)) != nil || p.Groups > 0 || len(m.opened) == 0 {
-				t.Errorf("at %+v, a pack was sealed or %d jobs were open", p, len(m.opened))
+			if in.Index.(*index).reads.Store(0); must(j.folder().Contents().LoadPart(0)) != nil || p.Groups > 0 || m.openJobs() == 0 {
+				t.Errorf("at %+v, a pack was sealed or %d jobs were open", p, m.openJobs())
 			}
 		}
 		first = false
@@ -160,7 +154,7 @@ func TestGroupsAreUploadedInAnOrderThatOnlyTheSecretTells(t *testing.T) {
 func TestAnUploadStopsWhenItsJobIsCancelled(t *testing.T) {
 	m, in := newCluster(t, 1), InputOf(fourPacks())
 	c, j := m.client(Options{}), must(NewJob(t.TempDir(), in, halfCap))
-	_, err := c.Submit(t.Context(), j, in, func(Progress) { m.cancelled = true })
+	_, err := c.Submit(t.Context(), j, in, func(Progress) { m.cancel() })
 	if CodeOf(err) != Conflict || !strings.Contains(err.Error(), "cancelled") {
 		t.Errorf("got %v", err)
 	}
@@ -189,7 +183,7 @@ func TestAJobThatEndedDuringItsUploadGivesItsLabelsAndThenAllItsIDs(t *testing.T
 	if _, err := c.Finish(t.Context(), j, FinishOptions{Documents: func(g uint32, _ []string) ([]Document, error) { return groups[g], nil }}); CodeOf(err) != Incomplete {
 		t.Errorf("finishing it without all its IDs gave %v", err)
 	}
-	m.cancelled = true
+	m.cancel()
 	must(c.Submit(t.Context(), j, indexed(groups), nil))
 	if states := count(); states[Accepted]+states[Local]+states[Pending] != 420 || m.packPuts.Load() != 2 {
 		t.Errorf("after a repeat: %v, and %d packs", states, m.packPuts.Load())
@@ -260,7 +254,7 @@ func TestAnInterruptedUploadCarriesOnWhereItStopped(t *testing.T) {
 		t.Error("the job is not for just its own input and terms")
 	}
 	// A pack that arrived and was never recorded is not sent again.
-	m.stored[j.ID()] = must(j.folder().LoadPart(0)).Groups
+	m.setRecorded(j, must(j.folder().Contents().LoadPart(0)).Groups)
 	m.checkDelivers(must(c.Submit(t.Context(), j, in, nil)), j, groups)
 	if puts := m.packPuts.Load(); puts != 4 || len(j.Manifests()) != 1 {
 		t.Errorf("%d uploads for four packs, under %d manifests", puts, len(j.Manifests()))
@@ -404,7 +398,7 @@ func TestAJobIsNeverOfferedToARestoredCluster(t *testing.T) {
 	m.mu.Lock()
 	m.incarnation, m.opened = ident.Hash{2}, map[ident.Job]ident.Hash{}
 	m.mu.Unlock()
-	if _, err := c.Submit(t.Context(), must(OpenJob(j.Dir())), in, nil); CodeOf(err) != Conflict || len(m.opened) > 0 {
+	if _, err := c.Submit(t.Context(), must(OpenJob(j.Dir())), in, nil); CodeOf(err) != Conflict || m.openJobs() > 0 {
 		t.Errorf("got %v", err)
 	}
 }
@@ -438,8 +432,8 @@ func TestBadJobsAreRefusedAndOpenNothing(t *testing.T) {
 			t.Errorf("got %q, %v; want %q", code, err, c.words)
 		}
 	}
-	if len(m.opened) > 0 || m.packPuts.Load() > 0 {
-		t.Errorf("%d jobs were opened, and %d packs uploaded", len(m.opened), m.packPuts.Load())
+	if m.openJobs() > 0 || m.packPuts.Load() > 0 {
+		t.Errorf("%d jobs were opened, and %d packs uploaded", m.openJobs(), m.packPuts.Load())
 	}
 }
 
@@ -458,7 +452,7 @@ func TestADamagedFolderIsNamed(t *testing.T) {
 		want  Code
 	}{
 		{func(r *jobdir.Record) { r.Secret = api.NewSecret() }, Damaged},
-		{func(r *jobdir.Record) { r.Version = jobdir.ReadersVersion + 1 }, Invalid},
+		{func(r *jobdir.Record) { r.Version = jobdir.RecordVersion + 1 }, Invalid},
 	} {
 		c.spoil(j.folder().Record())
 		if err := j.folder().Save(j.folder().Course()); err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"iter"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 const followEvery = 250 * time.Millisecond
@@ -95,6 +97,8 @@ const recordStreams = 4
 type Transcript struct {
 	Head    TranscriptHead
 	Records [][]byte
+	// Later has the other slices of a job that the cluster has cut into some. Head and Records are then the first slice's.
+	Later []Transcript
 }
 
 // Transcript fetches all that an audit of a job needs. It checks only that the keys are those that the token pins.
@@ -119,10 +123,26 @@ func (c *Client) transcript(ctx context.Context, id JobID, pass ident.Hash) (Tra
 			return err
 		})
 	}
+	named := laterSlices(id, head.Manifest)
+	later := append([]Transcript(nil), make([]Transcript, len(named))...)
+	for i, slice := range named {
+		streams.Go(func() (err error) {
+			later[i], err = c.transcript(ctx, slice.Job, pass)
+			return err
+		})
+	}
 	if err := streams.Wait(); err != nil {
 		return Transcript{}, err
 	}
-	return Transcript{Head: head, Records: slices.Concat(shares[:]...)}, nil
+	return Transcript{Head: head, Records: slices.Concat(shares[:]...), Later: later}, nil
+}
+
+// laterSlices leaves it to the audit to find a manifest malformed, or another job's.
+func laterSlices(id JobID, manifest []byte) []pack.Source {
+	if m, err := pack.DecodeManifest(manifest, sha256.Sum256(manifest)); err == nil && m.Job == id {
+		return m.Later
+	}
+	return nil
 }
 
 func (c *Client) records(ctx context.Context, id JobID, pass ident.Hash, from, to int) (records [][]byte, err error) {

@@ -43,8 +43,21 @@ groups:
         expr: max(capline_ledger_rolled_back) == 1
         labels: {severity: critical}
         annotations:
-          summary: A machine has proved that the ledgers and the blob store were rolled back, so the cluster has stopped
+          summary: The ledgers and the blob store lack what was once confirmed, so the cluster has stopped
           action: Run `capline cluster status`, which says how to restore it.
+      - alert: CaplineAwaitsVouch
+        expr: max(capline_ledger_awaits_vouch) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has recovered with nothing to show that it lost no record, and deals nothing until the operator vouches
+          action: Run `capline cluster status`, which gives the cause. If nothing went back in time, run `capline cluster vouch`.
+      - alert: CaplineLogNotStored
+        expr: max(capline_ledger_replica_unstored) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The blob store's copy of a log has a hole, or keeps what should have been deleted
+          action: Run `capline cluster status`, and check the ledgers' rights to logs/ in the store.
       - alert: CaplineBlobStoreDown
         expr: capline_ledger_blob_store_up == 0
         for: 1m

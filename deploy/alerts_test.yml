@@ -19,6 +19,18 @@ tests:
       - {eval_time: 12m, expr: *CaplineGroupHasNoLeader, exp_samples: [{labels: '{group="2",severity="critical"}', value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'capline_ledger_awaits_vouch{instance="l1"}', values: 0x4 1x4}
+    promql_expr_test:
+      - {eval_time: 4m, expr: &CaplineAwaitsVouch 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineAwaitsVouch",alertstate="firing"})'}
+      - {eval_time: 6m, expr: *CaplineAwaitsVouch, exp_samples: [{labels: '{severity="critical"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'capline_ledger_replica_unstored{instance="l1",group="1"}', values: 0x4 1x9}
+    promql_expr_test:
+      - {eval_time: 8m, expr: &CaplineLogNotStored 'sum without (alertname, alertstate) (ALERTS{alertname="CaplineLogNotStored",alertstate="firing"})'}
+      - {eval_time: 12m, expr: *CaplineLogNotStored, exp_samples: [{labels: '{severity="warning"}', value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'capline_ledger_blob_store_up{instance="l1"}', values: 1x20}
       - {series: 'capline_ledger_blob_store_up{instance="spare"}', values: 1x20}
       - {series: 'capline_ledger_replica_leading{group="0",instance="l1"}', values: 1x9 stale}

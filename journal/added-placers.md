@@ -1,5 +1,7 @@
 # The operator names added placers, and the directory tells everyone
 
+*This still holds.*
+
 ## The problem
 
 A token lists the placers that there were when it was made. One that was added later got traffic only through a DNS name that tokens already carried.

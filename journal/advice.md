@@ -1,5 +1,7 @@
 # Advice is run before it is given
 
+*This still holds.*
+
 **Problem.** A test checked that each advised command existed, and none that it helped. Following the advice failed in five ways.
 `TestEachCommandThatAHoldShowsDoesWhatItSays` now brings about every kind of hold on a real cluster, and runs each command as `status` prints it. It fails if a hold shows a command that has no check.
 

@@ -1,5 +1,7 @@
 # The worker's agent in three parts
 
+*This still holds.*
+
 **The problem.** `Agent` had 144 methods and every field of a machine. Pieces, saved work, chunked results and mirrors would each have grown it.
 
 | option | for | against |

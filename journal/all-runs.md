@@ -1,5 +1,7 @@
 # Exposure over all runs
 
+*This still holds.*
+
 ## The problem
 
 Each run's status and audit counted only as far as that run. The first of six gave 127 groups in its headline where an owner had read 255, with a finding

@@ -1,5 +1,7 @@
 # Moving ended jobs out of the ledger
 
+*This still holds.*
+
 ## The problem
 Ledger memory must follow the running jobs only. Yet an ended job must stay readable and auditable, must report merges
 that come later, and must never fail or flicker for a customer who is reading it while it moves.

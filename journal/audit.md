@@ -1,5 +1,7 @@
 # An audit that does not take the ledger's word
 
+*This still holds.*
+
 ## The problem
 A customer has to be able to show a court that no volunteer read more than the cap. A recount by the ledger's own code proves little:
 a mistake in a rule would be made twice, and agree with itself.

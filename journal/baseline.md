@@ -1,5 +1,7 @@
 # The baseline
 
+*A record of what was found at the commits that it names.*
+
 The tag `baseline`, commit `feb1f7698510ce1b167c5e762521bd744d944123`, is the first complete version. It has a known fault: broken machines
 could make it give up a sound task ([shard-time-and-hands.md](shard-time-and-hands.md)). Neither drill below has broken machines.
 

@@ -1,5 +1,7 @@
 # Bids that wait at the placer
 
+*This still holds.*
+
 ## The problem
 
 In `59ac79b` a machine's demand stayed on the machine, a round trip away. Twelve mechanisms told it whether to ask: wakes, calls, invitations, rests, seats, walk-ins, bounces and more.

@@ -1,5 +1,7 @@
 # What "Put is durable and atomic" took
 
+*This still holds.*
+
 One contract suite runs against the folder and against SeaweedFS, since a placer must not care which it has.
 
 ## A dropped upload looked complete

@@ -1,5 +1,7 @@
 # Floods of calls at a ledger
 
+*This still holds.*
+
 ## The problem
 With ledgers on a third of a core, 12,000 enrollments stopped all grants for 27 s of 55. Each call was decrypted at once, on a goroutine of its own, even when its caller had left.
 The shards' polls waited among them for a processor, and then behind them for an entry.

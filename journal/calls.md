@@ -1,5 +1,7 @@
 # Calls through placers that are not trusted
 
+*This still holds.*
+
 ## The problem
 Customers, operators and enrolling machines reach only placers. A placer must not read their tokens or job secrets,
 forge an answer, or gain anything by delivering a call twice or late. A drill's customers also poll 50 jobs throughout

@@ -1,5 +1,7 @@
 # Certificates that nobody handles
 
+*This still holds.*
+
 ## The problem
 Ledgers must admit only ledgers to Raft, and only placers to the gate. Volunteers must recognise the cluster from one pasted
 string, with a clock that may be a month out. And 40,000 of them may reconnect at once.

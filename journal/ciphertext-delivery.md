@@ -1,5 +1,7 @@
 # How ciphertext reaches machines
 
+*Replaced by [window-caches.md](window-caches.md).*
+
 This was the design for draws over a whole job. [window-caches.md](window-caches.md) says what a moving window changed.
 
 Every grant of a group carries that group's record. The deck is drawn uniformly, so nothing is local: a placer sees each job's groups

@@ -1,5 +1,7 @@
 # The client: sealing, resuming and results
 
+*Partly replaced by [upload-while-dealing.md](upload-while-dealing.md) and [summary-from-rows.md](summary-from-rows.md).*
+
 A customer submits 3 million documents in under 512 MiB, may be interrupted at any moment, and must get results back under IDs
 that never left its machine.
 

@@ -1,5 +1,7 @@
 # Telling the time by most ledgers
 
+*This still holds.*
+
 ## The problem
 A ledger whose clock was 30 days ahead for 8 s led the directory, and cancelled uploads as a week old. One that was two days behind issued tickets
 and certificates that had already expired, and the status blamed the others. Deadlines were safe, since they use the monotonic clock.
@@ -38,4 +40,4 @@ Restarts were tried once. A ledger that restarted 30 or 2 days ahead, or 2 behin
 and was named, while a job ran and an upload was kept. One that is behind gets its placers back within 10 s, when it renews its certificate.
 
 ## What is left
-Most clocks wrong together are believed, [but for uploads' ages](bug-k16.md).
+Most clocks wrong together are believed, [but for uploads' ages](bugs/ledgers/k16.md).

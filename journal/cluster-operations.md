@@ -1,5 +1,7 @@
 # Changing, backing up and restoring a cluster
 
+*This still holds.*
+
 ## The problem
 Adding one ledger changes the membership of several Raft groups and creates others. Any of those steps can be cut short by a
 crash or an election, and the operator's terminal can go away too.

@@ -1,5 +1,7 @@
 # Choices in the command line
 
+*This still holds.*
+
 ## Tokens
 A token that the user names, by flag or environment, is never passed over for a saved one of a more fitting role: the saved one may
 belong to another cluster, and `owners merge` cannot be undone. `capline up` and `login` replace the saved token, but a cluster keeps

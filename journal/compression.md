@@ -1,5 +1,7 @@
 # Compressing and padding each group
 
+*This still holds.*
+
 ## The problem
 Input was stored and sent at its full size, and each group is sent at least twice. The target was 40% on real mail. But a compressed length says
 something of the text, and placers see lengths.

@@ -1,5 +1,7 @@
 # An input is refused when its rows contradict its names
 
+*Partly replaced by [reading-by-rule.md](reading-by-rule.md).*
+
 ## The problem
 
 Eight exports that people really make gave wrong labels with exit 0: natives labelled beside their texts, links labelled as texts, five

@@ -1,5 +1,7 @@
 # The console updates in place
 
+*This still holds.*
+
 ## The problem
 Pages had no scripts, and reloaded by `<meta http-equiv="refresh">`. In Chromium each reload reset scrolling and focus, and it would also have emptied a search box.
 

@@ -1,5 +1,7 @@
 # A console that is only a client
 
+*Partly replaced by [console-updates.md](console-updates.md).*
+
 ## Where it runs
 Placers face the internet and are not trusted, and a browser cannot seal a call to the cluster's key without a script that someone
 must serve. So a console inside a placer would have seen every visitor's token. Inside a ledger, it would have put a web server and

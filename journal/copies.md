@@ -1,5 +1,7 @@
 # Lateness makes little work
 
+*Partly replaced by [spare-reads.md](spare-reads.md).*
+
 ## The problem
 When servers were slow every attempt was late. The release copied them all, as far as the budget went, and widened windows because few cards were drawn. Both spend what cannot be refunded,
 and a wider window also doubles an owner's chance of a chosen group. With bids, clean runs read up to 4.029 times a group, nearly all of the excess in copies of combines.

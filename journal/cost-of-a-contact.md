@@ -1,9 +1,11 @@
 # Bringing `capacity` back to the cost of `73d01d6`
 
+*This still holds.*
+
 **Problem.** With true lists, stamps, ledgers' copies and wiped memory, `capacity` cost the servers 8% more than at `73d01d6`. It was to cost no more.
 
 Shares are from `perf` over all ledgers or all placers while the clock ran, on a 32-core host at a load of 50 to 180. Each is one run.
-Two builds whose placers were nearly the same differed there by a tenth, side by side, so shares say more than totals. [Past runs](past-runs.md#real-fleet-against-73d01d6) and [the manual](../docs/performance.md#against-73d01d6) have those of an idle host.
+Two builds whose placers were nearly the same differed there by a tenth, side by side, so shares say more than totals. [Past runs](past-runs.md#real-fleet-against-73d01d6) and [the manual](earlier-figures.md#against-73d01d6) have those of an idle host.
 
 ## The account
 

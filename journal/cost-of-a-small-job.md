@@ -1,5 +1,7 @@
 # What a small job costs the ledgers
 
+*This still holds.*
+
 ## The problem
 At `1ee4476b` a job of `two-thousand-jobs` cost the ledgers 242 ms on a quiet host, where the aim is 60. Several rules also passed over all owners for each job.
 

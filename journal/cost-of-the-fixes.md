@@ -1,5 +1,7 @@
 # What the fixes since `c84e5ac0` cost `real-fleet`
 
+*A record of what was found at the commits that it names.*
+
 `c84e5ac0` and `ab7c3d29` ran in turn on 32 cores, three times each. Other tenants slowed the second run of each, and that of `ab7c3d29` badly.
 
 | | `ab7c3d29` | `c84e5ac0` |
@@ -25,7 +27,7 @@ The same comparison, three times each:
 | a ledger's peak memory, MiB | 1,067, 1,035, 1,051 | 1,003, 1,006, 1,024 |
 | a placer's own, MiB | 201, 195, 205 | 190, 209, 243 |
 
-So the placers' memory is mended. The reads [were mended later](bug-real-fleet-spends-more-reads.md#the-reads).
+So the placers' memory is mended. The reads [were mended later](bugs/ledgers/real-fleet-spends-more-reads.md#the-reads).
 
 ## After the fix to the reads
 

@@ -1,5 +1,7 @@
 # What the new rules cost the servers
 
+*A record of what was found at the commits that it names.*
+
 Stamps, the ledgers' copies, fuller lists and the rest each claimed a small cost. `capacity` was run to see their sum: each pair of commits in turn, three times, on a 32-core host that ran nothing else.
 Its neighbours were busy at times, so only figures within a pair compare. Every run kept every promise.
 

@@ -1,5 +1,7 @@
 # What a grant costs when the servers are nearly idle
 
+*This still holds.*
+
 **Problem.** A grant cost the servers 344 µs in `real-work` at `1ee4476b`, on a quiet host, and about 30 in `capacity`. The aim is 150. **The middle of the run now meets it, and the whole run does not.**
 Each of twelve servers used a quarter of a core, so little was shared: a request carried one grant, and found its thread asleep and its memory out of the caches.
 

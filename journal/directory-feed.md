@@ -1,5 +1,7 @@
 # How shards follow the directory, and how presence stays out of the log
 
+*This still holds.*
+
 ## The problem
 Shards need merges, bars, presence and new jobs from the directory. A merge or revocation may be acknowledged only when
 every shard has applied it, across crashes of either side. And 400,000 machines that beat every 15 s make 27,000

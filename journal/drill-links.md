@@ -1,5 +1,7 @@
 # Drills with real cores, links and a slow store
 
+*This still holds.*
+
 Every earlier drill gave a machine one core, no delay and no limit on its link, so its figures described no real fleet.
 Figures here are from one 32-core host that was shared with other heavy work (load average 50 to 650). Counts, sizes and
 ratios are sound. Times and CPU times are upper bounds.

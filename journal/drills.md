@@ -1,5 +1,7 @@
 # Drills: how to judge a cluster from outside
 
+*This still holds.*
+
 Figures are from one 32-core host that was shared with other heavy work throughout (load average 40 to 400).
 Counts and sizes are sound. Times are upper bounds.
 

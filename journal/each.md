@@ -1,5 +1,7 @@
 # Functions that see one document at a time
 
+*This still holds.*
+
 **The problem.** Whether a row depends on its neighbours decides whether families matter, and whether a task can be cut up. Nothing told.
 
 | option | against |

@@ -1,5 +1,7 @@
 # How many owners are enough, and splitting combines without waste
 
+*Partly replaced by [policy.md](policy.md).*
+
 ## The problem
 At 0.5% a clean run needs 800 owners' budgets. With exactly 800, random dealing nearly always ends with the last
 headroom in the hands of an owner who has already read the last group. A job that starts and then sticks has exposed

@@ -1,5 +1,7 @@
 # The store's word is checked later
 
+*This still holds.*
+
 ## The problem
 
 SeaweedFS confirms writes that it has not synced. With the store taken back by one job, `73d01d6` lost results that it had shown, refused a colleague's
@@ -89,3 +91,18 @@ A rerun, and the deletion of one, now have such a blob copied first. Making it a
 - A restore from an ordinary backup has no copies, so it loses what the store lost just before.
 - A ledger that was away can write back a superseded record of charges, or the list of an upload that was abandoned. Neither changes an answer, unless a restore follows and counts that list as sent.
 - A part of a list has no copy if the store's answer was lost and the customer then sent other bytes for it. Copying what the store has would also copy damage, and undo its repair.
+
+## A lost blob, while two ledgers are dead
+
+Only a copy's holders heard of it. So while two ledgers were dead, or one was and another had restarted, every lost blob read as unavailable, however old. Only the last option was built.
+
+| option | why not, or why |
+|---|---|
+| log each copy's holders and release in the directory (a model's study) | A commit for each segment of large results |
+| tell a majority of each write | A write would need more ledgers than it does, and a restart forgets it |
+| remember each census, and ask the reader how old its blob is | A running job's segments have no date that the directory knows |
+| a receipt in the store | It goes with whatever took the blob, and doubles the objects |
+| **note each release on every ledger's disk** | The release already reaches them all. An old or empty disk has only fewer notes, which costs the answer and nothing else |
+
+A key that is written again has copies again, so its writer, and then each holder, has the notes struck out everywhere. Segments are never written again, and have a file of their own that no write reads.
+A blob still reads as unavailable if no ledger that answers saw its release: it is recent, or was released before their disks or this release. The dead may then truly have it.

@@ -1,5 +1,7 @@
 # Keeping placers evenly loaded, and inside their open files
 
+*This still holds.*
+
 ## The problem
 In the run of 403,408 machines (`many-machines.md`), placers reached 19,926 connections against a mean of 13,400. They ran out of
 files, and so could not reach the blob store either.

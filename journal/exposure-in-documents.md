@@ -1,5 +1,7 @@
 # Exposure in documents and bytes
 
+*This still holds.*
+
 ## The problem
 
 The cap counts groups, and a customer thinks in documents. With a family of 1,500 among the 6,046 messages of the SpamAssassin

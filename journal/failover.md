@@ -1,5 +1,7 @@
 # Short stalls without needless elections
 
+*This still holds.*
+
 ## The problem
 Grants should resume within 0.5 s of a leader's death and 1.5 s of its freeze or isolation. Raft's timer fires at a random point
 between one and two timeouts, so a timeout long enough for a saturated host misses the target half the time. It also draws from

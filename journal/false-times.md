@@ -1,5 +1,7 @@
 # One machine's word on times
 
+*This still holds.*
+
 ## The problem
 `machine-that-slows-holds-a-small-job` seemed to be about a slow machine. A trace showed that its one report had made a job of 7 s tasks think that they took 11 minutes.
 So `false_words_test.go` has one machine of 60 give right results first, with false times or a false pace, and then stall. Half of its runs have an election, and each has a merge and a rerun.

@@ -1,5 +1,7 @@
 # Dealing at the pace of delivery
 
+*This still holds.*
+
 ## The problem
 
 `59ac79b` collapsed at a load that its servers could carry: 400,000 machines had 3% done after two minutes, and eight placers on 0.4 of a core had under half of `starved-placers` done at 300 s.

@@ -1,5 +1,7 @@
 # The guard against formulas changes no number, and no ID unasked
 
+*This still holds.*
+
 **Problem.** CSV put an apostrophe before any `-`, `+`, `=` or `@` at a cell's start or after a separator. An embedding became `[0.03,'-0.01,…`, and 20 of 1,000 random IDs in
 base64 no longer joined with the input. Nothing said so.
 

@@ -1,5 +1,7 @@
 # An ended job's secret leaves the ledgers' memory
 
+*This still holds.*
+
 **Problem.** 70 s after a job was archived, its secret was in the memory of one ledger of three, where a core dump or swap would have it. The promise is a minute.
 Go zeroes memory only when it uses it again, and one small job leaves a dozen copies: in decoded calls, in HMAC's pads, and on stacks.
 

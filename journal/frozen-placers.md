@@ -1,5 +1,7 @@
 # A call passes over a placer that does not acknowledge it
 
+*This still holds.*
+
 ## The problem
 
 A frozen placer still accepts TCP connections, so a call to it waited out its first time-out of 8 s. The console gives a call 3 s of patience,

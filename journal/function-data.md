@@ -1,5 +1,7 @@
 # A function's data
 
+*This still holds.*
+
 ## The problem
 A module may have 32 MiB, and a small transformer is 90 MB. A module is also fetched after its first task has been charged, which for 1 GiB on a home link
 would time out that task and the next, and spend the owner's budget on nothing.

@@ -1,5 +1,7 @@
 # The function: tiny results, one combine, and a sandbox with two holes
 
+*Replaced by [result-sizes.md](result-sizes.md) and [sandbox.md](sandbox.md).*
+
 Figures are from one core of a lightly loaded AMD EPYC VM, one run each. This is the first design: [result-sizes.md](result-sizes.md) has
 replaced its encoding, and [sandbox.md](sandbox.md) its time limit and its trial.
 

@@ -1,5 +1,7 @@
 # The gate: from forwarded requests to entries, and from entries to keys
 
+*Partly replaced by [policy.md](policy.md).*
+
 ## The problem
 Every key needs a committed entry first. Batched PostgreSQL does 123,000 one-task attempts a second at 90 µs each, and
 276,000 at eight tasks a request. The ledger has to do four times that on a quarter of the CPU, while it also opens

@@ -1,5 +1,7 @@
 # Tasks that machines give back
 
+*Replaced by [policy-rules.md](policy-rules.md).*
+
 ## The problem
 A worker gives back a task that does not fit in its memory. Under the first rules that was no failure of the job, so a job that fitted
 on no machine was never held, and its strikes benched the fleet: in a simulated fleet of 300 the next customer's 3 s job took 221 s.

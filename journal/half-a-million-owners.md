@@ -1,5 +1,7 @@
 # What half a million owners cost
 
+*This still holds.*
+
 **Problem.** Nothing had run with the target's 500,000 owners. Reading found some passes over all of them, and a rehearsal found the worst.
 It used `scripts/many-hosts` in network namespaces of one host: 500,000 owners who enrolled a machine each and left, 5,500 machines that worked, two bursts of 375 jobs, a kill of every server and then of a zone.
 The host was at a load of 200 to 800 throughout, so counts and sizes below are sound, and times are not.
@@ -37,7 +39,7 @@ A placer let 24 enrollments be on their way, which paces them to the leader's cr
 
 With two placers on the busy host, 40,000 machines enrolled at 895 a second against 432, and the ledgers spent 0.90 ms on each against 1.47.
 The benchmark had shared its connections. Now each machine makes its own, as a worker does, which costs it 0.9 ms and its placer 0.75.
-That is 2.5 ms in all, so 10,000 a second take 25 such cores, 9 of them for the machines. On a quiet host the servers need only 1.3 ms, and [a million enrolled at about 11,000 a second](../docs/performance.md#other-operations). The cryptography is about 0.7 ms of that: eleven X25519 operations, a signature and two checks.
+That is 2.5 ms in all, so 10,000 a second take 25 such cores, 9 of them for the machines. On a quiet host the servers need only 1.3 ms, and [a million enrolled at about 11,000 a second](earlier-figures.md#other-operations). The cryptography is about 0.7 ms of that: eleven X25519 operations, a signature and two checks.
 
 A quicker flood might have hurt running jobs. In one run of `overload-enrolling` each, the worst 5 s had 763 groups a second of 1,240, and none with the old line.
 That run also failed, since one machine could not enroll in five minutes.

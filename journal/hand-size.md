@@ -1,5 +1,7 @@
 # Long tails, and changing the rules of a released log
 
+*Replaced by [holding-ahead.md](holding-ahead.md) and [kernel.md](kernel.md).*
+
 ## The problem
 The first run on 400,000 machines was 99.9% done after 333 s and ended at 636 s. The first suspect was the [lot for re-dealt cards](steering.md).
 That was wrong, and the run's own summary said so: every job read each group 4.000 times, so nothing had been dealt again. Jobs ended at times spread

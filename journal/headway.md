@@ -1,5 +1,7 @@
 # A transfer is judged by its progress
 
+*This still holds.*
+
 ## The problem
 
 Each of these limits was sound for the store that it was written beside, and on a slower one kept a finished job from ever giving its results.

@@ -1,5 +1,7 @@
 # A directory that costs what changes
 
+*This still holds.*
+
 ## The problem
 The feed, the register, admission and the sweeps each found their few rows by reading all of them, under the directory's one lock. A merge voided every kept status, and a scrape of the metrics asked for each job's.
 
@@ -53,6 +55,26 @@ A binary form was not built: about 200 of those bytes are hashes and the sketch,
 What that needs is for old jobs' records to move to the store, a customer's at a time, leaving an ID and a place, about 50 bytes. The register's whole pieces would have to follow. At the 3,000 jobs that are designed for, the table is 3 MB.
 
 With real servers and 1,400 jobs of one group, a scrape takes 30 ms while they are open. Once they have ended their list takes 51 ms, and a merge together with the list 75 ms (`BenchmarkManyJobs`).
+
+## What memory keeps
+After a snapshot of 20,000 such jobs is read, the heap has 1,673 B for each, or 776 B once it is deleted. A table that has grown by appending had 1,875 B.
+
+| part | bytes |
+|---|---|
+| the row, of which the order is 448 | 616 |
+| the kept status, of which 240 repeat the terms | 512 |
+| the archive's record, key and sketch | about 350 |
+| the list's row | 64 |
+| indexes | about 130 |
+
+These ways were weighed by the code, and none was built, so `ledgers-memory-grows-with-history` is open.
+
+| option | gain | why not |
+|---|---|---|
+| move old rows to the store | nearly all | It is the only fix. But binding, reruns, deletion, merges, restores and the sweep of leftovers all take a job that the directory lacks for one that never was. A page that the store lost would then give a second budget, or have an archive swept |
+| keep old rows as the snapshot's blocks | five sixths | Commands change rows in place, through pointers, and every pass over the jobs would decode them under the lock |
+| pack the status | a quarter | It needs a second list of its fields, or a decoding for each job after a merge |
+| drop old jobs' status | a third | A record with none stands for one with findings, so each merge would open its archive |
 
 ## Still passes over everything
 - The scan of presence reads all owners twice a second. Its census takes 6 ms at half a million. `plan` shares one census among calls.

@@ -1,5 +1,7 @@
 # How much work a machine holds ahead
 
+*This still holds.*
+
 A worker of release `84cb0bb` took a hand of tasks, waited for the slowest, and then waited a round trip with every core idle.
 The agent now keeps one queue over all shards and jobs, and starts each task when its own record is in. What remains to choose is the length of that queue.
 A task in it is charged, is lost with its machine, and may be late at the job's end. Without it a core waits a round trip for each task, and each task costs a request.

@@ -1,5 +1,7 @@
 # Testing the kernel against a hostile policy
 
+*This still holds.*
+
 ## The problem
 The kernel claims to be safe under any policy. Tests that drive it with the real one show only that the real one is polite.
 

@@ -1,5 +1,7 @@
 # The idle machines are the bad ones
 
+*Replaced by [policy.md](policy.md).*
+
 ## The problem
 The known defect was a tiny job that was slow when liars read it first. Drills written to reproduce it found worse. A machine that fails, lies or hoards is
 done at once, so while the honest ones work on another job it is the only kind that asks. Every earlier drill had given a new job an idle fleet, or too few bad owners to matter.

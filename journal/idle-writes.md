@@ -1,5 +1,7 @@
 # Reads that write nothing
 
+*This still holds.*
+
 ## The problem
 Behind a counting proxy, three idle ledgers of release `59ac79b` wrote to the store 26 times a second, and 57 times with a job that had no workers.
 On Amazon that is about $365 and $760 a month. Every read was an entry in a log, and so a write of its [mark](marks.md): each call's barrier, each ledger's

@@ -1,5 +1,7 @@
 # A check of clients' histories, written from the manuals
 
+*A record of what was found at the commits that it names.*
+
 ## The problem
 
 The drills' checks and the simulator grew up beside the code, so they can share its misreadings. `internal/lab/independent` is written

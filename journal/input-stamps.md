@@ -1,5 +1,7 @@
 # Proving a group's input genuine without a hash per group in the ledger
 
+*This still holds.*
+
 ## The problem
 Placers attach ciphertext and are not trusted. A group's own cipher (AES-GCM) stops a placer alone, but not a placer in
 league with the group's first reader, who holds the key: together they can seal other documents under it, hand those to

@@ -1,5 +1,7 @@
 # Reading millions of documents with their families whole
 
+*This still holds.*
+
 ## The problem
 A family must land in one group even when its rows are far apart, as they are in an export sorted by date. Every mistake must be
 found before the first upload, and submitting 3 million documents has 512 MiB in all, so intake gets under half of that.

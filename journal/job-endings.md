@@ -1,5 +1,7 @@
 # Who gets a job's last cards
 
+*Partly replaced by [one-estimate.md](one-estimate.md).*
+
 ## The problem
 With machines that differ sixfold in speed, and cores that hold work ahead, a job that is 99% dealt can still be a long task on the slowest machine from its end,
 and then two rounds of combines. The target for `real-fleet` leaves 28 s over the floor for that, for the start, and for all else. The first version took 47 s on real processes.

@@ -1,5 +1,7 @@
 # Making a job's secret end with the job
 
+*This still holds.*
+
 ## The problem
 A job's secret was wrapped under a key that follows from the cluster secret. So a ledger's config opened an ended job's documents from
 a backup, from an idle log segment, or from a recorded `prepare` call. A recording of replies to machines gave the groups' keys in the same way.

@@ -1,5 +1,7 @@
 # A model's review of the kernel
 
+*A record of what was found at the commits that it names.*
+
 A language model that wrote none of Capline read `internal/kernel`, without its tests, and the six promises, and nothing else.
 It then wrote down why each promise holds, and what it could not tell. This is no proof, and no person has checked it.
 

@@ -1,5 +1,7 @@
 # A small kernel, and no scheduling in the log
 
+*Partly replaced by [lots.md](lots.md).*
+
 ## The problem
 To be sure of the cap, an auditor had to read 7,200 lines. Of the state machine's 4,257, about 1,300 were about safety. The rest were
 heuristics, with 55 constants. Since replicas must agree, each repair to one was a new edition that old logs needed for ever: 36 branches so far.

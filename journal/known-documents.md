@@ -1,5 +1,7 @@
 # When a document is known
 
+*Partly replaced by [sent-before.md](sent-before.md) and [exact-records-of-rows.md](exact-records-of-rows.md).*
+
 ## The problem
 
 Release `73d01d6` knew a document by a digest of its whole text. A CSV writer that trims cells gave 200 documents a second budget. So did a prompt before each text:

@@ -1,5 +1,7 @@
 # Reading large groups once
 
+*This still holds.*
+
 ## The problem
 On `mixed-bytes`, mail beside scans of up to 2.5 MB, the store served 1.39 times what it held. On `mixed-bytes-tight`, with caches of 192 MiB in all, it served 2.04 times.
 The drills' histories say how many groups had had one reader and awaited the other. No cache smaller than that can read each once:

@@ -1,5 +1,7 @@
 # Large results
 
+*This still holds.*
+
 A group's result could have 16 KiB, and stayed in every replica's memory. The text of a four-page PDF failed, and so did a family's embeddings.
 Three million embeddings of 1,536 bytes are 4.6 GB, on each ledger.
 

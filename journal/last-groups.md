@@ -1,5 +1,7 @@
 # A job's last groups, and one late placer
 
+*Partly replaced by [spare-reads.md](spare-reads.md).*
+
 ## The problem
 With [one estimate](one-estimate.md), 3 of `real-work`'s 120 small jobs still took over 90 s. Such a job is dealt in 2 to 15 s, and nine tenths are back by 30 s. The rest was a few attempts, found late one after another.
 

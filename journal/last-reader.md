@@ -1,5 +1,7 @@
 # Keeping a reader for the last cards
 
+*This still holds.*
+
 ## The problem
 `letters-to-no-shard-stop-others-results` stalled in 4 of 44 runs. Its job has 200 cards and five owners, of whom one never bids. The limit is 55, so the other four have room for 220.
 If three spend theirs first, all that is left is the fourth's, who has read the last groups already. The job is then held, and its limit rises after an hour.

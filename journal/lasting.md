@@ -1,5 +1,7 @@
 # Nothing that lasts depends on what a restore can lose
 
+*Partly replaced by [restore-from-the-stored-logs.md](restore-from-the-stored-logs.md) and [verify-in-place-of-rehearsals.md](verify-in-place-of-rehearsals.md).*
+
 ## The problem
 With a store that refused only `register/`, release `59ac79b` archived a job with an owner and a merge that the register lacked. A restore then
 gave her number to somebody else, and a rerun gave her 531 groups against a cap of 500. The archive with the merge would not load at all,

@@ -1,5 +1,7 @@
 # A late keeper is waited for, and loans go in rounds
 
+*This still holds.*
+
 ## The problem
 Placers that were short of processor time made more work for themselves in four ways:
 
@@ -11,7 +13,7 @@ Placers that were short of processor time made more work for themselves in four 
 | its own queue was full, or a wait in it ran out | told the machine that its input was missing, and counted that as the store's refusal |
 
 The [earlier rule](shared-caches.md#a-late-keeper-four-tries) asked whose fault lateness was: the keeper's or the store's. It had no answer for "both placers are busy".
-Now that [dealing follows delivery](../docs/bids.md), waiting is enough, and the only question is whether the keeper will ever lend.
+Now that [dealing follows delivery](../docs/architecture.md#bids-and-flow-control), waiting is enough, and the only question is whether the keeper will ever lend.
 
 ## Options
 | rule | verdict |

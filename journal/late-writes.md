@@ -1,5 +1,7 @@
 # A deletion waits for writes that are on their way
 
+*This still holds.*
+
 ## The problem
 `delete` during an upload reported success, and placers went on storing packs under a ticket that lasts a day. After a restore it left the job's key,
 which lay under the earlier incarnation. A shard could likewise finish writing an archive after the purge.

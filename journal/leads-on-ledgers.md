@@ -1,12 +1,14 @@
 # Leads on ledgers and recovery
 
+*A record of what was found at the commits that it names.*
+
 Models that read the code suspected these, and had not shown them.
 
 | lead | outcome |
 |---|---|
-| `shares` and `holdsMark` trust any index up to the commit index | [Fixed](bug-spared-ledger-returns-to-a-second-history.md). |
+| `shares` and `holdsMark` trust any index up to the commit index | [Fixed](bugs/ledgers/spared-ledger-returns-to-a-second-history.md). |
 | `CheckMove` shuts out the last holders of a copy | It allows both moves on a real cluster: `moves-shut-out-the-last-copies`. The survivor cannot know what only the others held, so a refusal would bar every move of a majority. |
-| `Holders` dereferences nil | [Fixed](bug-census-of-a-tag-that-nobody-has-panics.md). |
+| `Holders` dereferences nil | [Fixed](bugs/ledgers/census-of-a-tag-that-nobody-has-panics.md). |
 | `verifyMove` shuts out a live ledger beyond a partition | By the code it can, since silence looks like death and the operator asked for the move. No entry is lost: the claim comes first, and then a ledger that answers must reach every mark. `TestOldHostsThatConfirmSomethingDuringAMoveAreNotShutOut` shows the refusal. No partition was run. |
 | `commitInvite` gives a number twice during a muster | Its numbers now follow a gap, which `TestVersionsAndNumbersThatAreCountedAgainAfterARollbackPassForNoLostOnes` checks. What remains is `lost-history-outruns-the-gap`. |
 | a shard that was ahead misses a machine's revocation | It does not: `TestAShardThatWasAheadHearsOfAMachinesRevocation`. Before the restore, such a shard is a verdict. |

@@ -1,5 +1,7 @@
 # A ledger keeps its vote until its group lets it go
 
+*This still holds.*
+
 **Problem.** Two ledgers of six lost their disks. Started empty they recovered, but after two `cluster replace` commands, which both exited with 0, four shards never elected again.
 The layout is a goal, and a ledger opened only what the goal gave it. Who votes is in each group's log, which cannot change without those very votes.
 

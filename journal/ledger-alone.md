@@ -1,5 +1,7 @@
 # The ledger alone, against PostgreSQL
 
+*A record of what was found at the commits that it names.*
+
 The aim is 8 times PostgreSQL's attempts a second. **With one task a request it is missed, at 5.4.** With eight it measured 8.6, from 7.1,
 but only because PostgreSQL was slower than its 215,000 of that day: Capline's rate has not moved.
 Release `59ac79b` gave 5.8 at one task in the same runs, and has no bid to open beside each letter.

@@ -1,5 +1,7 @@
 # What a million machines cost a ledger that starts cold
 
+*This still holds.*
+
 ## The problem
 In the run of [974,837 machines](million-on-many-hosts.md), most ledgers' hosts were 65 to 94% busy after the power cut, and the ledgers took 9 to 17 GB, while they dealt little.
 There are 37 profiles of 10 s from the eight that survived, with 1,630 processor seconds in all:

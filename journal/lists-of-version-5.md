@@ -1,5 +1,7 @@
 # A text is sought under any ID, and what cannot be told is refused
 
+*Partly replaced by [sent-before.md](sent-before.md) and [exact-records-of-rows.md](exact-records-of-rows.md).*
+
 Three rounds of fixes each taught the record more cases, and it still sent whatever it could not judge. Lists of version 5 know more, and where a list cannot tell, `submit` now stops and names a flag.
 
 ## The search
@@ -16,7 +18,7 @@ Indexing the input by its least hashes would need no further pass. It was not bu
 ## What went wrong on the way
 
 - A few words counted too easily. Among texts of up to twelve words from a vocabulary of fourteen, another matter was refused. A short text now counts only if it is much of its row. `c84e5ac0` has a milder form under a text's own ID: in its recorded data "birthday birthday" is the core of one text, and lies within another.
-- Three rows made a text boilerplate, and [three custodians' copies were sent](bug-stamped-text-with-three-copies-is-sent-again.md). [Form letters](bug-another-matter-with-several-templates-is-refused.md) were taken for restamped copies.
+- Three rows made a text boilerplate, and [three custodians' copies were sent](bugs/budgets/stamped-text-with-three-copies-is-sent-again.md). [Form letters](bugs/budgets/another-matter-with-several-templates-is-refused.md) were taken for restamped copies.
 - `--fresh-budget` with another `--name` carried on a job that was uploading, as a reading of the code had suggested. It now makes its own.
 
 Whether a shared text is a document or boilerplate is a judgement, by thresholds that were tried only on made-up texts. [Known issues](../docs/known-issues.md) has what is still missed.

@@ -1,5 +1,7 @@
 # A log's reader cannot stop a server
 
+*This still holds.*
+
 **Problem.** Go ends a program whose standard error is a broken pipe, and systemd takes that signal for a clean end. After a restart of the log's collector, one `invite` killed all three ledgers.
 A reader that only stalled hung calls at the leader, which kept its lead while the status said "whole".
 

@@ -1,5 +1,7 @@
 # The Raft log, and what an entry costs
 
+*This still holds.*
+
 ## The problem
 Each batch of grants is one entry, so CPU per entry decides CPU per grant. The starting figure was 307 µs for 16 KiB on three
 replicas, at 7,800 entries a second. The log must also tell a torn write from damage, survive being copied file by file

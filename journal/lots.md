@@ -1,5 +1,7 @@
 # The kernel draws the lots, by the seed
 
+*This still holds.*
+
 ## The problem
 Release `59ac79b` kept retries and combines in small decks, and its policy drew by lot, off the record, who might draw from them. That lot
 went by what machines claimed. One machine gave a task back claiming 1 TiB, its sibling lied, and an accomplice claimed 2 TiB:

@@ -1,5 +1,7 @@
 # Who draws next: parking, the lottery and seats
 
+*Replaced by [bids.md](bids.md).*
+
 ## The problem
 Three needs pull against each other. Idle machines must not poll, since 40,000 of them would cost more than the work.
 They must not wait either: a new job should have the whole fleet at once, and a last card should find one of the few

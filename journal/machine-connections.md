@@ -1,5 +1,7 @@
 # Machines' connections: bare frames, not gRPC streams
 
+*This still holds.*
+
 ## The problem
 A placer does little to a request but receive it and answer it, so the transport is most of its cost, and the edge is
 most of the system's. The budget is 40 KiB for each connected machine. Early figures on even traffic put a bare frame

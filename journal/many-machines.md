@@ -1,5 +1,7 @@
 # Many machines: faults, scaling out and 400,000 volunteers
 
+*A record of what was found at the commits that it names.*
+
 Three protocols have run on separate machines: [bids](#bids-and-400000-machines), which is today's, [the wakes and calls of `59ac79b`](#three-sites-and-real-cores), and [the hands of `84cb0bb`](#the-first-release).
 `docs/performance.md` has the current figures, and `59ac79b`'s run on 1,000 hosts.
 

@@ -1,5 +1,7 @@
 # A mark of each log in the blob store
 
+*Partly replaced by [log-in-the-store.md](log-in-the-store.md) and [witness-in-the-commit.md](witness-in-the-commit.md).*
+
 ## The problem
 Ledgers that were all put back on old disks dealt again: one owner got 200 groups against a cap of 100, a merge vanished, and health
 was clean. And a majority could not restart without a ledger that was gone, since it could not tell that its disks were current.

@@ -1,5 +1,7 @@
 # Keeping the ledgers inside their memory
 
+*This still holds.*
+
 ## The problem
 The only limits were 30 million groups a shard and 8 GiB of results a job, whatever the machine. Every replica holds the same
 state, so they would all be killed together, and again on replaying the log. One job of 400,000 groups with 4 KiB results took
@@ -49,5 +51,5 @@ So a ledger that leads all its shards passes its reservations by up to a tenth. 
 which the first formula did not allow for. It now goes by the smallest fleet that could run the job too.
 
 ## Not done
-That excess comes out of the 15% that is never reserved, and so do [retries beyond the allowance](bug-k31.md). Jobs from before result sizes were fixed reserve 40 bytes a result,
+That excess comes out of the 15% that is never reserved, and so do [retries beyond the allowance](bugs/ledgers/k31.md). Jobs from before result sizes were fixed reserve 40 bytes a result,
 and nothing bounds them but that format's 4 KiB.

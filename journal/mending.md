@@ -1,5 +1,7 @@
 # Mending the release's bugs side by side
 
+*A record of what was found at the commits that it names.*
+
 Models that tested `7781b03` showed 171 bugs, and three more models found 32 further ones within the hour. Each area was then mended by one model, and others tried to break its fixes.
 
 ## What that showed
@@ -10,7 +12,7 @@ Models that tested `7781b03` showed 171 bugs, and three more models found 32 fur
 - **A rule for telling files apart swings.** Refusing any column that ties rows refused people and sizes, and excusing dates excused "MARTIN-000012". It took three turns, and a list of names still does part of the work.
 - **Reading a file rightly changes its bytes,** which would have given it a second budget. Each such fix needed its old reading kept in `intake/earlier.go`, and one can still strand an upload of the last release.
 - **"No bug, by reading" was wrong once in four.** K16 was excused because clocks must agree, and clocks that are all wrong do agree. A test found that at once.
-- **A fix can take a script's trigger away.** Three scripts lose an acknowledged invitation as their set-up, which [can no longer be done](bug-k10-restore-loses-invitations-placers-counts.md). Copies that take an unconfirmed one show their bugs on `7781b03`, and not now.
+- **A fix can take a script's trigger away.** Three scripts lose an acknowledged invitation as their set-up, which [can no longer be done](bugs/recovery/k10-restore-loses-invitations-placers-counts.md). Copies that take an unconfirmed one show their bugs on `7781b03`, and not now.
 
 ## What went wrong in the work
 - Under a load of several hundred, a test of bad jobs was given a bound that grew with time. A model that checked it called that looser, rightly. The rest that it had outlasted is now made long, and the bound is as it was.
@@ -23,31 +25,31 @@ Three new models tested the mended program, and found 25 bugs. Five more tried t
 - **Reading files by rule of thumb still swings.** Most of the finds about files were sound inputs that the first pass's rules refused, or the same bug under another heading. Their fixes caused three more.
 - **Rehearsals were the weakest place.** A copy of a cluster has the real one's name, keys and added placers, and each fix closed one road from it to the real one. Those that are left are known issues.
   They share a cause: nothing in a rehearsal's identity differs from a true restore's. The third pass took that up.
-- **A fix for a hang broke a promise,** and only the independent check saw it: [a further place in a full hand](bug-stuck-job-fills-hands-under-a-new-leader.md). Its author had run the policy's tests alone.
+- **A fix for a hang broke a promise,** and only the independent check saw it: [a further place in a full hand](bugs/ledgers/stuck-job-fills-hands-under-a-new-leader.md). Its author had run the policy's tests alone.
 - **Undoing each fix is a cheap check of its test.** Of 37 tests of the customer's worst bugs, two still passed, and were strengthened. So did a new test of a restore's keys.
-- **Repeating tests on a crowded machine found [three bugs of the product](bug-k35-tests-that-fail-by-chance.md),** besides tests that rested on chance.
+- **Repeating tests on a crowded machine found [three bugs of the product](bugs/tests/k35-tests-that-fail-by-chance.md),** besides tests that rested on chance.
 - **A wrong guess:** that any small fleet can be held by bad draws, as one test's was. 2,880 modelled jobs on 3 to 8 able owners all finished. That test had a fourth owner with no working sandbox, who counts toward the limit.
 
 ## A third pass
 Three new models tested the whole program, and found 17 bugs, most of them old. Nine more tried to break that day's fixes, and found 38.
 
 - **Fixes, and not the product's old code, are now the main source of bugs.** Two of three finds were a regression or a gap in a fix of the same day, and so were the finds in the fixes of those.
-- **A cure can be worse than its bug.** Withdrawing a refused submit's list ended a false refusal, and [could give a second budget](bug-refused-submit-counts-as-sent-after-restore.md). It was undone. A late deletion cannot be waited out, which K14 had already shown.
+- **A cure can be worse than its bug.** Withdrawing a refused submit's list ended a false refusal, and [could give a second budget](bugs/recovery/refused-submit-counts-as-sent-after-restore.md). It was undone. A late deletion cannot be waited out, which K14 had already shown.
 - **Failing safe ended a family where recognising could not.** Seven bugs gave a repeated `--fresh-budget` command a second job, each through another way of not knowing the first. Now a job that awaits its command blocks any that shares a document.
 - **Keeping a rehearsal from the real placers stranded true restores' fleets five times** before one function stated the rule, with a test of all small cases. That test had no list from an earlier rehearsal, and the next find was just that.
 - **The journal admitted a dozen leftovers that the known issues lacked.** A model that only compared the two found them, and each still showed. A fix that leaves something needs its row at once.
-- **A lead can tempt a feature:** [an operator's deletion](bug-revoked-customers-jobs-stay-for-ever.md) was built, and taken back.
+- **A lead can tempt a feature:** [an operator's deletion](bugs/ledgers/revoked-customers-jobs-stay-for-ever.md) was built, and taken back.
 - **Under a load of 900 on 32 cores** `small-beside-large` missed its 10 s by 20. It passed at a load of 80.
 
 ## A fourth pass
 Three new models tested the whole program, and found 10 bugs. Six more tried to break that day's fixes, and found 17.
 
 - **CI refused the third pass** for a change to `submit` whose author had run the client's tests, but not the one that opens each release's data. Failing safe had blocked programs of the last release.
-- **A fault test that failed once had an old cause,** and none of the six commits that were suspected: [a reason that waited for attempts to be late](bug-broken-upload-is-not-named-after-an-election.md).
-- **Turning a rule round drops what the old one knew.** Once only Capline's own output could be replaced, [a shard that its place had protected was lost](bug-shard-in-the-jobs-folder-is-overwritten.md), and so were scripts' placeholders.
+- **A fault test that failed once had an old cause,** and none of the six commits that were suspected: [a reason that waited for attempts to be late](bugs/store/broken-upload-is-not-named-after-an-election.md).
+- **Turning a rule round drops what the old one knew.** Once only Capline's own output could be replaced, [a shard that its place had protected was lost](bugs/results/shard-in-the-jobs-folder-is-overwritten.md), and so were scripts' placeholders.
 - **The finds grew milder with each turn.** The last fixes of the client caused three false refusals, and no loss. They did not grow fewer, so expect more, above all in the rules for lists of attachments.
-- **10,000 seeds showed what 600 had not:** [copies in a sudden overload](bug-sudden-overload-makes-copies.md), in two seeds.
-- **Placement and wrong clocks were checked on real processes** for the first time. Owners who timed the window got 1.30 to 1.36 times their share, where the bound is 2. One slow clock [could shut every placer out](bug-cut-off-ledger-with-slow-clock-shuts-placers-out.md).
+- **10,000 seeds showed what 600 had not:** [copies in a sudden overload](bugs/scheduler/sudden-overload-makes-copies.md), in two seeds.
+- **Placement and wrong clocks were checked on real processes** for the first time. Owners who timed the window got 1.30 to 1.36 times their share, where the bound is 2. One slow clock [could shut every placer out](bugs/ledgers/cut-off-ledger-with-slow-clock-shuts-placers-out.md).
 
 ## Leads
 ### Leads that nobody has followed
@@ -71,7 +73,7 @@ Three new models tested the whole program, and found 10 bugs. Six more tried to 
 | where | what came of it |
 |---|---|
 | a resume's waiver | It is only in memory, but an election just after a resume changed nothing in 72 modelled runs: the raised limit leaves the job no reason to wait |
-| `cluster status` | With the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bug-rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
+| `cluster status` | With the whole store hung, it always exits with 5 through a placer that started since, names the cause and advises `--config`, which answers. That is [the guard against rehearsals](bugs/recovery/rehearsal-placer-denied-its-copy-serves-real-ledgers.md). Letting the status through would show a rehearsal the real cluster's as its own |
 | `quota --stored 1,5GiB` | It is refused. Every size goes through one parser |
 | the safe copy of a config | After a restore its `--config` commands are refused, and say why. That is what keeps old ledgers out, so the manual was corrected |
 | counts of work | A restore of a cluster that `7781b03` ran to the end has the backup's counts, 8 an owner of 16, since that release saved them nowhere else. After an upgrade the same backup gives all. Counting again would read every archive while the cluster is closed, and still miss deleted jobs, so the manual now says it |

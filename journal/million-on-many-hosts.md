@@ -1,6 +1,10 @@
 # A million machines, through a power cut and a lost zone
 
-A quarter of the load nearly met its aim. [The whole](#the-whole) did not recover from the power cut. [A second run](#the-whole-again) did, and then choked its store.
+*A record of what was found at the commits that it names.*
+
+[The latest runs](#the-quarter-with-slices-the-stored-log-and-a-witness) come last: a quarter met its figures in one run of three, and a half did not.
+
+At first a quarter of the load nearly met its aim. [The whole](#the-whole) did not recover from the power cut. [A second run](#the-whole-again) did, and then choked its store.
 [A third](#the-whole-a-third-time) finished with every promise held, in 2.2 times its floor, where the aim is 1.5.
 
 ## The quarter
@@ -239,3 +243,104 @@ Telling each shard of its own delay alone would also spare its ledger's other sh
 - **Small jobs' 90 s.** One slow shard still makes every placer crowded, and by the table that doubles their time.
 - **A shard can call 4,096 owners at once, but each of its jobs may draw that many lots.** Those beyond would go unanswered and be drawn again, which may be what kept that shard busy. It was not tried.
 - **The muster still calls every machine.** Calling a sample would judge fewer stamps before the first key. It ended about 21 s after the servers' start.
+
+## The quarter, with slices, the stored log and a witness
+[Quiet](quiet.md), [home](home.md), [slices](slices.md), [the stored log](log-in-the-store.md) and [the witness](witness-in-the-commit.md) had each run only on one host.
+
+**With all five, does a quarter of the million keep every promise through a power cut of every server for 15 s and the loss of a zone, in 1.35 times its online floor, with under 1% of its small jobs late?**
+
+One host cannot say. The quarter's fleet alone takes 35 cores and 61 GiB, and its servers 10 cores more. Three things exist only at that size, or between hosts:
+
+- Every commit now carries its entries through one filer, and then waits for a second store, while archives and uploads go through the same filer.
+- A placer of 10,000 machines asks for heartbeats far apart. A quiet machine may so be slow to find that its placer has gone with no reset.
+- After the cut, 190,000 machines greet 18 shards at once, while the giant's slices wait for each other's rulings.
+
+The hosts are those of the first quarter, so that the two compare, and one more for the witness. The whole is run only if the quarter meets those figures.
+
+### The first run: the jobs did not open
+The scripts were first rehearsed on one host, with a namespace for each of 18 hosts and 0.6% of the load. That kept every promise, and its lists were too small to show what follows.
+
+It ran at `0ca3d1a0`, on 68 hosts with 316 cores. Every ledger and placer lost power from 91 to 107 s, and the zone of the directory's leader was cut off at 151 s.
+**It failed, and was stopped at 232 s with 21% accepted. Only 13 of the 50 large jobs had opened.** Its promises were not checked. The servers were never the limit.
+
+| seconds | what happened | the cause |
+|---|---|---|
+| 0 to 20 | No job opened, and the customers' host was 80% busy | Each submit made its imprint for reruns from all its documents. The drill seals and lists off the clock, and the imprint had been left out of that |
+| 20 to 90 | A job opened every 5 to 12 s | Its list has 58 MB. One part was timed, took over a quarter of a second, and so four were sent at a time. Each waits for the directory, three ledgers' disks and the store |
+| 123 to 213 | No job opened | It seems that the timed part took over 2 s, just after the cold start, so that all of its list went one part at a time. With a zone gone each also waited four times for ledgers that were known to be silent |
+
+| change | by itself |
+|---|---|
+| A client's large lists share one flow, which grows by two parts for each prompt one, up to 48, through six placers | In simulated time, with a second for each part, three lists of 40 MB take 7 s in place of 36 |
+| A question to all ledgers does not wait for silent ones that it can do without | 0.1 s a question |
+| The imprint is made with the list, and a repeated submit keeps it | It takes 130 processor seconds off the drill's clock. A customer's first submit still pays them |
+| A ledger loads its replicas side by side | They had taken 1.8 processor seconds, one after another, on each |
+
+**With the jobs open, does the quarter meet its figures?** The second run asks that, on the same hosts.
+
+### The second run: one slow host
+It ran at `3d5c7dc4` with those changes, on 68 fresh hosts. The power was cut from 91 to 107 s, and the zone at 151 s. All large jobs had opened by 39 s.
+
+**Every promise held, over 22.6 million grants. It took 393 s, or 1.36 times its online floor of 288, and 46 of the 752 small jobs were late.** So it missed both figures.
+The giant, in five slices, ended at 273 s, and 42 of the other large jobs after it.
+
+Five of the late jobs had met both faults. **The other 41 were all on one ledger,** whose host was 90% busy while the ledger used two of its eight cores.
+That stalled after the cold start, and [gave its leads away](slow-ledgers.md). As a follower it kept up for a minute, and got one back. It was then evenly slow, which no rule sees: its commits took 0.6 to 2 s, and the others' 0.1.
+And since it led least, it was given 40 of the next 94 small jobs, and two more shards.
+
+| option | verdict |
+|---|---|
+| **each shard tells the directory how long its steps take, and a ledger that takes twice as long as the median, and half a second, gets no new job or lead** | Chosen. Nothing moves, so nothing can go round |
+| such a ledger gives way | No. A hot shard makes any leader slow, so its lead would go round |
+| a longer wait before a slow ledger leads again | No. After a busy cold start several would wait, and none could relieve another |
+
+**Does the quarter meet its figures once new work passes a slow host by?** Other hosts will be slow in other ways, which one host cannot play.
+
+### The third run: both figures met
+It ran at `354fb2ce` with the rest of that change, on 68 fresh hosts, and with the same faults.
+
+**Every promise held, over 22.7 million grants. It took 375 s, or 1.30 times its online floor, and 1 of the 752 small jobs was late.** The drill itself fails on that one job, which took 111 s.
+No ledger's host was slow this time, so **the run does not show what the last change gains,** and the difference from the second run is probably the hosts'.
+
+| role | hosts and cores | cores that it used, and hosts busy, 30 to 60 s | 180 to 210 s, with a zone gone | most GiB |
+|---|---|---|---|---|
+| ledgers | 9 of 8 | 7.8, 26% | 9.9, 23% | 20 |
+| placers | 24 of 4 | 5.8, 33% | 7.0, 29% | 9 |
+| the fleet | 30 of 4 | 41, 54% | 45, 60% | 64 |
+| the store's filer | 1 of 8 | 1.9, 31% | 1.8, 29% | 1.4 |
+| its volumes | 2 of 4 | 1.4, 29% | 1.0, 18% | 1 |
+| the witness | 1 of 4 | 1.1, 32% | 1.1, 28% | 0.9 |
+
+The lost zone's hosts count in the means. A commit took 30 to 70 ms, with the stored log and the witness, and up to 160 ms while the lists arrived. A grant took about one turn.
+Of the 86 s over the floor, the power cut stalled each job for about 21, and the last half percent of the groups took 40. The giant ended at 250 s.
+
+## The half
+The whole cannot be played as the drill stands. All its customers are on one host, whose sealed jobs and lists would take about 31 GB of the 24 that it has, and about 16 minutes to make while 800 cores wait.
+
+**So what binds at twice the quarter, which still fits?** The candidates are the lists, 7.8 GB from one host, the directory's leader, which answers no scrape for minutes after the zone's loss, and the one filer.
+It takes 107 hosts with 472 cores: the same nine ledgers, and more placers, volumes and hosts for the fleet.
+
+It ran once, at `72f776e3` with the rule on lagging ledgers: 487,646 machines of 250,075 owners, and 1,554 jobs. The power was cut from 91 to 108 s, and the zone at 151 s.
+These hosts were worse: other guests took about 15% of their processors, where they took 3 to 12% in the third run.
+
+**Every promise held, over 44.9 million grants. It took 453 s, or 1.66 times its online floor of 272, and 829 of the 1,504 small jobs were late.** So the whole would miss too.
+
+| | 30 to 60 s | 120 to 150 s | 180 to 210 s | 240 to 270 s |
+|---|---|---|---|---|
+| the filer's host: busy, and stolen | 64%, 14% | 80%, 44% | 83%, 50% | 49%, 7% |
+| a commit at the six ledgers that stayed, in seconds | 0.07 to 0.2, and 0.9 at one | 0.3 to 0.7 | 0.3 to 1.2 | 0.1 to 0.6 |
+| placers that were crowded for all, of 26 | 12 | 26 | 26 | 1 |
+| thousands of keys a second | 94 | 88 | 145 | 148 |
+
+- **The one filer seems to bind.** All ledgers' commits were slow just while its host was full, and the witness's never was. Marks, logs, lists, packs and archives all pass through it. Nothing profiled it, and half of its host was stolen, so its own limit is not known.
+- **The lists were still arriving.** Half of the large jobs had opened by 56 s, and the last at 200 s. Small jobs took up to 66 s to open meanwhile. Those of 200 s and later opened within 16 s, and none was late.
+- **The first small jobs were slow before any fault,** and then met the cut: 184 of 188 were late. Why was not found. One ledger was named as lagging at 36 s, just after they had their shards.
+- **The cold start took longer,** and stalled most large jobs for 27 s in place of 21.
+- **The last hundredth of the groups took 72 s,** and one job ran alone for the last 25 or more.
+- **The directory's leader was a wrong guess.** Its host was about 60% busy. Its scrapes wait 1.5 s for ledgers that are gone, and the sampler gave up after 2. It now waits 4.
+
+### Before the whole is tried
+- Spread the drill's customers over several hosts, or seal before the fleet's hosts are rented.
+- Give the store more than one filer, or the logs a store of their own, and profile it.
+- After a restart each ledger reads all its recent copies, lists included, and compares them with the store. That was a ninth of the ledgers' time in the quarter's cold start. Its load on the filer was not measured.
+- Find why a job's last groups take 30 to 70 s.

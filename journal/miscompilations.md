@@ -1,5 +1,7 @@
 # The compiler is not trusted
 
+*This still holds.*
+
 **The problem.** A model that tested functions got 70 of 100 labels wrong from a Go module, and 14 of 100 from one in C. Both owners agreed and the audit passed,
 since every machine compiles with wazero 1.12. Its fixes are in no release.
 

@@ -1,5 +1,7 @@
 # Naming a placer that is down
 
+*This still holds.*
+
 ## The problem
 Placers are stateless and can be copied at will, so nothing listed them. A ledger counted its links, and with one of two placers killed
 `cluster status` still called the cluster whole.

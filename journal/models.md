@@ -1,5 +1,7 @@
 # Models with no compiler
 
+*This still holds.*
+
 ## The problem
 To run a model, a customer had to write its tokenizer again in C or Go. The one example read only BERT, needed clang, and ran at an eighth of ONNX Runtime's speed.
 The host's tensor operations mend the speed, but had seen only random weights.

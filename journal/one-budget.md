@@ -1,5 +1,7 @@
 # One budget for a customer
 
+*This still holds.*
+
 ## The problem
 
 The record of what was sent lived in a profile, and only the command kept it. Three profiles of one customer sent one file: an owner read

@@ -1,5 +1,7 @@
 # One estimate ends a job
 
+*Partly replaced by [spare-reads.md](spare-reads.md).*
+
 ## The problem
 With tasks of minutes, on machines that differ a hundredfold and leave, a job's last hundredth took as long as the rest. The rules asked whether an attempt was *late*,
 against the job's long task, and gave such copies a hundredth of a read a group. A slow machine is never late by its own pace, and its copy went to any owner, most of whom are as slow.

@@ -1,5 +1,7 @@
 # One submit engine
 
+*This still holds.*
+
 ## The problem
 
 Whether a submit was a repeat was decided in four places: the command's history of documents, its search for an upload to carry on, the receipts of

@@ -1,5 +1,7 @@
 # One writer for each job, not budget escrowed at placers
 
+*Partly replaced by [slices.md](slices.md): a large job has one writer for each slice.*
+
 ## The problem
 An owner's 600 machines ask through dozens of placers at once, and together must not pass the cap. Either every grant goes through
 one log, or placers lease slices of each owner's budget and grant on their own. The first puts a commit in front of every key.

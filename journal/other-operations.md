@@ -1,5 +1,7 @@
 # The other operations, at ten times the size
 
+*A record of what was found at the commits that it names.*
+
 ## The problem
 Drills time the dealing. An operation that grows faster than its job would not show in them, and the earlier figures for most of these
 came from an overloaded host. So each was timed at the usual size and at ten times it, at commit `76301ca`, on an otherwise idle

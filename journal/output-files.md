@@ -1,5 +1,7 @@
 # A file is replaced by record, and never by its looks
 
+*This still holds.*
+
 **Problem.** `-o` replaced any file that looked like results, a report or a placeholder. Five fixes had grown that judgement to 400 lines, and it still lost
 an input such as `{"id","label","tweet"}`, which is the same bytes as another function's results. It also ran only at the start, so a file that was saved during `results --wait` was lost.
 

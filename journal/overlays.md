@@ -1,5 +1,7 @@
 # Overlays, and names for owners
 
+*This still holds.*
+
 ## The problem
 
 A review platform gives a DAT file and wants one back, keyed by its own column. `results -o out.dat` wrote comma CSV under `id`, one job at a time.

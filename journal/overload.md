@@ -1,5 +1,7 @@
 # An overload that kept itself going
 
+*This still holds.*
+
 ## The problem
 `many-hosts-tenfold` asks for about 200,000 one-task grants a second from 403,408 machines. Confined to 20 cores of one host, with its fleet and 40 placers,
 it has about half of the processor time that it needs. That should cost a factor of two. Instead the rate peaked near 30,000 grants a second and

@@ -1,5 +1,7 @@
 # Parquet, buckets and standard input
 
+*This still holds.*
+
 ## Problem
 
 Data teams keep documents as Parquet in buckets, and Capline refused both. A new source must not give known documents a second budget, nor read them by other rules.

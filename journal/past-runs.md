@@ -1,5 +1,7 @@
 # Runs that later ones have replaced
 
+*A record of what was found at the commits that it names.*
+
 The host and the method are those of [Performance](../docs/performance.md).
 
 ## `real-fleet` against `73d01d6`

@@ -1,5 +1,7 @@
 # Why a large job paused
 
+*This still holds.*
+
 ## The problem
 A run of [`AroundAJob`](other-operations.md) had the slowest merge at 29 and 838 ms. So a copy of the tree logged every slow step of the ledgers, on one clock with
 the gaps between keys. All runs here had 20 cores of the shared host, and old (`d4a6eb7`) and new took turns.

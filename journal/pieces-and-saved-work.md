@@ -1,5 +1,7 @@
 # Pieces and saved work
 
+*This still holds.*
+
 **The problem.** A model's task is five documents and minutes of a core, and a laptop stays for twenty minutes. With a task on each core, every departure lost all of them, and each loss cost the job a read for good.
 
 ## Pieces
@@ -93,7 +95,7 @@ A call costs about 75 µs for a module that does nothing, and about 550 µs for 
 | copied if under 4 MiB, with grown memory given back ([patch](../experiments/cheap-each)) | 2.7 to 2.9 ms |
 | copied, with grown memory kept and cleared | 2.0 ms |
 
-The first gains too little for a third kind of image, in the code that [once leaked a call's memory](bug-one-calls-memory-reaches-the-next.md). The second leaves an idle sandbox holding the most that any call took. Neither was taken.
+The first gains too little for a third kind of image, in the code that [once leaked a call's memory](bugs/ledgers/one-calls-memory-reaches-the-next.md). The second leaves an idle sandbox holding the most that any call took. Neither was taken.
 
 ## Tests
 

@@ -1,5 +1,7 @@
 # Which owners get combines and last cards, and when to retry
 
+*Replaced by [job-endings.md](job-endings.md).*
+
 Each losing policy is a patch in `experiments/placement/variants`, and `run.sh` runs any command on it.
 
 ## The problem

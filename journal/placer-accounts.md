@@ -1,9 +1,11 @@
 # Placers are accounts
 
+*This still holds.*
+
 **Problem.** A placer's token was a hash in every ledger's config. `73d01d6` worked out which config held the latest edit, from a note on each disk and a record in the store. Three known issues were cases in which an old copy and a new edit were the same bytes:
 two let a shut-out placer back, and one withdrew a rightful token. A placer that was shut out also kept its links for up to 24 hours.
 
-**Decision.** A placer is a fourth role in the directory, so invitations, standings, reissues, backups and the register apply unchanged. The hard part is [why this was not done before](bug-restore-lets-shut-out-placer-back.md): a placer needs its certificate when the directory cannot answer.
+**Decision.** A placer is a fourth role in the directory, so invitations, standings, reissues, backups and the register apply unchanged. The hard part is [why this was not done before](bugs/recovery/restore-lets-shut-out-placer-back.md): a placer needs its certificate when the directory cannot answer.
 
 | who gives a certificate | a late ledger admits a revoked placer | a placer can start |
 |---|---|---|

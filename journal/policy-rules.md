@@ -1,5 +1,7 @@
 # A type for each rule, and one rule for few owners
 
+*This still holds.*
+
 ## The problem
 The policy of release `59ac79b` was one struct that all 14 files reached into: 44 of the 76 references between files ran back up. It had 74 named constants,
 special cases for tasks under 20 ms, and the wording of every hold. Two of its rules were wrong.

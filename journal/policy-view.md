@@ -1,5 +1,7 @@
 # The policy is handed a view, and writes only its own commands
 
+*This still holds.*
+
 ## The problem
 The kernel's comment said that a hostile policy could not pass the cap or let an owner check itself. Four probes of release `59ac79b` showed otherwise.
 [The hostile policy](hostile-policy.md) had missed them because it played the directory honestly, and never wrote through a pointer.

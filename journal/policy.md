@@ -1,5 +1,7 @@
 # Five rules in place of benching
 
+*Partly replaced by [policy-rules.md](policy-rules.md) and [copies.md](copies.md).*
+
 ## The problem
 The release guessed from timings which machines were dead, slow or lying, and each guess needed a rule to excuse it. Under default settings an outage of two
 minutes lifted the limit to the full cap for good, healthy long tasks were given up, ten quick machines held a sound job for good, and four owners could not finish one.

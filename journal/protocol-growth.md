@@ -1,5 +1,7 @@
 # One more version of the machines' protocol, and then none
 
+*This still holds.*
+
 ## The problem
 Stamps need a new version, which turns every volunteer away until it upgrades. Large models and results will change the protocol again.
 And the last change, to bids, kept its version, so ledgers of the release before refused some bids of new workers. Every decoder refused a byte that it did not expect.

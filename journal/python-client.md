@@ -1,5 +1,7 @@
 # The Python package drives the program
 
+*This still holds.*
+
 ## Problem
 
 A data team had to write a frame to JSON Lines, run three commands, and read the rows back with string IDs that no longer joined.

@@ -1,5 +1,7 @@
 # A few liars who answer at once
 
+*Replaced by [policy.md](policy.md).*
+
 ## The problem
 A job is held when four comparisons in five disagree, and the comment beside that rule said that it would take half of the fleet lying.
 It counted machines, and the rule counts reports. Lying takes no time. In a fresh drill a fifth of the machines lied, at five times the

@@ -1,5 +1,7 @@
 # Quotas that need no setting
 
+*This still holds.*
+
 ## The problem
 One customer could take all of the ledgers' room, or fill the blob store. But the reference load is one customer's, and takes four fifths
 of the room on 8 GiB ledgers, so no small fixed share would do.

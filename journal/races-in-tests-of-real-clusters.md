@@ -1,5 +1,7 @@
 # Races in the tests of real clusters
 
+*A record of what was found at the commits that it names.*
+
 A model read every test of `cmd/capline` and `internal/ledger` for what a busy host can do to it. It then ran them with the rare orders forced, by patches that were not kept:
 
 - **Early chores:** ledgers checked their copies, and swept keys and leftovers, about 50 to 100 times as often.

@@ -1,5 +1,7 @@
 # Files are read by rule
 
+*Partly replaced by [reading-asks.md](reading-asks.md).*
+
 ## The problem
 
 Release `73d01d6` looked for families in every column that it did not use: in a sample of its cells, with lists of words that excused a heading. Each

@@ -1,5 +1,7 @@
 # Reading on all cores
 
+*This still holds.*
+
 `plan` took 13 s on 1 GB of JSON Lines, which Polars parses and hashes in 3.4 s. Only the parsing of JSON was shared out. Finding lines, checking, hashing,
 all of CSV and DAT, and five sorts ran on one core.
 

@@ -1,5 +1,7 @@
 # An outside recorder, for rollbacks and lost writes
 
+*This still holds.*
+
 ## The problem
 
 Stamps, the ledgers' copies and placers' accounts each had tests by their author, mostly in the simulator. None ran them together, on the real binary and under load.
@@ -162,7 +164,7 @@ Each has a plant, which the record of seed 9102 catches.
 Seed 43's record is gone, but the code shows two ways in which the plant for "doubt is shown" can be missed. The check skipped a status with the same merges and doubts as the last, though more results had been read by then.
 And the plant could take a job whose results nobody had read before that status. Both are mended.
 
-The first run with these found that [an old store's tags](../docs/guarantees.md#machines-show-an-old-store) stayed if the owner's other tag had changed before the proof.
+The first run with these found that [an old store's tags](../docs/guarantees.md#machines-prove-a-rollback) stayed if the owner's other tag had changed before the proof.
 The proof now takes every tag, so the operator waits for its line in the log before it gives them again.
 Three things that the manual now says are allowed, each only after a rewind: tags are void, a rerun of an earlier upload is cancelled, and new uploads are dealt after a minute.
 The new check of late witnesses at first also blamed keys that a shard sent again after that minute. Each had been charged and delivered before the snapshot.
@@ -190,9 +192,171 @@ Seeds 9201 to 9203 then failed, because a restore after a proven rollback takes 
 
 ## Seeds 9721 to 9730
 
-Nine found nothing. The checker objected to 9729 twice. Both objections seem to be its own fault, and it is unchanged until somebody else has checked that.
+Nine found nothing. The checker objected to 9729 twice. Both objections seem to be its own fault. The first check has since been [replaced](#the-margin), and the second now dates a result by the start of its read, where it took five seconds before the end.
 
 - **The margin.** Three enrollments had 2 to 5 groups more than the limit. Each got those after a merge, and every one had already gone to an enrollment that it was merged with. So no owner read more. The check counts by enrollment, where it should count what is new to the owner.
 - **The same bytes.** One read of a running job began just before a restore from a plain backup, and ended after it. It had results that the restore lost, as such a restore may. The check dates a result by the end of its read, and so took them for shown afterwards.
 
 The second checker predates four documented rules, and objects wherever they apply: void tags, an audit that lacks a run, a rerun that is cancelled on an old store, and a cluster that has stopped after a rollback.
+
+## Slices, usage and rotations
+
+The first runs with jobs in slices left four finds, and no records. A model that had written none of the code went through them.
+
+| find | cause | fix |
+|---|---|---|
+| An enrollment had 24 groups at a stated limit of 23. | The check was wrong. | [Below](#the-margin). |
+| A lost `spellings/` blob was not written again. | Its write used a plain `Create`. One that was cut off left no copies, and a repeat sealed other bytes, met the first, and made none either. So an acknowledged invitation could rest on the store alone. | It keeps an intent, and adopts a spelling that it finds. The simulator shows both cases. |
+| A job stood still for 200 s. | Seen again in seed 3, where jobs with a module took 15 minutes for 200 groups, and sandboxes took most of the cores. A crash or a call-off ends a sandbox, and each new one compiled the module. | The recorder's machines share compiled code. |
+| "Rows come in one order" had been loosened to each slice. | The product was wrong. | The check is as it was, and rows come in [instalments](order-of-rows.md). |
+
+The first three are the causes that the code allows and new tests show. Without the records, nothing proves that they were those runs' causes.
+
+### The margin
+
+The guess was that a merged enrollment is dealt free of charge what its sibling has read. It is not: a draw needs room in the owner's one account, and no owner draws a task twice.
+But a task that the sibling drew and has not answered can be *handed over*, which shows the owner nothing new. `internal/kernel/testdata/merge-margin.txt` gives an enrollment a third key at a limit of two in that way.
+
+The check now leaves out of an enrollment's count only a group that a sibling had too, and that came after their merge could have begun. For an owner who was never merged it is the same.
+It also demands what the old one did not: from any list of what a merged owner was charged, until its next merge, its keys add nothing past the limit.
+It would wrongly object if the sibling's key had never arrived. No run has shown that.
+
+### What was added
+
+| promise | check |
+|---|---|
+| Slices' shares sum to at most the cap, and never move. No enrollment passes one, and a merged owner who has gets no key of any slice. | From statuses and keys. |
+| Usage has every archived job, counts only agreed work and once, and outlasts deletions and losses. Owners' results are customers'. | A row lies between the jobs that were seen archived and the results that machines sent. |
+| A rotation loses nothing, nothing is served under the earlier secret, and no earlier token or config works. | Every run has one. The command is cut off up to twice, and one ledger may get the secret late. It excuses only the refusal of a token that it has ended. |
+| Saved work and calling off give no wrong result. | Machines keep saved work across their crashes, and stop a task that is called off. The checks of results are the same. |
+| A deposit is written again if it is lost, and goes with its job. | Customers share their logins before the rotation, and their later jobs are deposited. |
+
+Not checked: that a deleted job leaves the stored logs in 12 minutes, which is longer than most runs; when a machine that is called off stops, or a quiet one speaks; fields and windows; fetching a deposit; and a rollback across a rotation.
+
+### What the runs found
+
+All shared four cores, on a host at a load of 100 to 250.
+
+| seed | | flagged |
+|---|---|---|
+| 2 | beside seed 3 and some tests | the forbidden reader, the verdict, and the order of rows once that check was restored. Also a standstill across two faults, and twice a cluster that was not whole in 90 s while its ledgers waited for the processor |
+| 3 | | Stopped after 24 minutes, with its modules crawling. Nothing until then |
+| 302 | | Stopped unjudged, for the recorder's `vouch` |
+| 303 | new checks, no rotation | nothing, in 754 s |
+| 304 | two rotations alone | Stopped unjudged, for the customer's key, which the recorder's new logins lacked. It showed the upload below |
+| 306 | a witness | the code `rolled_back` during a rotation. Stopped after 8 minutes, since the recorder waited for a deleted job's deposit |
+| 310 | a witness | keys from an unproven log, and grants in a held job. Also revoked tenants' tokens, which the recorder had not counted among those that a rotation ends |
+| 311 | | grants in a held job. The checker first failed on a slice's charges |
+| 314, 315 | after those fixes | nothing, in 632 and 473 s |
+| 322 | a witness, after those fixes | six keys from an unproven log's second leader |
+
+| in the product | cause | fix |
+|---|---|---|
+| A sliced job showed a forbidden reader with 26 of the 36 groups that it had read. | A tag that is taken while a job runs makes a finding only if a key then leaves, and each slice went by its own keys. The owner was barred from all, but `--exposed` listed too little. | The status, the ruling, the dry run and the audit take all that any slice gave an owner whom one has found. |
+| A shard gave five keys after `cluster status` had shown the verdict on a rollback. | The directory told it at once, and the feed took 0.4 s to reach that shard. | Calls and the status tell it once every shard has confirmed its stop, or after 15 s, when one that has not heard deals nothing either. Naming the late shards beside the verdict was built first, and was only a weaker promise. The metric and `/readyz` still change at once. |
+| A sliced job that was shown as held for a dispute gave 345 more grants. | Its other slices heard of the hold by the feed, up to a second later. A new leader of the directory also let them go until it had looked. | A status stops them before it shows a hold, and a new leader has them wait until it has looked. So after an election a sliced job deals nothing while one of its shards is down. No test covers the election. |
+| After a dead witness was replaced, a shard sent keys before the operator had vouched. | Its new leader took requests until the directory's first word ordered the muster. It drew nothing, but sent the keys of held tasks, three of them for the first time. | It takes none until then, if its log is unproven. That is only a part: the directory then takes over the doubt, and a later leader has the same gap. It is a [known issue](../docs/known-issues.md). To have every new leader wait for the directory would close it, and stop reports while that is down. |
+| An upload under a token that a rotation had ended went on trying for 130 s. | It took the refusal for a placer that was away. | It ends at once. |
+| Calls between a rotation and the restart failed as `rolled_back`. | A mark under a later secret counted as one that stops the cluster. | They fail as `unavailable`. |
+
+The recorder's own `vouch` after a restore did nothing: it gave the command a flag that it lacks, and ignored the error. So no rerun of an earlier upload was dealt after an ordinary restore, unless a wipe's `vouch` followed.
+
+`scripts/record-planted` catches a rotation that leaves the shards' marks as they were. A kernel that ignores its bars was planted too, and **missed** in a run with 40 merges.
+Probably an owner who is over its share of one slice was at its limit in all, since slices are dealt evenly. So "no key to an owner who is over a share" is shown to work only on a spoilt record, and the simulator's uneven scenes guard that promise.
+
+It has since been [caught](#an-uneven-merge).
+
+## Seeds 9003, and 12001 onward
+
+### The standstill of seed 9003
+
+A sliced job that opened near a rotation stood for 200 s with nothing uploaded. Its record was not kept, so the cause is known only from a reproduction. The fault was the recorder's: a rotation ends an upload as `unauthorized`, and its customer repeated a submit only if the cluster was away.
+The earlier fix that [ends such an upload at once](#what-the-runs-found) probably exposed that, since the upload used to fail as `unavailable`.
+
+Running the seed again showed nothing, since few uploads meet a rotation. So the rotation now opens a job of its own, whose input waits until the new tokens are out.
+With the old customer that gave the same standstill and reason at the first try. The new one logs in and submits again, and the job finishes. Every run has that scene.
+
+### An uneven merge
+
+The guess about the missed plant was right in that an uneven job suffices. The fault `uneven` uploads only the first of two slices, merges its largest readers until they pass its share, and then uploads the second.
+Only its bar keeps that owner from the second slice. The plant is back in `scripts/record-planted`, and is caught by the check as it was. Every run with slices has the fault.
+
+### What the runs found
+
+| in the product | cause | fix |
+|---|---|---|
+| Seed 12002: a sliced job's status gave a largest exposure of 199, between one of 268 and one of 323. | A merge had reached only some slices. Those listed the reader under its new owner and the rest under its old, so the sum split it. An overrun could have been left out of that one status too. No key depends on that sum. | The sum goes by the directory's owners, and a slice that still has one in parts counts the largest. Reading again until no merge intervenes would be exact, but a run of merges could then starve a status. |
+| Seeds 12011, 12020 and 12031: after every disk was wiped, the cluster stayed down. | `cluster replace` had moved a number to a new host. On an empty disk that host took its move for unmade, and wanted peers with all that was confirmed. They would not catch up from the store until they had heard from it. | A move that the store has on record needs no such peers. The simulator had no scene with a move, and now has this one. The recorder ends if the cluster stays broken, where it waited for ever. |
+| Seed 12001: keys left after a dead witness was replaced, before the operator vouched. | The known gap of a shard's new leader. | That leader now waits for the directory's first word. |
+| Seed 12013: after a rewind and a restore, a machine had a number that the lost time had given to another. | It was suspended, and the backup lacked it. The restore adds such a machine itself, at the next number that the store knows to be free, and only enrollments follow the gap. | None: it is a [known issue](../docs/known-issues.md). The number counts only with its check, so nobody is shut out by mistake. A gap at every restore would close it, and cost 30,000 rows of each table even where the store is sure. |
+
+Three objections were not the product's fault. No check has been changed, so all can come again.
+
+- **Seed 12001, progress.** Four runs and some builds shared five cores. All of a run's machines share three sandboxes, so tasks waited 100 s each behind modules, and two jobs showed nothing new for 200 s.
+- **Seed 12030, no hard error.** The operator listed a machine, whose number had no check. A restore came while its call to suspend that machine waited, and the restored cluster refused the bare number, as it should. A rule that allowed just that refusal across a restore was written and not taken, since it would allow what the check had caught.
+- **Seed 9002, credit.** An owner was invited in the time that a rewind took, and forgot its stamps. The rewound cluster, which lacked its account, dealt to it after the muster's minute and before any proof came. Usage then credited 362 of its 415 results to "owner 39923, whom a restore lost", and the checker knows owners only by name.
+
+Seed 9002 had once been stopped at a time limit. Run again at the same commit it ended in 800 s, so no hang is shown. Its wipe comes before its replacement, which rules out the moved number.
+
+### The runs
+
+They are in the order of their starts. Three or four at a time shared five to eight cores of a busy host, and each took about 10 to 30 minutes of processor time. `a3f43ceb` is the first commit with the three fixes. Of the twelve new seeds from there on, eleven found nothing, six of them with a witness.
+
+| seed | commit | witness | keys | seconds | flagged |
+|---|---|---|---|---|---|
+| 9003 | `7b6c3263` | no | 30,326 | 939 | nothing |
+| 12001 | `7b6c3263` | yes | 7,593 | 905 | **progress, and keys before `vouch`** |
+| 12002 | `7b6c3263` | yes | 4,946 | 499 | **the largest exposure** |
+| 12003 | `7b6c3263` | yes | 18,148 | 445 | nothing |
+| 12010 | `192c8e2e` | no | 35,734 | 688 | nothing |
+| 12020 | `f6cbfc64` | yes | 16,101 | 789 | **the moved number**. Stopped, since it would never end |
+| 12030 | `3fe230e1` | no | 52,908 | 726 | **the number with no check** |
+| 12011 | `3fe230e1` | no | 4,915 | 787 | **the moved number**. Stopped, since it would never end |
+| 12021 | `d1b56c2f` | yes | 89,474 | 321 | nothing |
+| 12022 | `ebca5acb` | yes | 56,481 | 459 | nothing |
+| 12031 | `ebca5acb` | no | 28,939 | 901 | **the moved number**. Stopped, since it would never end |
+| 12040 | `a3f43ceb` | yes | 20,937 | 304 | nothing |
+| 12012 | `a3f43ceb` | no | 44,985 | 698 | nothing |
+| 12023 | `a3f43ceb` | yes | 20,450 | 465 | nothing |
+| 12041 | `a3f43ceb` | yes | 49,147 | 372 | nothing |
+| 12042 | `f2d71469` | yes | 76,111 | 494 | nothing |
+| 12013 | `f2d71469` | no | 113,958 | 819 | **a machine's number given twice** |
+| 12032 | `f2d71469` | no | 62,123 | 825 | nothing |
+| 12024 | `f2d71469` | yes | 18,114 | 319 | nothing |
+| 9002 | `7b6c3263` | no | 94,709 | 800 | **credit to a lost owner** |
+| 12043 | `7d3c5e1f` | yes | 75,109 | 483 | nothing |
+| 12014 | `31c5781c` | no | 65,992 | 669 | nothing |
+| 12033 | `31c5781c` | no | 43,800 | 847 | nothing |
+| 12050 | `31c5781c` | no | 27,615 | 624 | nothing |
+| 13001 | `422fef68` | no | 30,857 | 567 | nothing |
+| 13002 | `422fef68` | no | 121,700 | 704 | nothing |
+| 13003 | `422fef68` | no | 75,813 | 666 | nothing |
+| 13004 | `422fef68` | no | 64,497 | 543 | nothing |
+| 13005 | `422fef68` | no | 17,946 | 454 | nothing |
+| 13006 | `422fef68` | yes | 47,486 | 422 | nothing |
+| 13007 | `422fef68` | yes | 24,787 | 378 | nothing |
+| 13008 | `422fef68` | yes | 56,387 | 383 | nothing |
+| 13009 | `422fef68` | yes | 29,359 | 472 | nothing |
+| 13010 | `422fef68` | yes | 95,358 | 421 | nothing |
+
+The last ten ran side by side on the whole host, after the last change to the code.
+
+### What it covers
+
+| promise in the guarantees | checked | not checked |
+|---|---|---|
+| Cap | every key, over runs, slices, merges and rewinds; the margin; the share during an upload | the overrun of a job that ends during its upload |
+| Who may read | keys, terms, reruns, tags and forbidden readers | those of dry runs and deleted reruns; that a later tag lets none back in |
+| One result, independence | bytes, quorums, combines, doubts, rows, cursors and summaries | the copies of a large result by zone; results' lengths; that a family's rows are in doubt |
+| Held, never widened | the cap never moves, a hold has a reason, and nothing is dealt while an overrun or dispute holds | that the reason's numbers are right |
+| Progress | no running job stands for 200 s | that so many owners are enough, and when the limit rises. Any hold for owners passes |
+| Placement | only that the product's own audit passes | every bound on chances |
+| Lasting decisions | each that is listed, and archived jobs | that an owner's bare number excludes nobody |
+| Secrets end | `keys/` loses a job's | ledgers' memory and disks, recorded traffic, and the stored logs |
+| Rotation | nothing is lost; earlier tokens and configs make no call, and open no log or backup; an upload carries on | joining or forging a stamp with an earlier config; opening an archive or a job's key; a rollback across it |
+| One budget | reruns, and the very same documents sent twice, also in a race | changed, copied or kept texts, native files, matters, other profiles, and what the servers can read of lists |
+| Slices | shares, and the bar for a share of the cap | the bar for a share of the limit, and after a lost archive |
+| Deposits | a lost one is written again, and it goes with its job | fetching one, its secrecy, and replacing its key |
+| Old disks and restores | all three rows, musters, vouching, the witness, and silence while a store is down | a ledger that a rollback spares, forged stamps, and wrong clocks |
+| The audit | it passes, and shows overruns and forbidden readers | that it fails a false record; bundles |
+| Threat model | lying volunteers, leagues, forgotten stamps, and a suspended placer | a dishonest placer, store, mirror or other customer |

@@ -1,5 +1,7 @@
 # Recovery from old and empty disks
 
+*Partly replaced by [marks.md](marks.md).*
+
 ## The problem
 A forgotten charge is a cap breach. Raft assumes that a disk keeps what was synced, and a replica cannot tell that its
 disk is an old copy. With stock Raft, one such replica and one that lagged elected a leader that lacked five committed

@@ -1,5 +1,7 @@
 # A job that the store will not serve
 
+*This still holds.*
+
 With every read of one job's packs answered `SlowDown`, the job stayed "running" with no reason. The ledger's own probe of the store passed,
 so it went on dealing keys, each charged, for records that could not come.
 

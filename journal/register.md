@@ -1,5 +1,7 @@
 # Keeping merges and revocations through a restore
 
+*Replaced by [restore-from-the-stored-logs.md](restore-from-the-stored-logs.md).*
+
 ## The problem
 A restore loaded the directory as the backup had it. Two enrollments that were merged later got two budgets again in every new job,
 and a revoked owner, machine or customer worked again. The command told the operator to repeat those decisions, from memory, in the

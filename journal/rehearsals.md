@@ -1,5 +1,7 @@
 # A rehearsal is another cluster
 
+*Replaced by [verify-in-place-of-rehearsals.md](verify-in-place-of-rehearsals.md).*
+
 **Problem.** Up to `73d01d6` a rehearsal was a plain restore on a copy of the store. It had the real cluster's authority, envelope key and tokens, so each part had to work out which of the two it was talking to.
 Placers demanded a write to their store as proof, restored ledgers asked each added placer whom it served, heartbeats were answered by trying up to 8,192 lists against a digest, and callers checked each added placer before a call.
 That took more than a dozen `bug-*.md` files, and left five known issues. In each, the two cases were the same bytes. The worst ended a real cluster that had been down for 10 s.
@@ -27,7 +29,7 @@ That took more than a dozen `bug-*.md` files, and left five known issues. In eac
 The store's list of ledgers now has their life. A ledger tells a placer the life that its store gives its incarnation, and the placer follows the highest that it has seen.
 Asking the directory was the first idea, but a ledger may hold no replica of it, or have yet to replay one. A ledger that shows no life can only say why it serves nothing, so it gets a placer that hears no other.
 
-The proof had a second use: it kept callers from [a restore that opened on a former copy of the store](bug-restore-with-kept-config-opens-on-former-store.md). A placer now leaves ledgers whose life is later than its own store's.
+The proof had a second use: it kept callers from [a restore that opened on a former copy of the store](bugs/recovery/restore-with-kept-config-opens-on-former-store.md). A placer now leaves ledgers whose life is later than its own store's.
 That is weaker. It looks once a second, so calls can reach such ledgers for a second or two after they open.
 
 A plain restore still asks the old ledgers for 10 s, and never opens if they answer. That tells no rehearsal apart. It stops a mistake.

@@ -1,5 +1,7 @@
 # A reissued token needs the customer's key to read transcripts
 
+*This still holds.*
+
 **Problem.** `customers reissue` hands the operator a token of the account, and `audit` with it gave the transcripts. A model found that by reading the threat model against the manual.
 
 **A wrong belief.** The last release held that the operator's call and the customer's are the same bytes, so that no fix was possible. But a customer who has submitted has a key that the operator never sees, and the cluster has its public half, which nobody can replace.
@@ -16,3 +18,5 @@
 **Costs.** Two more calls for each transcript under a reissued token. A customer who has lost both its token and its key cannot audit; it can still see each owner's count.
 
 **What stays.** An account with no key, whose jobs are all from `59ac79b` or earlier, has nothing that tells its customer from an operator.
+
+`scripts/bugs/servers/call-takes-effect-after-its-token-is-ended` is ported: it invites a customer, since an owner's invitation no longer waits for the store.

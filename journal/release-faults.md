@@ -1,10 +1,12 @@
 # The faults of 59ac79b, and their tests
 
+*A record of what was found at the commits that it names.*
+
 A test that passes today shows little unless the release fails it. So the tests that drive only the command were also run with that release's program in place of today's.
 
 In the last column, **yes** means that it failed on the fault itself.
 **Ported** means that the test was copied into that release's source, changed only where it names what the release lacks, and failed there on the fault itself.
-**Cut down** means that the whole test stops earlier there, for want of a command or message. So its steps up to the fault were made a test of their own, which failed on that release and passed on today's. [bug-k37.md](bug-k37.md) names those tests.
+**Cut down** means that the whole test stops earlier there, for want of a command or message. So its steps up to the fault were made a test of their own, which failed on that release and passed on today's. [bug-k37.md](bugs/ledgers/k37.md) names those tests.
 Tests are in `cmd/capline` unless a package is named, and `Test` is left off their names.
 
 ## The cap, results and secrets

@@ -1,5 +1,7 @@
 # Testing released data
 
+*This still holds.*
+
 ## The problem
 A shard's log holds requests, not draws. A ledger that replays it under other rules charges owners for other groups than those whose
 keys they hold, and reports no error. Every earlier test wrote and read with the same code, so none could see that.

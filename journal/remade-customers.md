@@ -1,5 +1,7 @@
 # A lost customer's account is made again
 
+*This still holds.*
+
 **Problem.** After `--register-lost`, a customer who was invited after the backup was gone, and nothing told the operator what it had been called. "Smith LLP" was invited again as "Smith and partners",
 and a new profile sent the same documents under a second budget. A customer's record of sent documents is filed under its name.
 

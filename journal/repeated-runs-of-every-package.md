@@ -1,5 +1,7 @@
 # Repeated runs of every package
 
+*A record of what was found at the commits that it names.*
+
 A model ran the tests of every package but `cmd/capline` and `internal/ledger` over and over, on 32 cores at a load of 300 to 450, with `GOMAXPROCS` from 2 to 32.
 
 ## A plant that machines covered up

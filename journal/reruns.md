@@ -1,5 +1,7 @@
 # Running documents again under one cap
 
+*This still holds.*
+
 ## The problem
 
 The cap held for each job and did not protect a matter: every model revision sent the documents again, and gave every owner a new budget.

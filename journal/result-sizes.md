@@ -1,5 +1,7 @@
 # Results of a known size, and failures as results
 
+*This still holds.*
+
 ## The problem
 A module's result was as long as its labels, and placers see lengths: one read 1,968 of 2,000 groups of a module with two labels. Owners who lied could
 return 4 KiB where the ledger had reserved for a few bytes. A record had to fit in a label. And one document that crashed the function cost its whole

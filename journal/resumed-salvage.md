@@ -1,5 +1,7 @@
 # A salvage that lost nothing is no restore
 
+*Replaced by [restore-from-the-stored-logs.md](restore-from-the-stored-logs.md).*
+
 ## The problem
 Going from three replicas to five, by a clean stop and a salvage of every disk, cancelled the running jobs for good.
 

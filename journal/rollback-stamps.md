@@ -1,8 +1,10 @@
 # Machines prove a rollback
 
+*Partly replaced by [witness-choice.md](witness-choice.md).*
+
 ## The problem
 Ledgers and store that went back together dealt a job again, and one owner got 141 groups against a cap of 100. Restoring one host does that.
-[bug-k4.md](bug-k4.md) called it unfixable, on two grounds. Volunteers' word could stop a sound cluster: not if it is the cluster's own word, under a MAC.
+[bug-k4.md](bugs/ledgers/k4.md) called it unfixable, on two grounds. Volunteers' word could stop a sound cluster: not if it is the cluster's own word, under a MAC.
 And an owner who wants more stays silent: it can, but the others do not, and the shard can wait for them.
 
 ## What is the evidence

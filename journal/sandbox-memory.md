@@ -1,5 +1,7 @@
 # A sandbox within the worker's memory, and behind a second wall
 
+*This still holds.*
+
 ## The problem
 A reactor that fills 235 MB as it starts took 507 MiB on a worker with `--memory 384MiB`. The worker counted 256 MiB, the module's limit. Three things lay outside that:
 

@@ -1,5 +1,7 @@
 # The sandbox: a process that goes back to an image
 
+*This still holds.*
+
 ## The problem
 `experiments/sandbox` runs a linear model with 12 MiB of weights over the 6,046 emails of the SpamAssassin corpus, in groups of five.
 The first sandbox took 49 to 56 times the CPU time of the model's `classify` alone, natively. It checked the time at every loop, by
@@ -49,6 +51,14 @@ while the native program never sleeps. It has not been measured on an idle host.
 
 Shortcuts double a Go module's code: loading took 3.4 s against 0.9 s in one pair of runs. That is paid once a machine, since further processes
 are handed the machine code, and is won back after about 10,000 groups of this model, or seconds of a heavier one.
+
+By the size of documents, in groups of five, on one core of an AMD EPYC VM at `73d01d6` (`go test -run '^$' -bench . ./internal/worker/function`). The last column is from a busy machine.
+
+| document size | built-in, cost 1 | `examples/topics` in one call | under `each`, it takes |
+|---|---|---|---|
+| 250 bytes | 1.6 µs a group | 0.70 ms a group | 5.8 times that |
+| 10 KB | 757 MB/s | 2.4 ms a group | 2.7 times |
+| 1 MiB | 627 MB/s | 32 MB/s | as long |
 
 ## What failed
 - **Blocking reads in the parent**, in place of Go's poller: 3.20 against 3.03 on one core, 4.12 against 4.11 on any (`blocking-parent`).

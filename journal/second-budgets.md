@@ -1,5 +1,7 @@
 # Trying again for a second budget
 
+*A record of what was found at the commits that it names.*
+
 Once the [register](register.md) and the [customer's lists](one-budget.md) had been mended, they were tried again without their authors' tests: first by reading the code
 for places that take "unknown" for "unread", and then on three ledgers and two placers, as real processes, over a mock of S3 that could refuse one prefix.
 The judge was a record of every key that a machine got. Across uploads, a group was known by its place in the input.

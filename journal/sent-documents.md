@@ -1,5 +1,7 @@
 # Knowing which documents were sent
 
+*Partly replaced by [known-documents.md](known-documents.md).*
+
 ## The problem
 
 A cap belongs to one upload. Repeating `submit` opened a second job with no word, and so a second budget for the same documents.

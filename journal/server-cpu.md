@@ -1,5 +1,7 @@
 # Server CPU a grant
 
+*A record of what was found at the commits that it names.*
+
 The first part is from before bids. [The second](#after-bids) has today's costs, and [the third](#memory-on-brackwater-fifty) today's memory.
 
 The new protocol cost three times the release's CPU at saturation: `capacity` took 20.3 s at 52.8 µs a grant at `3c88fe2`, and 5.9 s at 16.7 µs at `84cb0bb`.

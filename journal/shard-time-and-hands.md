@@ -1,5 +1,7 @@
 # The shard's clock, one hand per machine, and benching
 
+*Replaced by [kernel.md](kernel.md) and [policy.md](policy.md).*
+
 ## Time that only counts while the shard serves
 A retry spends budget for good, so no outage on our side may make volunteers' work look late. Timestamps in the log
 would do just that after a failover, a restart, a dead blob store or a jump of the leader's clock. Each entry instead

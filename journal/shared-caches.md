@@ -1,5 +1,7 @@
 # Placers share their caches
 
+*Replaced by [window-caches.md](window-caches.md).*
+
 This was the design for draws over a whole job. [window-caches.md](window-caches.md) says what a moving window changed.
 
 ## The problem

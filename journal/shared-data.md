@@ -1,5 +1,7 @@
 # Large data: stored once, mirrored, and fetched by those who need it
 
+*This still holds.*
+
 ## The problem
 Each job stored its own copy of its model, of at most 1 GiB, and placers sent that to every machine. A job with 1 GB dealt nothing for 384 s on 380 home links, and one of 100 groups took 150 s.
 A usual model has 5 GB.

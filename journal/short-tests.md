@@ -1,5 +1,7 @@
 # A short tier of tests
 
+*This still holds.*
+
 ## The problem
 The whole suite took over 15 minutes on a shared 32-core host. So changes were tried only against their own packages, and ten tests failed once they were put together.
 

@@ -1,5 +1,7 @@
 # Finding ledgers that have all been replaced
 
+*This still holds.*
+
 A placer keeps nothing on disk, and a ledger may lose its disk. Both then start from the ledgers in their config. Once those had all been replaced, neither found the cluster.
 
 | option | verdict |

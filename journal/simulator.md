@@ -1,5 +1,7 @@
 # The seeded simulator
 
+*This still holds.*
+
 ## The problem
 The promises that are easiest to break lie between the parts. A merge crosses two Raft groups and a feed before it is
 acknowledged, and a key crosses a commit and a mark. Drills cover those on real processes, but take seconds of many cores for one schedule.
@@ -10,7 +12,7 @@ and the agent, and no placer, heartbeat or blob store. A mistake in any of those
 ## Conclusion
 `internal/lab/sim` now runs the real ledger (gate, control, custody, policy, kernel, replicas and marks), placer, agent and client,
 with their TLS and HTTP, on the fake clock of `testing/synctest`. Nothing stands in for product code.
-[The drills' manual](../docs/drills.md#the-simulator) has the commands and the faults.
+[The manual](../docs/testing.md#the-simulator) has the commands and the faults.
 
 | | one goroutine, with stand-ins | real goroutines, fake clock |
 |---|---|---|
@@ -91,7 +93,7 @@ For the copies, taking back the 16 reads that a small job has for them was the o
 
 **One check was wrong.** It allowed each run a twentieth more keys than grants, and counted those on a connection that the machine had left. In seed 8013 four machines left a placer that had no ledger,
 as they should, and missed 100 keys of 1,819. One deal can be 46. That bound now holds for the sum of the runs, and a tenth for each. In each run, keys that a machine had already read may be only a hundredth, and in 505 runs they were under a thousandth.
-The twentieth for each run has since [come back](bug-k37.md).
+The twentieth for each run has since [come back](bugs/ledgers/k37.md).
 
 ### Ten thousand seeds at `82c1e154`
 Seeds 1 to 10,000 ran in four ranges, in 64 minutes on a busy host. 9,997 passed. None raised a false alarm of a rollback, or broke the cap, one result, independence or the audit.
@@ -99,7 +101,7 @@ The three that failed may have stopped short of later checks.
 
 | seed | what happened | further runs that failed |
 |---|---|---|
-| 112, 9140 | After an overload, 991 groups were dealt where 900 would do, and 956 for 908: [queued tasks are copied as slow](bug-sudden-overload-makes-copies.md) | 12 of 50, and 0 of 6 |
+| 112, 9140 | After an overload, 991 groups were dealt where 900 would do, and 956 for 908: [queued tasks are copied as slow](bugs/scheduler/sudden-overload-makes-copies.md) | 12 of 50, and 0 of 6 |
 | 7187 | A job still ran ten minutes after the storm. From the fourth minute its last 19 combines went only to two machines that fail them, about three a minute. The sound owners were full or had read them. Each failure was a new read, so the job never stood idle, and asked for no owners | 1 of 16. At `a981d6a3` none of 16, but one took nearly nine minutes |
 
 At `a981d6a3`, which changes the policy, the first 150 of the 505 seeds with an overload ran again. Seed 112 failed as before. Seed 539 took 114 keys for 108 grants, one more than is allowed.

@@ -1,5 +1,7 @@
 # A slow ledger gives way
 
+*This still holds.*
+
 ## The problem
 With 400,000 machines, one ledger's host lost half of its processor time to others. It lost the lead of each of its two shards about 14 times, and as their preferred
 leader was handed it back, usually within a second. Four jobs took 714 s in place of 290, and `cluster status` said "whole". A replica counted as fit once it had caught up,

@@ -1,5 +1,7 @@
 # A machine allows its input a second at a time
 
+*This still holds.*
+
 At 128 kbit/s with groups of 1 MB, a worker of release `84cb0bb` changed placer every 25 s, started its records afresh, and finished nothing.
 The placer wrote all the records at once. Buffers took them, and the answer to the next heartbeat waited behind them until the machine gave up.
 The new policy makes that worse, since a machine must tell its shard every 10 s that it is there, and may have only one request open.
@@ -23,6 +25,6 @@ The new policy makes that worse, since a machine must tell its shard every 10 s 
 A break loses the piece that was under way. That is 256 KiB at most, and on a slow link no more than the credit.
 A request for a record's rest must name a group that the shard has just listed for that machine, so it reads nothing new.
 
-A machine that has not yet seen a job's records takes two tasks, and then only what its link brings in 5 s. This keeps a slow link
+A machine that has not yet seen a job's records takes two tasks ([now one](model-and-real.md)), and then only what its link brings in 5 s. This keeps a slow link
 from holding a task for every core. It did not move `megabyte-groups` (91.3 s before, 90.5 s after, on a loaded host), where 88% of the groups
 were accepted by 54 s and the last few took the rest.

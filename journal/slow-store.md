@@ -1,5 +1,7 @@
 # Repeating slow requests to the store
 
+*This still holds.*
+
 ## The problem
 With a tenth of the store's requests taking 5 s, grants fell to 44% of their rate, with over 50 elections in 30 s. One call for a mark runs at a time, and after 3 s a leader resigned to a peer with the same store.
 

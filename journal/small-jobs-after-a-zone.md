@@ -1,5 +1,7 @@
 # Small jobs after a zone is lost
 
+*This still holds.*
+
 ## The problem
 In [the run on 67 hosts](million-on-many-hosts.md) a small job took 45 s before a zone went silent, and up to 227 s afterwards. The first guess was that large jobs starved them. None did.
 The ledgers' logs gave each job's opening, and the summary its reads, and those showed two causes.

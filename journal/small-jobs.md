@@ -1,5 +1,7 @@
 # What a small job waits for
 
+*This still holds.*
+
 ## The problem
 In `two-thousand-jobs` the floor is 12 s. At `4403e50` the last job opened at 50 s, ended at 90 s and was ready at 116 s. One small job alone took 66 round trips' time to submit, and 26 to archive.
 

@@ -1,5 +1,7 @@
 # Following the bottleneck
 
+*A record of what was found at the commits that it names.*
+
 All on one 32-core AMD EPYC virtual machine that also ran the simulated fleet. The host drifts: the same fleet code cost 95 µs a
 grant in one run and 145 µs twenty minutes later. So only neighbouring runs are compared. `docs/performance.md` has the final figures.
 

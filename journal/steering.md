@@ -1,5 +1,7 @@
 # Who gets a card that was put back
 
+*Replaced by [policy.md](policy.md).*
+
 ## The problem
 Two owners who hold the same task can pass a wrong result. The draw makes that a matter of luck, except at the end of a job. There an
 owner can put a card into an empty deck whenever it likes, by lying or by sitting on a task, and whoever asks next is sure to draw it.

@@ -1,5 +1,7 @@
 # Shedding an overload by whole machines
 
+*This still holds.*
+
 ## The problem
 
 At four times capacity `overload-steady` got 55% of its best rate. The placers' counters and a profile, with 79,000 machines on a busy host, showed two loops.
@@ -51,7 +53,7 @@ A crowded one keeps an answer until its input is ready, where a late delivery co
 
 ## What it gains
 
-**The aim of 90% is missed.** The whole drill, in turn on a host of its own, [got 42 to 66%](../docs/performance.md#overload) at four times capacity, where the commit before got 13 to 22%.
+**The aim of 90% is missed.** The whole drill, in turn on a host of its own, [got 42 to 66%](earlier-figures.md#overload) at four times capacity, where the commit before got 13 to 22%.
 That is 2,746, 3,500 and 4,203 groups a second, against 372, 773 and 1,366. At twice capacity no gain is shown. The first run of the old commit waited long for its host's processors.
 `73d01d6` had 55% on another host, with one load at a time. So either that method is kinder, or overload had grown worse since, which was not tested.
 
@@ -125,7 +127,7 @@ Load 8 gained a half, but so did the best, so it still had only 59 to 75% of tha
 A guess: scaled runs of load 4 turn away up to 800 connections a second during the upload, from idle machines whose pong took 2.5 s, and the door then closes customers' connections too.
 Such machines now wait a quarter of their quiet. The stall was not reproduced, so that is not shown to be its cure.
 
-The final rule then ran in turn with `73d01d6`, and [the manual](../docs/performance.md#overload) has the figures. At load 8 it does over three times what the release does, and more than the release's best at any load.
+The final rule then ran in turn with `73d01d6`, and [the manual](earlier-figures.md#overload) has the figures. At load 8 it does over three times what the release does, and more than the release's best at any load.
 By this method the release keeps a third, and not the 55% that was reported, so `1ee4476b` had not regressed. The share still misses, because fuller requests raised the best rate too. None of the three runs had the stall.
 
 ### How fast to shed

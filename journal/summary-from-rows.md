@@ -1,5 +1,7 @@
 # The summary is made from the rows
 
+*This still holds.*
+
 ## The problem
 
 The customer folded accepted combines without opening their groups. Two owners who both held a combine could agree on any total, and

@@ -1,5 +1,7 @@
 # A job's tables by owner follow its readers, and are reserved
 
+*This still holds.*
+
 **Problem.** A job had three arrays by owner's number: the kernel's accounts, the policy's allowances and the second count. It reserved 1 MiB for itself,
 whatever the fleet. With 550,000 owners and 490 jobs, three ledgers passed their 2 GiB together, and under a cgroup they would die again on replay.
 

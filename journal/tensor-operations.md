@@ -1,5 +1,7 @@
 # The host does a model's arithmetic, with equal bits on every processor
 
+*This still holds,* for the first set. The second keeps its arithmetic, and adds [batches](batching.md) and [attention in bytes](attention-in-integers.md).
+
 ## The problem
 WebAssembly's vectors have 128 bits and no fused or 8-bit product. A module made at most 36 billion products a second, on a core that can make 435.
 Two owners' results must be equal byte for byte, which rules out the usual libraries: their sums follow the width of a register.
@@ -8,7 +10,7 @@ Unless it says otherwise, a figure is from one core of an AMD EPYC (Zen 5) VM wh
 ratios hold. The times themselves are too long.
 
 ## What was chosen
-One frozen set, `capline_tensor_1` ([docs/tensors.md](../docs/tensors.md)). Loops in Go define it, and a generator writes them for four sets of instructions.
+One frozen set, `capline_tensor_1` ([the manual](../docs/functions.md#tensor-operations)). Loops in Go define it, and a generator writes them for four sets of instructions.
 
 | choice | why | what lost |
 |---|---|---|
@@ -25,7 +27,23 @@ One frozen set, `capline_tensor_1` ([docs/tensors.md](../docs/tensors.md)). Loop
 ## Against the roofline
 A core's limits, in billions of products a second, are 435, 219 and 95 for bytes with AVX-512 VNNI, AVX-VNNI and AVX2, and 108 or 54 for floats.
 MiniLM at 256 tokens takes 2.72 billion products of bytes and 0.30 of floats. SmolLM2 135M at 507 takes 52 and 4.3.
-docs/tensors.md has the table. Through `capline try`, MiniLM ran at 1.66 times the speed of ONNX Runtime's 8 bits (rounds: 1.66, 2.11, 1.61), and SmolLM2 at 1.86 (1.86, 1.83, 1.91).
+
+The table is from one core of a heavily loaded AMD EPYC (Zen 5) VM, with the processor's limit in brackets. The first five rows are billions of products a second,
+from `go test -run '^$' -bench . ./internal/worker/tensorhost`, and the last two are a document's processor time.
+
+| | AVX-512 VNNI | AVX-VNNI | AVX2 |
+|---|---|---|---|
+| `linear`, 8 bits, 512 × 896 × 4,864 | 339 (435) | 153 (219) | 60 (95) |
+| `linear`, 16 bits, 128 × 384 × 1,152 | 149 (218) | 74 (109) | 62 (95) |
+| `linear`, 8 bits, one row, which memory bounds | 15 (26) | 17 (26) | 18 (26) |
+| `attend`, causal, 512 tokens | 55 (108) | 26 (54) | 31 (54) |
+| `attend_rounded`, 256 tokens | 66 (218) | 38 (109) | 29 (95) |
+| MiniLM, 256 tokens, ms | 21 (7.6) | 36 (15) | 53 (32) |
+| SmolLM2 135M, 512 tokens, ms | 248 (160) | 497 (320) | 992 (630) |
+
+To time a whole command on fewer instructions, set `GODEBUG=cpu.amxint8=off` for AVX-512, `GODEBUG=cpu.avx512f=off` for AVX-VNNI, or `GODEBUG=cpu.avx512f=off,cpu.avxvnni=off` for AVX2.
+
+Through `capline try`, MiniLM ran at 1.66 times the speed of ONNX Runtime's 8 bits (rounds: 1.66, 2.11, 1.61), and SmolLM2 at 1.86 (1.86, 1.83, 1.91).
 ONNX Runtime was not run on AVX2. Against [its fastest export](models.md#a-fair-peer), over 1,600 documents, MiniLM's ratio was 1.28.
 
 | change, by itself | MiniLM, ms | SmolLM2, ms |

@@ -1,5 +1,7 @@
 # Tests that failed by chance, or could not fail
 
+*This still holds.*
+
 **The dishonest placer's test** demands that each owner be charged for exactly the keys in its replies. It was wrong twice.
 
 - The entry that ends a job can also deal a copy, whose reply is sealed after the secret has gone: 3 runs of 52.
@@ -7,7 +9,7 @@
   | option | why, or why not |
   |---|---|
   | keep the secret until those replies are sealed | hands out a key that nobody needs, to please a test |
-  | excuse what owners had bid for at the end | [tried before](bug-charge-with-no-key-in-the-dishonest-placers-test.md), and looser |
+  | excuse what owners had bid for at the end | [tried before](bugs/tests/charge-with-no-key-in-the-dishonest-placers-test.md), and looser |
   | excuse the transcript's last draws that have no key | would also excuse a ledger that withheld them |
   | **the gate logs what it drops, and the test excuses only that** | chosen. The test also demands that no later request got a key. An operator gains the reason for such a charge |
 
@@ -70,6 +72,34 @@ It now damages all of them. Two other tests counted keys where they meant jobs, 
 
 ## How busy a host may be
 
-Whole runs beside other work show the margin. At a load of about 300 on 32 cores, only the trial's test and the test of profiles failed, and the second had [found a leak](bug-goroutine-profile-shows-secrets.md). At about 1,000, seven tests of `lab/independent` and one of `control` failed, all but one by running out of time. In that one a machine gave back a task whose input kept failing, which by the code it does after two minutes. No limit was changed for these.
+Whole runs beside other work show the margin. At a load of about 300 on 32 cores, only the trial's test and the test of profiles failed, and the second had [found a leak](bugs/inputs/goroutine-profile-shows-secrets.md). At about 1,000, seven tests of `lab/independent` and one of `control` failed, all but one by running out of time. In that one a machine gave back a task whose input kept failing, which by the code it does after two minutes. No limit was changed for these.
 
 To find more tests that assume one key for a job, a scratch build cut off every job's first submit after its key was stored. `cmd/capline`, `client`, `ledger` and `lab/independent` had no other.
+
+## Varying the scenes
+
+A scene of the simulator is a random trial, and its keys and lots also change with each build, since `entropy.go` names its streams by the callers' code. So a scratch build salted the streams, and each scene ran with a new salt each time. That found one failure in some 4,400 runs.
+
+Repeats are a poor way to find a scene that fails once in a hundred. A second scratch build drew the delays of network, disk and store from 0.1, 1, 3 and 5 ms, where a scene has 1 ms for each. That turns a thin margin into a common failure. In some 3,200 runs it found four more scenes, none of which had failed with the usual delays.
+
+| scene | failed | cause | now |
+|---|---|---|---|
+| `TestTheVerdictOnARollbackIsToldOnlyOnceNoShardCanDeal` | 5 of 48 salts | It held each key of a mark that ended in a shard's digit. The folder of all marks is named by a hash, which may end in it too | It matches the slash as well. Those five salts pass |
+| `TestTheLatestDisksCanBeBackedUpThoughTheStoreHasRunOnWithoutThem` | 23 of 48, varied | [A backup that lost data](bugs/recovery/stranded-disks-and-unopened-restores.md). And the first history must be the longer, which with the usual delays it was by as little as one entry | The product is mended, and a third case shows that bug every time. The margins are about 20 and 100 entries. 0 of 72 |
+| `TestACallThatADeletionOvertakesDoesNotBlameTheStore` | 4 of 120, varied | It took an escrow's routine check of the blob for the call's read | It passes over those checks. To count only reads under a call's context would have missed the archive's cache. 0 of 200 |
+| `TestAJobThatIsBeingDeletedWithItsRerunHasLostNoRecord` | 10 of 150, varied | The rerun's archiving sometimes wrote its charges in time, and the status rightly counted them. Wrong guesses: the escrow's check again, and a late sweep | The store refuses those charges. 0 of 200, and 12 of 12 fail without the rule that it tests |
+| `TestAPlacerThatIsCutOffAfterAVisitIsNamed` | 1 of 5, varied | A placer tells of visitors every two seconds, and the job ended sooner | It waits for the placer's next call. 0 of 16 |
+
+The rarest plant of those measured, "keys leave before their entry commits", was caught by 8 seeds of 48, so 300 are ample.
+
+**Most of the simulator's time was a queue.** Most tests with subtests did not call `t.Parallel`. So 26 tests ran one after another before any other scene began: 795 s of 995 in one run. All but one now run beside the rest.
+
+## A payroll that docked the wrong result
+
+`TestUsageAddsUpToTheTranscriptsWhateverFollows` failed in CI, and in 3 of 100 runs: usage had 400 results for 200 tasks, and the test's own reckoning 399. Two for each task is right. If both merged enrollments hold a task and neither has answered, the merge voids one attempt, and the owner's one vote may still come from that enrollment. The test docked it. It now docks only a result that came before its void.
+
+The scene also merged two named owners, and demanded that this voided a result, which only chance made true. It now merges two who have agreed on one. A first version took them in the order of their reports, and failed in 106 of 200 runs, since a merged owner keeps the earlier name. The last passed 120 of 120.
+
+## An image that rewrote a shared error
+
+The race detector stopped `TestAnIdleGroupIsLeftWithOneSnapshotAndAnEmptyHead` in one of three full runs. An image of a node puts back all that its replica can reach. That included the store's last error, a sentinel which simulations in other tests read at the same time. An image now puts back the field that holds an error, and leaves the error alone.

@@ -1,5 +1,7 @@
 # A transformer in the sandbox
 
+*This still holds.*
+
 [Converted models](models.md) have replaced this example. It and its experiments are in release `73d01d6`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Stores that are not like Amazon's
 
+*This still holds.*
+
 ## The problem
 Release `59ac79b` tried only that a store refuses a false condition. Behind a proxy that imitated other stores:
 

@@ -1,5 +1,7 @@
 # What an operator who is not watching is told
 
+*This still holds.*
+
 ## Outdated workers
 
 At the last upgrade twelve workers were locked out while `plan` said that the fleet was enough: their owners had been seen in the last day.

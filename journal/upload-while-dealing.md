@@ -1,5 +1,7 @@
 # Dealing a job while it uploads
 
+*This still holds.*
+
 ## The problem
 The seed covered every pack's hash, so nothing was dealt until the last byte was stored. On `real-bytes` each upload takes about 22 s of a floor of 111 s.
 [window-caches.md](window-caches.md) has what that costs.

@@ -1,5 +1,7 @@
 # A try at a way back to `c84e5ac0`
 
+*Replaced by [verify-in-place-of-rehearsals.md](verify-in-place-of-rehearsals.md).*
+
 We upgraded a cluster of `c84e5ac0`, ran and deleted a job, put `archives/sent/` and the profile back, and restored the earlier backup with `c84e5ac0`.
 
 It opened with no flag, since the register's version is the same. It had the later owners and standings, and the earlier job's results and audit.

@@ -1,7 +1,9 @@
 # Who may read
 
+*This still holds.*
+
 A law firm could not keep the opposing party's machines off its documents. The cap bounds how much an owner reads, and said nothing of who.
-A job now has `Readers` in its terms: tags that it requires, and enrollments that it excludes. [The manual](../docs/readers.md) has the rules. Times below are from a busy host.
+A job now has `Readers` in its terms: tags that it requires, and enrollments that it excludes. [The manual](../docs/customer.md#who-may-read) has the rules. Times below are from a busy host.
 
 ## The test is one line of the kernel
 

@@ -1,5 +1,7 @@
 # Caches for a moving window
 
+*This still holds.*
+
 ## The problem
 Placers' caches were built for [uniform draws over a whole job](ciphertext-delivery.md): a pack was read by range until it had earned its place, and runs of 64 packs
 had [one keeper](shared-caches.md). Real input is many times the caches, so nearly every grant was a request to the store.

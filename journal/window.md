@@ -1,5 +1,7 @@
 # A moving window, and a limit that accrues
 
+*This still holds.*
+
 ## The problem
 Cards were drawn from the whole job. So a group's two readers came minutes apart, no cache smaller than the job was of use, and nothing could be dealt
 before the upload's end. A window mends all three ([window-caches.md](window-caches.md) has it against the whole deck). But an owner that knows the order can then

@@ -1,5 +1,7 @@
 # The worker follows its host's sessions, zone and proxy
 
+*This still holds.*
+
 ## Priority
 
 Linux shares a core between sessions or cgroups first, so at nice 10 a worker in its own session took 56 to 70% of a core that another program wanted.

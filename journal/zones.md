@@ -1,5 +1,7 @@
 # Zones, and numbers that move
 
+*This still holds.*
+
 ## The problem
 With six ledgers listed zone by zone, the loss of one zone left 5 of 13 groups with no leader, and the status had said "whole".
 The dead ledgers could then be replaced only at their old addresses, since a group changes its members by its own quorum.

@@ -239,7 +239,7 @@ func (k keepsake) checkOneBudget() {
 	must(t, err)
 	colleague := loggedIn(t, strings.TrimSpace(string(token)))
 	reason := "earlier capline"
-	if k.release == "7781b03.zip" || k.release == "73d01d6.zip" || k.release == "c84e5ac.zip" { // their clusters have the lists
+	if slices.Contains([]string{"7781b03.zip", "73d01d6.zip", "c84e5ac.zip", "525c198.zip"}, k.release) { // their clusters have the lists
 		reason = "lacks the key"
 	}
 	refusal := colleague.exits(6, reason, "submit", folderOf(t, texts), "--cap", "50%").stderr
@@ -252,7 +252,7 @@ func (k keepsake) checkOneBudget() {
 		fresh[i] = fmt.Sprintf("%s %x", marker, sha256.Sum256([]byte{byte(i)}))
 	}
 	grown := []string{"submit", folderOf(t, fresh), "--cap", "10%", "--docs-per-group", "1", "--only-new"}
-	if k.release != "c84e5ac.zip" {
+	if k.release != "c84e5ac.zip" && k.release != "525c198.zip" {
 		said := colleague.exits(6, "60 of these 70 documents have the IDs of earlier ones", grown...).stderr
 		if k.release != "73d01d6.zip" {
 			return

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"capline/internal/lab/childtest"
+	"capline/internal/lab/turn"
 )
 
 // This is the one job on real processes that -short runs.
@@ -20,6 +21,7 @@ func TestTheReadmesFirstCommandRunsAJobWithinItsCap(t *testing.T) {
 		t.Fatal("the README has no commands")
 	}
 	words := strings.Fields(string(line[1]))
+	turn.Take(t)
 	cmd := childtest.Command(t.Context(), words[0], words[1:]...)
 	cmd.Dir = "../.."
 	output, err := cmd.CombinedOutput()

@@ -21,6 +21,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/long"
+	"capline/internal/lab/turn"
 	"capline/internal/worker/volunteer"
 )
 
@@ -49,6 +50,7 @@ type person struct {
 
 func newPerson(t *testing.T) person {
 	long.Test(t)
+	turn.Take(t)
 	return person{t: t, home: t.TempDir()}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
-	"capline/internal/lab/knownbugs"
 )
 
 func TestTheListOfAJobThatNobodyReadIsNeededForWhatItKept(t *testing.T) {
@@ -41,7 +40,7 @@ func TestTheListOfAJobThatNobodyReadIsNeededForWhatItKept(t *testing.T) {
 	colleague.ok(append(next, "--send-kept", keeper)...)
 }
 
-func TestKnownAnUnreadUploadThatIsDeletedWithItsRerunCountsAsSent(t *testing.T) {
+func TestAnUnreadUploadThatIsDeletedWithItsRerunMayBeSentAgain(t *testing.T) {
 	t.Parallel()
 	p, mail := newCluster(t), folderOf(t, documents(20))
 	id := p.ok("submit", mail, "--cap", "100%")
@@ -49,6 +48,7 @@ func TestKnownAnUnreadUploadThatIsDeletedWithItsRerunCountsAsSent(t *testing.T) 
 	p.awaitJob(id, archived)
 	p.ok("cancel", p.ok("rerun", id, "--name", "again"))
 	p.run("delete", id, "--with-reruns", "--yes") // A busy cluster may finish that later.
-	again := p.run("submit", mail, "--cap", "100%")
-	knownbugs.Expect(t, "unread-upload-with-a-deleted-rerun-counts-as-sent", again.code == 6, again.stderr)
+	if again := p.ok("submit", mail, "--cap", "100%"); again == id {
+		t.Error("it gave the job that was deleted")
+	}
 }

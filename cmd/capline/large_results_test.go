@@ -105,6 +105,7 @@ func TestEmbeddingsThatAMergePutsInDoubtAreMendedAfterARestore(t *testing.T) {
 		t.Errorf("a cursor from before the restore gives %d rows after %d", strings.Count(rest, "unchecked"), len(early))
 	}
 	e.addWorkers("late", 2)
+	e.ok("cluster", "vouch")
 	second := e.ok("rerun", first, "--failed", "--wait")
 	if e.ok("results", second) != want || e.ok("finish", first, folder) != want || e.ok("results", first) != want {
 		t.Error("the rerun or finish gave other rows than a local run")
@@ -176,7 +177,7 @@ func TestLongRowsThatWaitForTheirTurnOnDiskComeBackUnchanged(t *testing.T) {
 		rows += fmt.Sprintf("d%d,f%d,text %[1]d\n", i, i%families)
 	}
 	p.addWorkers("w", 2)
-	input := []string{fileOf(t, "in.csv", rows), "--function", fileOf(t, "f.wasm", string(embedder.Module(250_000, 250_000)))}
+	input := []string{fileOf(t, "in.csv", rows), "--function", fileOf(t, "f.wasm", string(embedder.Module(250_000, 250_000))), "--joined-families", "shared"}
 	id := p.ok(append([]string{"submit", "--cap", "100%", "--wait"}, input...)...)
 	if p.ok("results", id) != p.ok(append([]string{"try"}, input...)...) {
 		t.Error("the rows are not those of a local run")

@@ -13,54 +13,7 @@ import (
 )
 
 // The tests run these releases' real programs, on the same folders as today's.
-const sixthRelease, fifthRelease, fourthRelease = "73d01d6", "7781b03", "59ac79b"
-
-func TestTheWayBackToTheSixthReleaseWorks(t *testing.T) {
-	t.Parallel()
-	operator := newPerson(t)
-	operator.program = clustertest.Release(t, sixthRelease)
-	e, old := operator.foundEstate(), operator.program
-	submit := func(first int, flags ...string) string {
-		id := e.ok(append([]string{"submit", folderOf(t, numbered(first, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1"}, flags...)...)
-		e.awaitJob(id, archived)
-		return id
-	}
-	workers := e.addWorkers("w", 2)
-	ended := submit(0)
-	labels := e.ok("results", ended)
-	stopAll(workers)
-	backup, putListsBack, putProfileBack := e.backup(), keepCopy(t, filepath.Join(e.founded, "blobs", "archives", "sent")), keepCopy(t, e.home)
-
-	e.upgrade()
-	workers = e.addWorkers("later", 2)
-	since := submit(20, "--other-matter", ended)
-	e.ok("owners", "suspend", "w0")
-	e.ok("owners", "unsuspend", "w0")
-	e.ok("delete", since, "--yes")
-	stopAll(workers)
-
-	e.program = old
-	e.restore(backup)
-	e.awaitRefusal("--register-lost", "jobs")
-	putListsBack()
-	putProfileBack()
-	e.restoreAndWait(backup, "--register-lost")
-	e.expectOwners("w0:active w1:active")
-	if again := e.ok("results", ended); again != labels {
-		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
-	}
-	e.ok("audit", ended)
-	e.exits(6, "could take an owner past the cap", "rerun", ended)
-	e.ok("owners", "suspend", "w0")
-	workers = e.addWorkers("back", 2)
-	fresh := submit(40)
-	stopAll(workers)
-
-	e.program = ""
-	e.restoreAndWait(backup)
-	e.expectOwners("w0:suspended w1:active later0:active later1:active back0:active back1:active")
-	e.ok("audit", fresh)
-}
+const fifthRelease, fourthRelease = "7781b03", "59ac79b"
 
 func TestLedgersThatTheFifthReleaseRestoredOverDoNotServeAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
@@ -84,21 +37,10 @@ func TestLedgersThatTheFifthReleaseRestoredOverDoNotServeAfterTheUpgrade(t *test
 	e.expectOwners("alice:revoked")
 }
 
-func keepCopy(t *testing.T, folder string) (putBack func()) {
-	kept := filepath.Join(t.TempDir(), "copy")
-	must(t, os.CopyFS(kept, os.DirFS(folder)))
-	return func() {
-		must(t, os.RemoveAll(folder))
-		must(t, os.Rename(kept, folder))
-	}
-}
-
 func TestWithTheFourthRelease(t *testing.T) {
 	t.Parallel()
 	old := clustertest.Release(t, fourthRelease)
 	for name, claim := range map[string]func(*estate){
-		"TheChangelogsWayBackWorks":                 theWayBackWorks,
-		"WhatWasDecidedAfterTheWayBackStands":       whatWasDecidedAfterTheWayBackStands,
 		"AnArchiveAheadOfTheRegisterOpensWhole":     anArchiveAheadOfTheRegisterOpensWhole,
 		"ANumberThatItGaveTwiceOpensNoSecondBudget": aNumberGivenTwiceOpensNoSecondBudget,
 		"ItsJobIsKnownToColleaguesOnceItIsDeleted":  itsJobIsKnownToColleaguesOnceItIsDeleted,
@@ -110,10 +52,6 @@ func TestWithTheFourthRelease(t *testing.T) {
 			claim(operator.foundEstate())
 		})
 	}
-	t.Run("TheChangelogsWayBackWorksOnABucket", func(t *testing.T) {
-		t.Parallel()
-		theWayBackWorksOnABucket(t, old)
-	})
 }
 
 func archived(s jobStatus) bool { return s.Archived }
@@ -130,77 +68,6 @@ func (e *estate) upgrade() {
 	e.program = ""
 	e.up = e.start("up", "--dir", e.running)
 	e.up.awaitOutput()
-}
-
-func theWayBackWorks(e *estate) {
-	t, old := e.t, e.program
-	workers := e.addWorkers("w", 4)
-	ended := e.ok("submit", batchFrom(t, 0), "--cap", "100%", "--no-combine")
-	e.awaitJob(ended, archived)
-	labels := e.ok("results", ended)
-	stopAll(workers)
-	running := e.ok("submit", batchFrom(t, 20), "--cap", "100%", "--no-combine")
-	backup := e.backup()
-
-	e.upgrade()
-	e.ok("cluster", "vouch") // The earlier fleet has gone.
-	later := e.addWorkers("later", 6)
-	e.ok("owners", "merge", "w0", "later0")
-	e.awaitJob(running, archived)
-	e.awaitJob(e.ok("rerun", ended, "--name", "again"), archived)
-	e.awaitJob(e.ok("submit", batchFrom(t, 40), "--cap", "100%", "--no-combine"), archived)
-	stopAll(later)
-
-	e.program = old
-	e.restore(backup)
-	e.awaitRefusal("--register-lost", "jobs")
-	e.restoreAndWait(backup, "--register-lost")
-	e.expectOwners("w0:active w1:active w2:active w3:active")
-	if again := e.ok("results", ended); again != labels {
-		t.Errorf("the results were\n%s\nand are now\n%s", labels, again)
-	}
-	e.ok("audit", ended)
-	if status := ask[jobStatus](e.person, "status", running); !status.State.Ended() {
-		t.Errorf("the job that was running at the backup is %s", status.State)
-	}
-	e.exits(6, "could take an owner past the cap", "rerun", ended, "--name", "once more")
-	back := e.addWorkers("back", 4)
-	// At half the cap these four have no read to spare, and that release may wait an hour for the four who are away.
-	fresh := e.ok("submit", batchFrom(t, 60), "--cap", "100%", "--no-combine", "--merge-margin", "1")
-	e.awaitJob(fresh, archived)
-	stopAll(back)
-
-	// The two lives have given the same numbers to different owners, which a later restore finds out.
-	e.upgrade()
-	e.ok("audit", fresh)
-	e.restoreAndWait(backup)
-	for _, id := range []string{ended, fresh} {
-		e.ok("results", id)
-		e.exits(6, "could take an owner past the cap", "rerun", id, "--name", "yet again")
-	}
-}
-
-// Today's program restores what the earlier one left, and has never run on it.
-func whatWasDecidedAfterTheWayBackStands(e *estate) {
-	old := e.program
-	e.ok("invite", "alice")
-	backup := e.backup()
-	e.upgrade()
-	e.ok("owners", "suspend", "alice")
-	e.ok("owners", "unsuspend", "alice")
-	e.ok("invite", "carol")
-	e.program = old
-	e.restoreAndWait(backup, "--register-lost")
-	e.ok("owners", "suspend", "alice")
-	e.ok("invite", "carol")
-	e.ok("owners", "revoke", "carol")
-	e.program = ""
-	for range 2 {
-		e.restoreAndWait(backup)
-		if owners := e.owners(); !strings.Contains(owners, "alice:suspended") || strings.Contains(owners, ":active") {
-			e.t.Errorf("the owners are %s", owners)
-		}
-	}
 }
 
 // archiveAheadOfTheRegister has a job archived with an owner, number 4, and a merge that the register lacks.
@@ -284,4 +151,28 @@ func mergesIn(t *testing.T, records [][]byte) (merges string) {
 		}))
 	}
 	return merges
+}
+
+func TestReissueSaysThatAnAccountOfTheFourthReleaseHasNoKeyUntilItsCustomerMakesOne(t *testing.T) {
+	t.Parallel()
+	operator := newPerson(t)
+	operator.program = clustertest.Release(t, fourthRelease)
+	e := operator.foundEstate()
+	workers := e.addWorkers("w", 2)
+	id := e.ok("submit", folderOf(t, numbered(0, 20)), "--cap", "100%", "--no-combine", "--merge-margin", "1")
+	e.awaitJob(id, archived)
+	job := ask[jobStatus](e.person, "status", id).ID
+	stopAll(workers)
+	e.upgrade()
+	reissued := e.exits(0, "has no key", "customers", "reissue", "default")
+	e.ok("login", strings.TrimSpace(reissued.stdout))
+	e.ok("login", "--share")
+
+	reissued = e.run("customers", "reissue", "default")
+	if strings.Contains(reissued.stderr, "has no key") {
+		t.Errorf("once the customer has a key, the command says: %s", reissued.stderr)
+	}
+	if _, err := clientOf(t, strings.TrimSpace(reissued.stdout)).Transcript(t.Context(), job); err == nil {
+		t.Error("the operator gets the transcript")
+	}
 }

@@ -79,13 +79,8 @@ func TestAPromptOutlastsARestore(t *testing.T) {
 	}
 	t.Parallel()
 	for name, restore := range map[string]func(e *estate, job string) (goesOn string){
-		"from a salvage": func(e *estate, job string) string {
-			e.up.interrupt()
-			backup := filepath.Join(e.t.TempDir(), "backup")
-			disks, err := filepath.Glob(filepath.Join(e.founded, "servers", "ledger-?"))
-			must(e.t, err)
-			e.ok("backup", backup, "--salvage", strings.Join(disks, ","))
-			e.restoreAndWait(backup)
+		"from the stored logs": func(e *estate, job string) string {
+			e.loseDisks()
 			return job
 		},
 		"from a backup": func(e *estate, job string) string {

@@ -105,6 +105,11 @@ func TestAnOverrunNamesItsDocumentsAndTheJobGoesOnWithoutThatOwner(t *testing.T)
 			t.Fatalf("group %d should be %s, but is %v in\n%s", group, want, status.Exposed[group], text)
 		}
 	}
+	colleague := withOnly(t, p.ok("login", "--share"))
+	p.ok("deposit", id)
+	if theirs := ask[jobStatus](colleague, "status", id); fmt.Sprint(theirs.Exposed) != fmt.Sprint(status.Exposed) {
+		t.Errorf("the shared login alone names %v", theirs.Exposed)
+	}
 
 	p.exits(6, "notice", "resume", id, "--notice", fmt.Sprint(status.Notice+1))
 	for _, w := range others {

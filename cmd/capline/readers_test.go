@@ -162,13 +162,14 @@ func TestTagsAndWhatAMergeShowedOfAnEndedJobOutlastARestore(t *testing.T) {
 	e.ok("owners", "untag", "nda", "twin")
 	e.restoreAndWait(backup)
 	expectFindings()
+	e.ok("cluster", "vouch")
 	later := e.ok("submit", batchFrom(t, 20), "--cap", "100%", "--no-combine", "--checks", "2", "--require", "nda", "--exclude", "rival")
 	e.awaitJob(later, archived)
 	e.expectUnread(later, "w0", "w1", "w5")
 	e.ok("audit", later)
 }
 
-func TestAJobThatGoesOnAfterASalvageKeepsItsReaders(t *testing.T) {
+func TestAJobThatGoesOnAfterEveryDiskIsLostKeepsItsReaders(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a restored cluster waits before it deals")
 	}
@@ -178,12 +179,7 @@ func TestAJobThatGoesOnAfterASalvageKeepsItsReaders(t *testing.T) {
 	e.ok("owners", "tag", "nda", "w0", "w1", "w2")
 	id := e.ok("submit", batchFrom(t, 0), "--cap", "100%", "--no-combine", "--checks", "2", "--require", "nda", "--exclude", "w0")
 	e.ok("owners", "untag", "nda", "w1")
-	e.up.interrupt()
-	backup := filepath.Join(t.TempDir(), "backup")
-	disks, err := filepath.Glob(filepath.Join(e.founded, "servers", "ledger-?"))
-	must(t, err)
-	e.ok("backup", backup, "--salvage", strings.Join(disks, ","))
-	e.restoreAndWait(backup)
+	e.loseDisks()
 	e.ok("owners", "tag", "nda", "w3", "w4")
 	if status := e.awaitJob(id, archived); status.State != client.Finished {
 		t.Errorf("the job is %+v", status)

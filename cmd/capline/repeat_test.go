@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"capline/internal/lab/knownbugs"
 )
 
 // copied returns a person with a copy of the profile.
@@ -34,22 +32,27 @@ func TestALimitOnWaitingMayFollowASpace(t *testing.T) {
 	p.ok("results", "--partial", "--wait", "200ms", id, id)
 }
 
-func TestAnInputOfNothingButCopiesIsToldHowToGetItsRows(t *testing.T) {
-	t.Parallel()
-	p, texts := newCluster(t), numbered(0, 10)
-	p.ok("submit", folderOf(t, texts), "--cap", "100%")
-	input, output := folderOf(t, texts[5:]), filepath.Join(t.TempDir(), "labels.csv")
-	p.ok(advised(t, p.exits(6, "new IDs", "submit", input, "--cap", "100%", "--only-new").stderr, "try", "PATH", input, "FILE", output)...)
-	rows, err := os.ReadFile(output)
-	if must(t, err); strings.Count(string(rows), "\n") != 6 {
-		t.Errorf("the rows are\n%s", rows)
-	}
-}
-
 func TestABatchOfNothingButCopiesGetsAJob(t *testing.T) {
 	t.Parallel()
 	p, texts := newCluster(t), numbered(0, 10)
-	p.ok("submit", folderOf(t, texts), "--cap", "100%")
-	e := p.run("submit", folderOf(t, texts[5:]), "--cap", "100%", "--only-new")
-	knownbugs.Expect(t, "n5-batch-of-copies-gets-no-job", e.code != 0, e.stderr)
+	first := p.ok("submit", folderOf(t, texts), "--cap", "100%")
+	input := folderOf(t, texts[5:])
+	p.exits(6, "new IDs", "submit", input, "--cap", "100%")
+	submit := []string{"submit", input, "--cap", "100%", "--only-new", "--wait"}
+	job := ask[submitted](p, submit...)
+	id, want := job.ID.String(), p.ok("try", input)
+	if job.Documents != 0 || job.Local != 5 || p.ok(submit...) != id {
+		t.Errorf("it sent %d and kept %d, or its repeat made a job", job.Documents, job.Local)
+	}
+	again := p.ok("rerun", id, "--name", "again")
+	for _, command := range [][]string{{"results", id}, {"results", id, "--since", "start"}, {"finish", id, input}, {"finish", again, input}} {
+		if got := p.ok(command...); got != want {
+			t.Errorf("%s gives\n%s", command, got)
+		}
+	}
+	for _, command := range [][]string{{"status", id}, {"jobs"}, {"audit", id}, {"audit", first, id}, {"delete", id, "--with-reruns", "--yes"}} {
+		if said := p.ok(command...); strings.Contains(said, "NaN") {
+			t.Errorf("%s says\n%s", command, said)
+		}
+	}
 }

@@ -54,6 +54,7 @@ func TestWhatTheFifthReleaseKeptIsOnRecordAfterTwoRestores(t *testing.T) {
 	e.exits(6, "was cancelled", batch(100)...)
 	login := e.ok("login", "--share")
 	e.restoreAndWait(backup)
+	e.ok("cluster", "vouch") // No machine can.
 	if next := ask[submitted](loggedIn(t, login), batch(400)...); next.Documents != 300 {
 		t.Errorf("the next batch is %+v", next)
 	}

@@ -63,8 +63,8 @@ func TestRerunsShareOneCapThroughMergesAndDeletionsUntilItIsSpent(t *testing.T) 
 	p.exits(1, "--with-reruns", "delete", first, "--yes")
 	p.ok("delete", first, "--yes", "--with-reruns")
 	p.exits(6, "already sent", "submit", input, "--group-size", "1", "--cap", "50%")
-	// Lists outlast their jobs, and archives/owners has the accounts that a busy register was slow to take.
-	lasting := regexp.MustCompile("/archives/(sent|owners)/")
+	// Lists and usage outlast their jobs, and archives/owners has the accounts that a busy register was slow to take.
+	lasting := regexp.MustCompile("/archives/(sent|owners|usage)/")
 	must(t, filepath.WalkDir(filepath.Join(p.home, "cluster"), func(path string, entry os.DirEntry, _ error) error {
 		if path = filepath.ToSlash(path); entry != nil && !entry.IsDir() && strings.Contains(path, "/archives/") && !lasting.MatchString(path) {
 			t.Errorf("%s outlived the documents", path)
@@ -137,6 +137,7 @@ func TestAfterARestoreOnlyDocumentsWhoseReadersAreKnownRunAgain(t *testing.T) {
 		e.exits(6, "who read what", "rerun", input)
 		e.exits(7, "may have been given more", "given", input, "o0")
 	}
+	e.ok("cluster", "vouch")
 	e.ok("audit", e.ok("rerun", known, "--wait"))
 	fleet.checkExposure(e.person, known)
 

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/client"
-	"capline/internal/lab/blobtest"
 	"capline/internal/lab/porttest"
 	"capline/internal/proto/api"
 )
@@ -37,6 +37,8 @@ func (p person) foundEstate() *estate {
 	return e
 }
 
+// logs is where the blob store has every incarnation's, and register where earlier releases kept their decisions.
+func (e *estate) logs() string     { return filepath.Join(e.founded, "blobs", "logs") }
 func (e *estate) config() string   { return filepath.Join(e.founded, "servers", "ledger-1") }
 func (e *estate) register() string { return filepath.Join(e.founded, "blobs", "register") }
 
@@ -49,6 +51,12 @@ func (e *estate) backup() string {
 // restore stops the cluster, and starts one restored from a backup. That may not be ready yet.
 func (e *estate) restore(backup string, flags ...string) {
 	e.up.interrupt()
+	dir := e.writeRestored(backup, flags...)
+	e.running, e.up = dir, e.start("up", "--dir", dir)
+}
+
+// writeRestored returns a folder for `capline up`.
+func (e *estate) writeRestored(backup string, flags ...string) string {
 	dir := e.t.TempDir()
 	e.ok(append([]string{"restore", backup, filepath.Join(dir, "servers"), "--config", e.config()}, flags...)...)
 	for _, name := range []string{"placer-1/config.json", "placer-2/config.json", "operator.token", "customer.token"} {
@@ -56,7 +64,7 @@ func (e *estate) restore(backup string, flags ...string) {
 		must(e.t, os.MkdirAll(filepath.Dir(to), 0o700))
 		must(e.t, os.Link(filepath.Join(e.founded, "servers", name), to))
 	}
-	e.running, e.up = dir, e.start("up", "--dir", dir)
+	return dir
 }
 
 func (e *estate) restoreAndWait(backup string, flags ...string) {
@@ -111,6 +119,7 @@ func TestAfterARestoreMergedOwnersShareABudgetAndTheRevokedStayOut(t *testing.T)
 	e.restoreAndWait(backup)
 	e.expectOwners(before)
 	firm.exits(3, "revoked", "jobs")
+	e.ok("cluster", "vouch") // Too few of so young a fleet may have a watermark.
 	id := e.ok("submit", folderOf(t, documents(200)), "--group-size", "1", "--cap", "100%", "--wait")
 	// Each of the four owners that are left must read every group, so any key for another would show.
 	if status := ask[jobStatus](e.person, "status", id); status.Owners != 4 || status.Reads != 4*200 {
@@ -149,52 +158,7 @@ func TestASecondRestoreKeepsWhatBothEarlierLivesDecided(t *testing.T) {
 	}
 }
 
-func TestADecisionBindsAtOnceAndIsAcknowledgedOnlyWhenTheBlobStoreHasIt(t *testing.T) {
-	t.Parallel()
-	e := newEstate(t)
-	e.addWorkers("w", 2)
-	firm, backup := e.newCustomer("firm"), e.backup()
-	token := e.ok("invite", "--role", "operator", "script")
-	e.ok("invite", "spare")
-	id := e.ok("submit", folderOf(t, documents(10)), "--group-size", "1", "--cap", "100%", "--no-combine", "--wait")
-	e.ok("owners", "suspend", "spare") // Once this is saved, no piece is on its way.
-	blobtest.Displace(t, e.register(), e.register()+"-away")
-
-	operator, err := client.New(token, client.Options{})
-	must(t, err)
-	defer operator.Close()
-	reply, err := api.Merge.Call(t.Context(), operator.Caller(), api.MergeRequest{Names: []string{"w0", "w1"}})
-	if err != nil || reply.Acknowledged || !reply.Unsaved {
-		t.Fatalf("the merge gave %+v, %v", reply, err)
-	}
-	if status := ask[jobStatus](e.person, "status", id); status.Owners != 1 || !strings.Contains(e.ok("owners", "merges"), "pending") {
-		t.Errorf("the merge should be in force, and pending: %+v", status)
-	}
-	e.awaitRefusal("a restore would forget it", "customers", "revoke", "firm")
-	firm.exits(3, "revoked", "jobs")
-	if text := e.run("cluster", "status").stdout; !strings.Contains(text, "cannot use the blob store") {
-		t.Errorf("the status does not show the fault:\n%s", text)
-	}
-
-	must(t, os.Remove(e.register()))
-	eventually(t, func() (bool, any) {
-		merges := e.ok("owners", "merges")
-		return strings.Contains(merges, "acknowledged"), merges
-	})
-	e.ok("customers", "revoke", "firm")
-	earlier, err := filepath.Glob(filepath.Join(e.register()+"-away", "*", "*", "*"))
-	must(t, err)
-	for _, piece := range earlier { // A new leader may have written some of them again.
-		if err := os.Rename(piece, e.register()+strings.TrimPrefix(piece, e.register()+"-away")); !os.IsExist(err) { // as a folder does that it has written
-			must(t, err)
-		}
-	}
-	e.restoreAndWait(backup)
-	e.expectOwners("w0:active w1:active>w0 spare:suspended")
-	firm.exits(3, "revoked", "jobs")
-}
-
-func TestARestoredClusterTakesNoCallWhileItsRegisterIsMissingOrDamaged(t *testing.T) {
+func TestARestoredClusterTakesNoCallWhileTheEarlierLogIsMissingOrDamaged(t *testing.T) {
 	t.Parallel()
 	e := newEstate(t)
 	e.ok("invite", "a", "b")
@@ -205,23 +169,27 @@ func TestARestoredClusterTakesNoCallWhileItsRegisterIsMissingOrDamaged(t *testin
 	e.exits(2, "not a folder that", "restore", e.founded, t.TempDir(), "--config", e.config())
 	e.exits(2, "at least 5 ledgers", "restore", backup, t.TempDir(), "--config", e.config(), "--replicas", "5")
 	e.up.interrupt()
-	pieces, err := filepath.Glob(filepath.Join(e.register(), "*", "*", "*"))
+	snapshots, err := filepath.Glob(filepath.Join(e.logs(), "*", "*", "0", "snapshot-*"))
 	must(t, err)
-	last := pieces[len(pieces)-1]
-	whole, err := os.ReadFile(last)
-	must(t, err)
-	must(t, os.WriteFile(last, whole[1:], 0o600))
-	must(t, os.Rename(e.register(), e.register()+"-away"))
+	earlier, away := filepath.Dir(filepath.Dir(snapshots[0])), filepath.Join(e.founded, "away")
+	sound := contentsUnder(t, filepath.Dir(snapshots[0]))
+	for path, content := range sound {
+		must(t, os.WriteFile(path, []byte(content[1:]), 0o600))
+	}
+	must(t, os.Rename(earlier, away))
 
 	e.restore(backup)
 	e.awaitRefusal("--register-lost", "owners", "list")
-	must(t, os.Rename(e.register()+"-away", e.register()))
-	e.awaitRefusal(filepath.Base(last)+" is damaged", "owners", "list")
-	must(t, os.WriteFile(last, whole, 0o600))
+	must(t, os.Rename(away, earlier))
+	time.Sleep(time.Second) // in which it is read again
+	e.awaitRefusal("--register-lost", "owners", "list")
+	for path, content := range sound {
+		must(t, os.WriteFile(path, []byte(content), 0o600))
+	}
 	e.expectOwners("a:suspended b:revoked")
 
 	e.up.interrupt()
-	must(t, os.RemoveAll(e.register()))
+	must(t, os.RemoveAll(e.logs()))
 	e.restoreAndWait(backup, "--register-lost")
 	e.expectOwners("a:suspended b:active")
 }
@@ -280,4 +248,21 @@ func TestTheAuditOfAJobThatARestoreEndedGivesNoBound(t *testing.T) {
 	if said := e.ok("audit", "--bundle", bundle, "--json"); !strings.Contains(said, "exposure_incomplete") {
 		t.Errorf("the bundle's audit is %s", said)
 	}
+}
+
+// loseDisks stops the cluster, and starts it again with no ledger's data.
+func (e *estate) loseDisks() {
+	e.up.interrupt()
+	disks, err := filepath.Glob(filepath.Join(e.running, "servers", "ledger-?", "data"))
+	must(e.t, err)
+	for _, disk := range disks {
+		must(e.t, os.RemoveAll(disk))
+	}
+	e.up = e.start("up", "--dir", e.running)
+	eventually(e.t, func() (bool, any) { // A word that comes before a log has reported its catch-up does not count for it.
+		e.ok("cluster", "vouch")
+		status := e.run("cluster", "status")
+		return status.code == 0, status
+	})
+	e.up.awaitOutput()
 }

@@ -52,11 +52,10 @@ func TestAnInputThatCanBeReadOnlyOnceIsStillKnown(t *testing.T) {
 	}
 }
 
-// loseRegister stops the cluster, and restores it without the register, or the annexes in which a slow one has accounts.
+// loseRegister stops the cluster, and restores it without the logs.
 func (e *estate) loseRegister(backup string) {
 	e.up.interrupt()
-	must(e.t, os.RemoveAll(e.register()))
-	must(e.t, os.RemoveAll(filepath.Join(e.founded, "blobs", "archives", "owners")))
+	must(e.t, os.RemoveAll(e.logs()))
 	e.restoreAndWait(backup, "--register-lost")
 }
 
@@ -75,6 +74,7 @@ func TestANewerBackupThatTurnsUpAfterTheRegisterWasLostAllowsNoRerun(t *testing.
 
 	// The new register soon has a higher version than the newer backup asks for.
 	e.loseRegister(monday)
+	e.exits(6, "stopped only this once", "submit", folderOf(t, numbered(20, 10)), "--cap", "100%")
 	later := submit(10)
 	for range 10 {
 		e.ok("owners", "suspend", workers[0].name)

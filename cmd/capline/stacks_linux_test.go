@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
 )
 
@@ -57,19 +57,28 @@ func TestAServersStacksShowNoSecret(t *testing.T) {
 	})
 }
 
+// printedValue is an argument, a register or any other word of memory in Go's report of a crash.
+var printedValue = regexp.MustCompile(`[^+]0x[0-9a-f]+`)
+
 func TestACrashPrintsNoSecret(t *testing.T) {
 	t.Parallel()
 	p := newProxied(t)
-	secret, shown := p.holdSubmit(), false
+	secret := p.holdSubmit()
 	for _, ledger := range p.cluster.Ledgers {
 		must(t, ledger.Signal(syscall.SIGQUIT))
 	}
 	for _, ledger := range p.cluster.Ledgers {
-		eventually(t, func() (bool, any) { return ledger.PID() == 0, "it still runs" })
-		log, err := os.ReadFile(ledger.LogPath)
-		must(t, err)
-		shown = shown || strings.Contains(string(log), secret)
+		var log []byte
+		eventually(t, func() (bool, any) {
+			log, _ = os.ReadFile(ledger.LogPath)
+			return ledger.PID() == 0 && lastRegister.Match(log), "it still runs, or its report is not whole"
+		})
+		if strings.Contains(string(log), secret) || printedValue.Match(log) || !strings.Contains(string(log), "capline/internal/ledger.Run(") {
+			t.Errorf("a ledger's log has a value, or lacks its stacks:\n%s", log)
+		}
 		must(t, ledger.Start()) // or its end would count as a failure
 	}
-	knownbugs.Expect(t, "crash-prints-part-of-a-secret", shown, "a ledger's log has the start of a job's secret")
 }
+
+// lastRegister ends the report on amd64 and on arm64.
+var lastRegister = regexp.MustCompile(`(?m)^(gs|fault) `)

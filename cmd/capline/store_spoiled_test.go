@@ -132,7 +132,7 @@ func TestACommandThatSucceedsOnASpoilingStoreHasHadItsEffect(t *testing.T) {
 			}
 
 			p.impose(spoilEach(^seed))
-			p.ok("restore", backup, restored, "--config", config)
+			p.insist("restore", backup, restored, "--config", config)
 			for i := range p.cluster.Ledgers {
 				p.start("ledger", "--config", filepath.Join(restored, fmt.Sprint("ledger-", i+1)))
 			}

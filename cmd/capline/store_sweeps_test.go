@@ -82,12 +82,12 @@ func TestDocumentsThatWereRerunCanBeDeletedFromAFullStore(t *testing.T) {
 			store.ServeHTTP(w, r)
 		}
 	})
-	p.exits(5, "will finish that by itself", "delete", last, "--yes")
+	p.ok("delete", last, "--yes")
 	p.awaitGone("archives/" + last)
-	p.exits(5, "will finish that by itself", "delete", id, "--with-reruns", "--yes")
+	p.ok("delete", id, "--with-reruns", "--yes")
 	p.awaitGone(id)
 	p.awaitGone(rerun)
-	p.exits(5, "will finish that by itself", "delete", older, "--with-reruns", "--yes")
+	p.ok("delete", older, "--with-reruns", "--yes")
 	p.awaitGone(older)
 	p.awaitGone(unsaved)
 }
@@ -132,12 +132,13 @@ func TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts(t *testing.T) {
 func TestTheSweepSparesTheKeyOfASubmitThatIsUnderWay(t *testing.T) {
 	t.Parallel()
 	p := newProxied(t)
-	var holding atomic.Bool
+	var holding, stored atomic.Bool
 	swept := make(chan struct{})
 	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/keys/") && !holding.Swap(true) {
 			answer := httptest.NewRecorder()
 			store.ServeHTTP(answer, r)
+			stored.Store(true)
 			select {
 			case <-swept:
 				time.Sleep(time.Second)
@@ -146,7 +147,10 @@ func TestTheSweepSparesTheKeyOfASubmitThatIsUnderWay(t *testing.T) {
 			maps.Copy(w.Header(), answer.Header())
 			return
 		}
-		if store.ServeHTTP(w, r); strings.HasSuffix(r.URL.Path, "/pulse") { // A sweep asks for this once it has seen a key.
+		query := r.URL.Query()
+		seesKey := stored.Load() && !query.Has("uploads") && strings.Contains(query.Get("prefix"), "keys/")
+		store.ServeHTTP(w, r)
+		if seesKey {
 			select {
 			case swept <- struct{}{}:
 			default:

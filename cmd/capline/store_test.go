@@ -122,7 +122,7 @@ func TestTheDocumentedPoliciesRunAClusterAndKeepPlacersToJobs(t *testing.T) {
 	a.ok("submit", folderOf(t, numbered(1000, 200)), "--cap", "10%")
 	id := a.ok("submit", folderOf(t, numbered(200, 200)), "--cap", "100%", "--wait")
 	eventually(t, func() (bool, any) { tryAsPlacer(); return seen["archives"] || t.Failed(), seen })
-	if len(seen) < 6 || !seen["keys"] || !seen["register"] || !seen["marks"] {
+	if len(seen) < 6 || !seen["keys"] || !seen["logs"] || !seen["marks"] {
 		t.Errorf("the store held only %v", seen)
 	}
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ func TestAModuleOnWhichCompilerAndInterpreterDifferIsRefusedAndSpendsNothing(t *
 	sound := fileOf(t, "sound.wasm", string(functiontest.Tiny{Text: `{"abi": 1, "n": "x"}`}.Assemble()))
 	p.exits(0, "agrees with an interpreter", "rerun", id, "--function", sound, "--wait")
 	must(t, os.Remove(filepath.Join(p.home, "jobs", id, "sample"))) // As in a folder of an earlier release.
-	p.exits(0, "not checked on any document", "rerun", id, "--function", sound, "--name", "again")
+	p.exits(0, "agrees with an interpreter", "rerun", id, "--function", sound, "--name", "again")
 }
 
 func TestGroupsHaveRoomForTheirRecordsOrAreNotSent(t *testing.T) {
@@ -55,8 +56,8 @@ func TestGroupsHaveRoomForTheirRecordsOrAreNotSent(t *testing.T) {
 		}
 	}
 	first := p.ok(submit("c", 65)...)
-	must(t, os.Remove(filepath.Join(p.home, "jobs", first, "sample"))) // so that no trial shows that the records fit
-	p.exits(2, "room for 64 records", append([]string{"rerun", first}, longest...)...)
+	must(t, os.Remove(filepath.Join(p.home, "jobs", first, "sample")))
+	p.ok(append([]string{"rerun", first, "--dry-run"}, longest...)...) // The sample that it reads back shows that the records fit.
 	p.ok("try", submit("d", 65)[1], "--function", module)
 	p.ok(append([]string{"try", submit("d", 65)[1], "--large-families", "split"}, longest...)...)
 }
@@ -83,9 +84,13 @@ func TestAJobIsRerunWithItsOwnFunctionWhateverBecameOfItsSample(t *testing.T) {
 	// Its records are far shorter than it declares, and earlier releases made such groups unasked.
 	id := p.ok("submit", folderOf(t, numbered(0, 20)), "--cap", "100%", "--no-combine", "--wait", "--function", module, "--docs-per-group", "5")
 	sample := filepath.Join(p.home, "jobs", id, "sample")
+	whole, err := os.ReadFile(sample)
+	must(t, err)
 	reruns := func(name string) {
-		if got := p.run("rerun", id, "--name", name, "--wait"); got.code != 0 || !strings.Contains(got.stderr, "not checked on any document") {
+		if got := p.run("rerun", id, "--name", name, "--wait"); got.code != 0 {
 			t.Errorf("with a sample that is %s: %+v", name, got)
+		} else if now, _ := os.ReadFile(sample); !bytes.Equal(now, whole) {
+			t.Errorf("a sample that is %s was not read back", name)
 		}
 	}
 	must(t, os.WriteFile(sample, []byte("torn"), 0o600))

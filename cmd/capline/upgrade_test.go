@@ -151,8 +151,15 @@ func (k keepsake) checkRestore(firstRelease bool) {
 	restored := k.t.TempDir()
 	servers := filepath.Join(restored, "servers")
 	said := k.person("operator").ok("restore", k.path("backup"), servers, "--config", k.path("servers", "ledger-1"))
-	if warned := strings.Contains(said, "still ran the first release"); warned != firstRelease {
-		k.t.Errorf("restore must warn exactly if the ledgers kept no register, and it said:\n%s", said)
+	verified := k.person("operator").ok("verify", k.path("backup"), "--config", k.path("servers", "ledger-1"))
+	withoutAttendance := slices.Contains([]string{"990861d.zip", "84cb0bb.zip", "ce0ed8b.zip", "59ac79b.zip", "7781b03.zip"}, k.release)
+	for _, said := range []string{said, verified} {
+		if warned := strings.Contains(said, "still ran the first release"); warned != firstRelease {
+			k.t.Errorf("the command must warn exactly if the ledgers kept no register, and it said:\n%s", said)
+		}
+		if warned := strings.Contains(said, "who was away only in its backups"); warned != withoutAttendance {
+			k.t.Errorf("the command must warn exactly if the register did not say who was away, and it said:\n%s", said)
+		}
 	}
 	for _, name := range []string{"placer-1", "operator.token", "customer.token"} {
 		must(k.t, os.Rename(k.path("servers", name), filepath.Join(servers, name)))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -23,33 +24,53 @@ func (w *worker) restart(flags ...string) {
 	w.awaitOutput()
 }
 
+// family returns a worker's process and its children, and which of them are sandboxes.
+func (w *worker) family() (all, sandboxes []procfs.ProcStat) {
+	processes, err := procfs.AllProcs()
+	must(w.person.t, err)
+	for _, process := range processes {
+		stat, _ := process.Stat() // One that has ended is nobody's child.
+		if stat.PID != w.cmd.Process.Pid && stat.PPID != w.cmd.Process.Pid {
+			continue
+		}
+		all = append(all, stat)
+		if line, _ := process.CmdLine(); slices.Equal(line, []string{"capline-sandbox"}) {
+			sandboxes = append(sandboxes, stat)
+		}
+	}
+	return all, sandboxes
+}
+
+// hasLowPriority returns the first thread of the family that has not.
+func (w *worker) hasLowPriority() (all bool, exception any) {
+	family, _ := w.family()
+	for _, process := range family {
+		threads, _ := procfs.AllThreads(process.PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.Nice < 10 {
+				return false, fmt.Sprintf("a thread of %s has niceness %d", stat.Comm, stat.Nice)
+			}
+		}
+	}
+	return true, nil
+}
+
 func TestAWorkerAndItsSandboxesRunAtLowPriority(t *testing.T) {
 	t.Parallel()
 	p := newCluster(t)
 	w := p.addWorkers("owner", 3)[0]
 	w.restart("--normal-priority=false")
+	if all, exception := w.hasLowPriority(); !all {
+		t.Fatal(exception)
+	}
+
+	// At low priority it would take no work on a host that others keep busy.
+	w.restart("--normal-priority")
 	p.ok("submit", folderOf(t, []string{"spin"}), "--cap", "100%", "--checks", "2", "--no-combine", "--result-bytes", "16",
 		"--function", fileOf(t, "probe.wasm", string(functiontest.Reactor(t, functiontest.Probe))))
-	eventually(t, func() (bool, any) {
-		sandboxes := 0
-		all, err := procfs.AllProcs()
-		must(t, err)
-		for _, process := range all {
-			stat, _ := process.Stat() // One that has ended is nobody's child.
-			if stat.PPID == w.cmd.Process.Pid {
-				sandboxes++
-			} else if stat.PID != w.cmd.Process.Pid {
-				continue
-			}
-			threads, _ := procfs.AllThreads(stat.PID)
-			for _, thread := range threads {
-				if stat, err := thread.Stat(); err == nil && stat.Nice < 10 {
-					t.Fatalf("a thread of %s has niceness %d", stat.Comm, stat.Nice)
-				}
-			}
-		}
-		return sandboxes > 0, "no sandbox"
-	})
+	w.awaitSandboxes(1, 0)
+	w.ok("worker", "set", "--normal-priority=false")
+	eventually(t, w.hasLowPriority)
 	w.kill()
 }
 

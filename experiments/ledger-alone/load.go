@@ -179,7 +179,7 @@ func (l *lane) receive(ctx context.Context, verdict *wire.Verdict, now time.Time
 	}
 }
 
-// attempt opens each group with its key, which proves the key and gives the witness, and makes up a result.
+// attempt opens each group with its key, which proves the key and gives the echo, and makes up a result.
 func (l *lane) attempt(ctx context.Context, m *machine, part *exchange.Part, verdict *wire.VerdictPart) {
 	job, atHand := supply.Job{ID: verdict.Job, Manifest: verdict.Manifest}, false
 	if l.record, atHand = l.work.records.TryAppend(l.record[:0], job, verdict.Groups); !atHand {
@@ -188,14 +188,14 @@ func (l *lane) attempt(ctx context.Context, m *machine, part *exchange.Part, ver
 	records, rank := codec.NewReader(l.record), l.work.rank[verdict.Job]
 	size := part.Function.ResultSize(1) + sealOverhead
 	for _, grant := range part.Grants {
-		_, witness, err := keys.GroupKey(grant.Key).Open(l.sealed[:0], records.Bytes(len(l.record)))
+		_, echo, err := keys.GroupKey(grant.Key).Open(l.sealed[:0], records.Bytes(len(l.record)))
 		check(err)
 		var number [4]byte
 		encoding.BigEndian.PutUint32(number[:], uint32(grant.Task))
 		digest, start := sha256.Sum256(number[:]), len(m.results)
 		m.results = append(m.results, make([]byte, size)...)
 		copy(m.results[start:], digest[:])
-		m.request.Reports = append(m.request.Reports, exchange.Report{Job: part.Job, WorkedMicros: 1, Task: grant.Task, Sealed: m.results[start:], Witness: witness})
+		m.request.Reports = append(m.request.Reports, exchange.Report{Job: part.Job, WorkedMicros: 1, Task: grant.Task, Sealed: m.results[start:], InputEcho: echo})
 		l.charges = append(l.charges, charge{rank, grant.Task.Index(), m.enrollment})
 	}
 }

@@ -2,7 +2,7 @@
 // fifty Zipf jobs, 40,000 machines of 22,000 owners, and attempts that are a charged grant and a stored result.
 //
 // It stands in for the placers and the machines. The ledgers still do all that they do in service, which the
-// other stores are spared: TLS, opening requests, checking stamps, deriving keys, sealing replies and keeping a transcript.
+// other stores are spared: TLS, opening requests, checking input MACs, deriving keys, sealing replies and keeping a transcript.
 package main
 
 import (

@@ -19,7 +19,7 @@ import (
 	"capline/internal/worker/function"
 )
 
-// overhead is a record's lengths, nonce, tag and stamp, and its place in a pack.
+// overhead is a record's lengths, nonce, tag and input MAC, and its place in a pack.
 const header, overhead = 9, 28 + 16 + 8
 
 func main() {

@@ -5,7 +5,7 @@
 // of cores. None makes a NaN, whose bits differ between processors: negative infinity stands in its place.
 //
 // An argument that breaks a rule stops the module. What an operation writes may overlap nothing else that it is
-// given, unless its comment says so. docs/tensors.md has the imports, for modules in other languages.
+// given, unless its comment says so. imports_wasip1.go has the imports, for modules in other languages.
 package tensor
 
 // Set names these operations, as a module's import and as a machine's ability. Their results never change: other

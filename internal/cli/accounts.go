@@ -18,32 +18,35 @@ import (
 	"capline/internal/proto/ident"
 )
 
-func (a *app) ownersCommand() *cobra.Command {
+// accountCommands manage accounts, with their tags, quotas and usage.
+type accountCommands struct{ *session }
+
+func (a *accountCommands) ownersCommand() *cobra.Command {
 	cmd := a.accountsCommand(api.Owner, "alice", "List, suspend, revoke, tag and merge the owners of volunteer machines")
 	cmd.AddCommand(a.mergeCommand(), a.mergesCommand(), a.hintsCommand(), a.reissueOwnersCommand())
 	cmd.AddCommand(a.tagCommands()...)
 	return cmd
 }
 
-func (a *app) customersCommand() *cobra.Command {
+func (a *accountCommands) customersCommand() *cobra.Command {
 	cmd := a.accountsCommand(api.Customer, "smith-llp", "List, suspend and revoke customers, reissue their tokens and set their quotas")
 	cmd.AddCommand(a.reissueCommand(api.Customer, "smith-llp"), a.quotaCommand())
 	return cmd
 }
 
-func (a *app) operatorsCommand() *cobra.Command {
+func (a *accountCommands) operatorsCommand() *cobra.Command {
 	cmd := a.accountsCommand(api.Operator, "night-shift", "List, suspend and revoke operators, and reissue their tokens")
 	cmd.AddCommand(a.reissueCommand(api.Operator, "admin"))
 	return cmd
 }
 
-func (a *app) placersCommand() *cobra.Command {
+func (a *accountCommands) placersCommand() *cobra.Command {
 	cmd := a.accountsCommand(api.Placer, "placer-2", "List, suspend and revoke placers, and reissue their tokens")
 	cmd.AddCommand(a.reissueCommand(api.Placer, "placer-2"))
 	return cmd
 }
 
-func (a *app) accountsCommand(role api.Role, example, short string) *cobra.Command {
+func (a *accountCommands) accountsCommand(role api.Role, example, short string) *cobra.Command {
 	plural := string(role) + "s"
 	cmd := &cobra.Command{
 		Use: plural, Short: short,
@@ -60,7 +63,7 @@ func (a *app) accountsCommand(role api.Role, example, short string) *cobra.Comma
 	return cmd
 }
 
-func (a *app) listAccounts(ctx context.Context, role api.Role) error {
+func (a *accountCommands) listAccounts(ctx context.Context, role api.Role) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
@@ -75,14 +78,14 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 		case len(accounts) == 0:
 			p.linef("There are no %ss yet. Add one with `capline invite --role %[1]s NAME`.", role)
 		case role == api.Owner:
-			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "RESULTS", "PRESENCE", "MERGED INTO", "TAGS")
+			p.row("NUMBER", "NAME", "STANDING", "MACHINES", "RESULTS", "OUTVOTED", "PRESENCE", "MERGED INTO", "TAGS")
 			for _, o := range accounts {
-				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), o.Presence, o.MergedInto, jobtext.Tags(o))
+				p.row(o.ID, o.Name, o.Standing, o.Machines, words.Number(o.Results), words.Number(o.Outvoted), o.Presence, o.MergedInto, jobtext.Tags(o))
 			}
 		case role == api.Customer:
-			p.row("NAME", "STANDING", "LEDGER MEMORY", "STORED")
+			p.row("NAME", "STANDING", "LEDGER MEMORY", "STORED", "SHARE")
 			for _, customer := range accounts {
-				p.row(customer.Name, customer.Standing, describeUsage(customer.Memory), describeUsage(customer.Stored))
+				p.row(customer.Name, customer.Standing, describeUsage(customer.Memory), describeUsage(customer.Stored), customer.Share)
 			}
 		default:
 			p.row("NAME", "STANDING")
@@ -93,7 +96,7 @@ func (a *app) listAccounts(ctx context.Context, role api.Role) error {
 	})
 }
 
-func (a *app) noteUnclaimed(accounts []api.Account) {
+func (a *accountCommands) noteUnclaimed(accounts []api.Account) {
 	var names []string
 	for _, account := range accounts {
 		if account.Unclaimed {
@@ -101,12 +104,12 @@ func (a *app) noteUnclaimed(accounts []api.Account) {
 		}
 	}
 	if len(names) > 0 {
-		a.notef("These customers lost their tokens with the register: %s. Give each a new one with `capline customers reissue NAME`. "+
+		a.notef("These customers lost their tokens in a restore: %s. Give each a new one with `capline customers reissue NAME`. "+
 			"Under a token for another name, its documents would get a second budget.", strings.Join(names, ", "))
 	}
 }
 
-func (a *app) machinesCommand() *cobra.Command {
+func (a *accountCommands) machinesCommand() *cobra.Command {
 	var owner string
 	cmd := &cobra.Command{
 		Use: "machines", Short: "List, suspend and revoke volunteer machines",
@@ -124,17 +127,21 @@ func (a *app) machinesCommand() *cobra.Command {
 }
 
 func parseMachines(args []string) (request api.StandingRequest, err error) {
+	request.Checks = map[ident.Machine]string{}
 	for _, arg := range args {
-		n, err := strconv.ParseUint(arg, 10, 32)
-		if err != nil {
+		n, ok := api.ParseNumber(arg)
+		if !ok {
 			return request, usageErrorf("%q is not a machine's number, which `capline machines list` shows", arg)
 		}
-		request.Machines = append(request.Machines, ident.Machine(n))
+		request.Machines = append(request.Machines, ident.Machine(n.Value))
+		if n.Check != "" {
+			request.Checks[ident.Machine(n.Value)] = n.Check
+		}
 	}
 	return request, nil
 }
 
-func (a *app) listMachines(ctx context.Context, owner string) error {
+func (a *accountCommands) listMachines(ctx context.Context, owner string) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
@@ -148,9 +155,14 @@ func (a *app) listMachines(ctx context.Context, owner string) error {
 			p.linef("No machine has joined. An owner joins with `capline worker INVITATION`.")
 			return
 		}
-		p.row("NUMBER", "OWNER", "STANDING", "ONLINE", "VERSION")
+		header := []any{"NUMBER", "OWNER", "STANDING", "ONLINE", "VERSION"}
+		if slices.ContainsFunc(machines, func(m api.Machine) bool { return m.GPU != "" }) {
+			header = append(header, "GPU")
+		}
+		p.row(header...)
 		for _, m := range machines {
-			p.row(m.ID, m.Owner, m.Standing, onlineText(m), versionText(m))
+			cells := []any{api.Number{Value: uint32(m.ID), Check: m.Check}, m.Owner, m.Standing, onlineText(m), versionText(m), cmp.Or(m.GPU, "-")}
+			p.row(cells[:len(header)]...)
 		}
 	})
 }
@@ -173,7 +185,7 @@ func versionText(m api.Machine) string {
 }
 
 // standingCommands makes suspend, unsuspend and revoke for one kind of thing.
-func (a *app) standingCommands(plural, argument, example string, parse func([]string) (api.StandingRequest, error)) []*cobra.Command {
+func (a *accountCommands) standingCommands(plural, argument, example string, parse func([]string) (api.StandingRequest, error)) []*cobra.Command {
 	var commands []*cobra.Command
 	help := ". The command returns once every shard obeys and the blob store has the change."
 	if plural == "owners" {
@@ -206,7 +218,7 @@ func (a *app) standingCommands(plural, argument, example string, parse func([]st
 	return commands
 }
 
-func (a *app) setStanding(ctx context.Context, request api.StandingRequest) error {
+func (a *accountCommands) setStanding(ctx context.Context, request api.StandingRequest) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err

@@ -39,10 +39,10 @@ func TestAFreshBudgetWithoutTheKeyDoesNotSendWhatAColleagueKept(t *testing.T) {
 	}
 }
 
-// keyless is another profile with the customer's token, and without its key.
+// keyless is another profile with the customer's token, and without its keys.
 func (c idleCustomer) keyless() idleCustomer {
 	token := must.Get(api.ParseToken(strings.TrimSpace(c.run(exitOK, "login", "--share"))))
-	token.Key, c.home = api.Secret{}, c.t.TempDir()
+	token.Key, token.DepositKey, c.home = api.Secret{}, api.Secret{}, c.t.TempDir()
 	c.run(exitOK, "login", token.Encode())
 	return c
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/words"
-	"capline/internal/cli/localcluster"
 	"capline/internal/cli/profile"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
@@ -19,16 +17,20 @@ import (
 	"capline/internal/proto/layout"
 )
 
-func (a *app) clusterCommand() *cobra.Command {
+// clusterCommands show and change a running cluster.
+type clusterCommands struct{ *session }
+
+func (a *clusterCommands) clusterCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cluster",
-		Short: "See the servers' health, change the ledgers and placers, or try a blob store",
+		Short: "See the servers' health, change the ledgers, placers and witness, or try a blob store",
 		Example: `  capline cluster status --config /var/lib/capline-ledger
   capline cluster replace 2 l6.internal:7400 ledger-6 --config /var/lib/capline-ledger`,
 	}
 	cmd.AddCommand(a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterReplaceCommand(), a.clusterZonesCommand(),
 		a.clusterAddPlacerCommand(), a.clusterRemovePlacerCommand(), a.clusterAddMirrorCommand(), a.clusterRemoveMirrorCommand(), a.clusterFillMirrorCommand(),
-		a.clusterForgetCommand(), a.clusterVouchCommand(), a.clusterTryStoreCommand())
+		a.clusterForgetCommand(), a.clusterWitnessCommand(), a.clusterVouchCommand(), a.clusterRotateCommand(), a.clusterUseSecretCommand(),
+		a.clusterSlicingCommand(), a.clusterTryStoreCommand())
 	return cmd
 }
 
@@ -36,25 +38,7 @@ func addConfigFlag(cmd *cobra.Command, path *string) {
 	cmd.Flags().StringVar(path, "config", "", "any ledger's config `file` or folder (default that of capline up)")
 }
 
-// ledgerConfig loads the config at path, or else one from the cluster that `up` keeps in the profile.
-func (a *app) ledgerConfig(path string) (setup.LedgerConfig, error) {
-	if path == "" {
-		home, err := a.profile()
-		if err != nil {
-			return setup.LedgerConfig{}, err
-		}
-		if path = filepath.Join(localcluster.Home(localClusterDir(home)), setup.LedgerName(1)); setup.CheckEmpty(path) == nil {
-			return setup.LedgerConfig{}, usageErrorf("this needs the cluster secret: give any ledger's config with --config")
-		}
-	}
-	config, err := setup.LoadLedger(path)
-	if err != nil {
-		return config, usageErrorf("%w", err)
-	}
-	return config, nil
-}
-
-func (a *app) clusterStatusCommand() *cobra.Command {
+func (a *clusterCommands) clusterStatusCommand() *cobra.Command {
 	var path string
 	var wait time.Duration
 	cmd := &cobra.Command{
@@ -89,7 +73,7 @@ func (a *app) clusterStatusCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) surveyor(ctx context.Context, path string) (func(context.Context) (layout.Health, error), error) {
+func (a *clusterCommands) surveyor(ctx context.Context, path string) (func(context.Context) (layout.Health, error), error) {
 	if path == "" {
 		caller, err := a.caller(profile.Operator)
 		return func(ctx context.Context) (layout.Health, error) {
@@ -98,6 +82,7 @@ func (a *app) surveyor(ctx context.Context, path string) (func(context.Context) 
 				err = fmt.Errorf("%w\nWith --config and any ledger's config, this asks the ledgers directly", err)
 			}
 			health.Visits = visitPlacers(ctx, health, caller.Token().Cluster.CA, caller.Token().Addrs)
+			health.SawWitness = a.rememberedWitness(caller.Token().Cluster.CA)
 			return health, err
 		}, err
 	}
@@ -105,11 +90,12 @@ func (a *app) surveyor(ctx context.Context, path string) (func(context.Context) 
 	return func(ctx context.Context) (layout.Health, error) {
 		health := ledgers.Survey(ctx)
 		health.Visits = visitPlacers(ctx, health, config.Vault().Authority().Root(), a.publicPlacers(config))
+		health.SawWitness = a.rememberedWitness(config.Vault().Authority().Root())
 		return health, nil
 	}, err
 }
 
-func (a *app) dialLedgers(ctx context.Context, path string) (setup.LedgerConfig, *mesh.Mesh, error) {
+func (a *clusterCommands) dialLedgers(ctx context.Context, path string) (setup.LedgerConfig, *mesh.Mesh, error) {
 	config, err := a.ledgerConfig(path)
 	if err != nil {
 		return config, nil, err
@@ -118,19 +104,23 @@ func (a *app) dialLedgers(ctx context.Context, path string) (setup.LedgerConfig,
 	return config, ledgers, err
 }
 
-func (a *app) showHealth(health layout.Health) error {
+func (a *clusterCommands) showHealth(health layout.Health) error {
 	problems := append([]string{}, health.Problems()...)
 	err := a.emit(struct {
 		layout.Health
 		Placers  []layout.Placer `json:"placers"`
+		Witness  layout.Witness  `json:"witness"`
 		Outdated int             `json:"outdated_machines"`
 		Problems []string        `json:"problems"`
-	}{health, health.Placers(), health.Outdated(), problems}, func(p *page) {
+	}{health, health.Placers(), health.Witness(), health.Outdated(), problems}, func(p *page) {
 		showNodes(p, health)
 		p.linef("")
 		showPlacers(p, health)
 		showAddedPlacers(p, health)
 		showMirrors(p, health.Layout)
+		if anyAnswers(health) {
+			showWitness(p, health.Witness())
+		}
 		p.linef("")
 		showGroups(p, health)
 		p.linef("")
@@ -170,7 +160,8 @@ func showNodes(p *page, health layout.Health) {
 		}
 		leads, disk := 0, int64(0)
 		for _, r := range node.Replicas {
-			if disk += r.DiskBytes; r.Leading {
+			disk += r.DiskBytes
+			if r.Leading {
 				leads++
 			}
 		}

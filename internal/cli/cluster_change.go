@@ -23,7 +23,7 @@ const (
 	followChange     = "`capline cluster status --wait 30m` returns when the move is finished."
 )
 
-func (a *app) clusterAddCommand() *cobra.Command {
+func (a *clusterCommands) clusterAddCommand() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:   "add ADDRESS FOLDER",
@@ -46,7 +46,7 @@ func (a *app) clusterAddCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) clusterReplaceCommand() *cobra.Command {
+func (a *clusterCommands) clusterReplaceCommand() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:   "replace LEDGER ADDRESS FOLDER",
@@ -78,7 +78,7 @@ func (a *app) clusterReplaceCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) clusterRemoveCommand() *cobra.Command {
+func (a *clusterCommands) clusterRemoveCommand() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:     "remove LEDGER",
@@ -123,7 +123,7 @@ func departed(l layout.Layout, id layout.NodeID) bool {
 
 // join makes a change that brings in the ledger at a place, and writes its folder. It is safe to repeat:
 // the change is told whether the ledger is there already.
-func (a *app) join(ctx context.Context, path, place, folder string, change func(l layout.Layout, there bool) (layout.Layout, error)) error {
+func (a *clusterCommands) join(ctx context.Context, path, place, folder string, change func(l layout.Layout, there bool) (layout.Layout, error)) error {
 	zone, addr, err := layout.ParsePlace(place)
 	if err = cmp.Or(err, setup.CheckEmpty(folder)); err != nil {
 		return usageErrorf("%w", err)
@@ -159,7 +159,7 @@ func (a *app) join(ctx context.Context, path, place, folder string, change func(
 }
 
 // changeLayout commits change, unless it returns the layout as it was.
-func (a *app) changeLayout(ctx context.Context, path string, change func(layout.Layout) (layout.Layout, error)) (setup.LedgerConfig, layout.Layout, error) {
+func (a *clusterCommands) changeLayout(ctx context.Context, path string, change func(layout.Layout) (layout.Layout, error)) (setup.LedgerConfig, layout.Layout, error) {
 	config, ledgers, err := a.dialLedgers(ctx, path)
 	if err != nil {
 		return config, layout.Layout{}, err

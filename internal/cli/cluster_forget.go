@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"capline/internal/proto/rollcall"
 )
 
-func (a *app) clusterForgetCommand() *cobra.Command {
+func (a *clusterCommands) clusterForgetCommand() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:     "forget PLACER",
@@ -35,6 +36,7 @@ func (a *app) clusterForgetCommand() *cobra.Command {
 			var failures []error
 			known := health.SignedOff(args[0]) // which leaves nothing to do at the ledgers that it reached
 			for _, node := range health.Nodes {
+				known = known || slices.ContainsFunc(node.Replaced, func(placer netip.AddrPort) bool { return placer.String() == args[0] })
 				for placer := range node.Attendance {
 					if placer.String() == args[0] {
 						_, err := ledgers.PostTo(cmd.Context(), node.Addr, mesh.ForgetPath, []byte(args[0]))

@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-func (a *app) clusterAddMirrorCommand() *cobra.Command {
+func (a *clusterCommands) clusterAddMirrorCommand() *cobra.Command {
 	return a.changeMirrors(layout.Layout.AddMirror, &cobra.Command{
 		Use:   "add-mirror URL",
 		Short: "Have machines take jobs' data from an HTTPS server or CDN",
@@ -19,7 +19,7 @@ func (a *app) clusterAddMirrorCommand() *cobra.Command {
 	})
 }
 
-func (a *app) clusterRemoveMirrorCommand() *cobra.Command {
+func (a *clusterCommands) clusterRemoveMirrorCommand() *cobra.Command {
 	return a.changeMirrors(layout.Layout.RemoveMirror, &cobra.Command{
 		Use:     "remove-mirror URL",
 		Short:   "Undo add-mirror",
@@ -27,7 +27,7 @@ func (a *app) clusterRemoveMirrorCommand() *cobra.Command {
 	})
 }
 
-func (a *app) changeMirrors(change func(layout.Layout, string) (layout.Layout, error), cmd *cobra.Command) *cobra.Command {
+func (a *clusterCommands) changeMirrors(change func(layout.Layout, string) (layout.Layout, error), cmd *cobra.Command) *cobra.Command {
 	var path string
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -50,7 +50,7 @@ func showMirrors(p *page, l layout.Layout) {
 	}
 }
 
-func (a *app) clusterFillMirrorCommand() *cobra.Command {
+func (a *clusterCommands) clusterFillMirrorCommand() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:   "fill-mirror FOLDER",
@@ -81,7 +81,7 @@ func (a *app) clusterFillMirrorCommand() *cobra.Command {
 }
 
 // storeOf opens the blob store of a placer's config, or of a ledger's.
-func (a *app) storeOf(path string) (*setup.Store, error) {
+func (a *clusterCommands) storeOf(path string) (*setup.Store, error) {
 	if config, err := setup.LoadPlacer(path); err == nil {
 		return config.OpenStore()
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // moveIfStuck writes the folder of a ledger's next generation, if it is dead and its groups cannot take in a new member.
-func (a *app) moveIfStuck(ctx context.Context, path string, id layout.NodeID, place, folder string) (stuck bool, _ error) {
+func (a *clusterCommands) moveIfStuck(ctx context.Context, path string, id layout.NodeID, place, folder string) (stuck bool, _ error) {
 	if err := setup.CheckEmpty(folder); err != nil {
 		return false, usageErrorf("%w", err)
 	}

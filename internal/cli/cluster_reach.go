@@ -16,7 +16,7 @@ import (
 const visitPatience = 5 * time.Second
 
 // publicPlacers returns the addresses that a cluster's tokens carry. An earlier release's config lacks them, so the profile's token counts too.
-func (a *app) publicPlacers(config setup.LedgerConfig) []string {
+func (a *clusterCommands) publicPlacers(config setup.LedgerConfig) []string {
 	token, err := a.findToken(profile.Operator, profile.Customer)
 	if err != nil || token.Cluster.CA != config.Vault().Authority().Root() {
 		return config.PublicPlacers

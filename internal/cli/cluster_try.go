@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/blob"
+	"capline/internal/ledger/replica"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	syncUntried       = "No client can see whether a store syncs a write before it confirms it. SeaweedFS 4.18 does not: see Durability in docs/blob-stores.md."
 )
 
-func (a *app) clusterTryStoreCommand() *cobra.Command {
+func (a *clusterCommands) clusterTryStoreCommand() *cobra.Command {
 	var placer bool
 	cmd := &cobra.Command{
 		Use:   "try-store LOCATION",
@@ -53,7 +54,8 @@ func (a *app) clusterTryStoreCommand() *cobra.Command {
 				report["untried"] = syncUntried
 			}
 			return a.emit(report, func(p *page) {
-				if p.linef("The store suits %s.", role); report["untried"] != "" {
+				p.linef("The store suits %s.", role)
+				if report["untried"] != "" {
 					p.linef("%s", syncUntried)
 				}
 			})
@@ -68,9 +70,22 @@ func tryAsLedger(ctx context.Context, store blob.Store) error {
 	if err := blob.TryRights(ctx, store, "marks/trial"); err != nil {
 		return err
 	}
-	// Others may be trying the store too, and only here may a ledger remove a cell of its own.
+	// Others may be trying the store too, and only here and among the logs may a ledger remove a cell of its own.
 	own := "archives/trial-" + rand.Text()
 	err := blob.TryCells(ctx, store, own+"/cell", blob.ManyRaces)
+	if err = cmp.Or(err, store.DeletePrefix(ctx, own)); err != nil {
+		return err
+	}
+	if err := blob.TryBlobs(ctx, store, own); err != nil {
+		return err
+	}
+	return tryLogs(ctx, store)
+}
+
+// tryLogs shows that the store takes a head that is full of entries, and that the policy has the logs' folder.
+func tryLogs(ctx context.Context, store blob.Store) error {
+	own := replica.LogsFolder + "trial-" + rand.Text()
+	err := blob.TryLargestCell(ctx, store, own+"/cell")
 	if err = cmp.Or(err, store.DeletePrefix(ctx, own)); err != nil {
 		return err
 	}

@@ -6,14 +6,17 @@ import (
 	"capline/internal/cli/profile"
 )
 
-func (a *app) clusterVouchCommand() *cobra.Command {
+func (a *clusterCommands) clusterVouchCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "vouch",
 		Short: "Say that nothing was lost, if too few machines are left to show it",
 		Long: `After a cold start or a restore, earlier uploads wait until enough owners' machines have shown that no record was lost.
 If those machines are gone, this ends the wait on your word, and the ledgers log that.
 
-Give it only if the blob store is the one that the cluster last used, and no copy or snapshot of it.
+It is also needed, beside a muster, after a recovery that no witness could check: the ledgers caught up from the blob store,
+or healed a mark there, or the witness was empty or could not be read. ` + "`capline cluster status`" + ` says when.
+
+Give it only if the ledgers or the blob store have all that the cluster ever confirmed, and are no copy or snapshot.
 Otherwise an owner may read more than the cap, and no audit will show it.`,
 		Example: "  capline cluster vouch",
 		Args:    cobra.NoArgs,
@@ -25,7 +28,9 @@ Otherwise an owner may read more than the cap, and no audit will show it.`,
 			if err := c.Vouch(cmd.Context()); err != nil {
 				return err
 			}
-			return a.emit(map[string]bool{"vouched": true}, func(p *page) { p.linef("No upload waits any longer for machines to show that nothing was lost.") })
+			return a.emit(map[string]bool{"vouched": true}, func(p *page) {
+				p.linef("No upload waits any longer for machines that are gone. After a recovery, those that are online still get up to a minute to answer.")
+			})
 		},
 	}
 }

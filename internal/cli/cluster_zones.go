@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/layout"
 )
 
-func (a *app) clusterZonesCommand() *cobra.Command {
+func (a *clusterCommands) clusterZonesCommand() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:   "zones ZONE=LEDGERS...",

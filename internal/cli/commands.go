@@ -10,16 +10,32 @@ type section struct {
 
 // sections lists every command, in the order that the help shows them.
 func (a *app) sections() []section {
+	var (
+		cluster   = &clusterCommands{&a.session}
+		servers   = &serverCommands{&a.session}
+		accounts  = &accountCommands{&a.session}
+		input     = &inputCommands{&a.session}
+		folders   = &jobFolders{&a.session}
+		audits    = &auditCommands{folders}
+		status    = &statusCommands{folders}
+		decisions = &decisionCommands{status}
+		results   = &resultCommands{status, input}
+		submits   = &submitCommands{status, input}
+		lab       = &labCommands{status, input}
+	)
+	a.worker.session = &a.session
+	clusterCommand := cluster.clusterCommand()
+	clusterCommand.AddCommand(cluster.clusterReplicasCommand(), cluster.clusterPublishCommand())
 	return []section{
-		{"Try it", []*cobra.Command{a.demoCommand(), a.drillCommand(), a.upCommand()}},
+		{"Try it", []*cobra.Command{lab.demoCommand(), lab.drillCommand(), servers.upCommand()}},
 		{"Customers", []*cobra.Command{
-			a.loginCommand(), a.tryCommand(), a.readersCommand(), a.planCommand(), a.submitCommand(), a.rerunCommand(), a.jobsCommand(), a.statusCommand(),
-			a.resultsCommand(), a.finishCommand(), a.auditCommand(), a.givenCommand(), a.cancelCommand(), a.resumeCommand(), a.deleteCommand(),
+			folders.loginCommand(), a.withGPU(results.tryCommand()), accounts.readersCommand(), input.planCommand(), submits.submitCommand(), submits.rerunCommand(), status.jobsCommand(), status.statusCommand(),
+			results.resultsCommand(), a.withGPU(results.finishCommand()), audits.auditCommand(), audits.givenCommand(), folders.depositCommand(), decisions.cancelCommand(), decisions.resumeCommand(), decisions.deleteCommand(), accounts.usageCommand(),
 		}},
-		{"Volunteers", []*cobra.Command{a.workerCommand()}},
-		{"Operators", []*cobra.Command{a.inviteCommand(), a.ownersCommand(), a.machinesCommand(), a.customersCommand(), a.operatorsCommand(), a.placersCommand(), a.consoleCommand()}},
+		{"Volunteers", []*cobra.Command{a.worker.workerCommand()}},
+		{"Operators", []*cobra.Command{accounts.inviteCommand(), accounts.ownersCommand(), accounts.machinesCommand(), accounts.customersCommand(), accounts.operatorsCommand(), accounts.placersCommand(), servers.consoleCommand()}},
 		{"Servers", []*cobra.Command{
-			a.initCommand(), a.ledgerCommand(), a.placerCommand(), a.clusterCommand(), a.backupCommand(), a.restoreCommand(),
+			servers.initCommand(), servers.ledgerCommand(), servers.placerCommand(), clusterCommand, servers.backupCommand(), servers.verifyCommand(), servers.restoreCommand(),
 		}},
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"capline/internal/cli/profile"
 )
 
-func (a *app) consoleCommand() *cobra.Command {
+func (a *serverCommands) consoleCommand() *cobra.Command {
 	var addr, certFile, keyFile string
 	cmd := &cobra.Command{
 		Use:   "console",

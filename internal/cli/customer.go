@@ -12,8 +12,11 @@ import (
 	"capline/internal/customer/jobdir"
 )
 
+// jobFolders finds a customer's jobs in the profile, and shares them through deposits and logins.
+type jobFolders struct{ *session }
+
 // connect returns a client in the first of the roles that has a token.
-func (a *app) connect(roles ...profile.Role) (*client.Client, error) {
+func (a *session) connect(roles ...profile.Role) (*client.Client, error) {
 	token, err := a.findToken(roles...)
 	if err != nil {
 		return nil, err
@@ -36,7 +39,7 @@ func (v viewpoint) roles() []profile.Role {
 }
 
 // connectToJob connects, and finds the job that an argument names.
-func (a *app) connectToJob(ctx context.Context, arg string, roles ...profile.Role) (*client.Client, client.JobID, error) {
+func (a *jobFolders) connectToJob(ctx context.Context, arg string, roles ...profile.Role) (*client.Client, client.JobID, error) {
 	c, err := a.connect(roles...)
 	if err != nil {
 		return nil, client.JobID{}, err
@@ -53,7 +56,7 @@ func (a *app) connectToJob(ctx context.Context, arg string, roles ...profile.Rol
 }
 
 // withAlias gives a name to the jobs whose folders have it.
-func (a *app) withAlias(jobs []client.JobStatus, name string) []client.JobStatus {
+func (a *jobFolders) withAlias(jobs []client.JobStatus, name string) []client.JobStatus {
 	for i, j := range jobs {
 		if local, err := a.openJob(j.ID); err == nil && local.HasAlias(name) {
 			jobs[i].Name = name
@@ -81,13 +84,13 @@ func matchJob(jobs []client.JobStatus, arg string) (id client.JobID, err error) 
 }
 
 // jobsRoot is the folder that has a folder for each job submitted from this profile.
-func (a *app) jobsRoot() (string, error) {
+func (a *jobFolders) jobsRoot() (string, error) {
 	home, err := a.profile()
 	return filepath.Join(home.Dir, "jobs"), err
 }
 
 // openJob reads the secret and the document IDs that this profile keeps for a job.
-func (a *app) openJob(id client.JobID) (*jobdir.Job, error) {
+func (a *jobFolders) openJob(id client.JobID) (*jobdir.Job, error) {
 	root, err := a.jobsRoot()
 	if err != nil {
 		return nil, err

@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"capline/client"
-	"capline/internal/base/terminal"
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
@@ -19,7 +16,10 @@ import (
 	"capline/internal/proto/job"
 )
 
-func (a *app) cancelCommand() *cobra.Command {
+// decisionCommands cancel, resume and delete jobs.
+type decisionCommands struct{ *statusCommands }
+
+func (a *decisionCommands) cancelCommand() *cobra.Command {
 	var view viewpoint
 	cmd := &cobra.Command{
 		Use:     "cancel JOB",
@@ -47,7 +47,7 @@ func (a *app) cancelCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) resumeCommand() *cobra.Command {
+func (a *decisionCommands) resumeCommand() *cobra.Command {
 	var notice uint32
 	var giveUp bool
 	cmd := &cobra.Command{
@@ -78,7 +78,7 @@ func (a *app) resumeCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, notice uint32, giveUp bool) error {
+func (a *decisionCommands) resume(ctx context.Context, c *client.Client, id client.JobID, notice uint32, giveUp bool) error {
 	status, err := c.Status(ctx, id)
 	switch {
 	case err != nil:
@@ -107,7 +107,7 @@ func (a *app) resume(ctx context.Context, c *client.Client, id client.JobID, not
 	return outcome(status)
 }
 
-func (a *app) deleteCommand() *cobra.Command {
+func (a *decisionCommands) deleteCommand() *cobra.Command {
 	var yes, withReruns bool
 	cmd := &cobra.Command{
 		Use:   "delete JOB",
@@ -115,7 +115,7 @@ func (a *app) deleteCommand() *cobra.Command {
 		Long: `End a job if need be, remove its sealed documents, results and transcript from the cluster, and remove its
 secret from this machine. This cannot be undone. Volunteers may have kept what they were allowed to read.
 A rerun needs the job that uploaded its documents, and any that it completes, so those are deleted only --with-reruns.
-What owners read in a deleted rerun still counts in later ones.
+What owners read in a deleted rerun still counts in later ones, and a job's work stays in "capline usage".
 If the blob store or a shard is away, the command says what is pending and exits with 5. The cluster finishes by itself.
 ` + jobHelp,
 		Example: "  capline delete 3fa9\n  capline delete 3fa9 --yes",
@@ -155,7 +155,7 @@ If the blob store or a shard is away, the command says what is pending and exits
 }
 
 // delete deletes the reruns and then the job. A deletion that is pending keeps none of the others back.
-func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID, reruns []client.JobID) error {
+func (a *decisionCommands) delete(ctx context.Context, c *client.Client, id client.JobID, reruns []client.JobID) error {
 	if err := a.handIn(ctx, c, id); err != nil {
 		return err
 	}
@@ -186,7 +186,7 @@ func (a *app) delete(ctx context.Context, c *client.Client, id client.JobID, rer
 }
 
 // deleteOne removes the secret only after the cluster has taken the deletion on, so that a wrong token cannot cost the results.
-func (a *app) deleteOne(ctx context.Context, c *client.Client, id client.JobID) error {
+func (a *decisionCommands) deleteOne(ctx context.Context, c *client.Client, id client.JobID) error {
 	err := c.Delete(ctx, id)
 	if _, isPending := errors.AsType[*client.PendingDeletion](err); err != nil && !isPending {
 		return err
@@ -203,7 +203,7 @@ func (a *app) deleteOne(ctx context.Context, c *client.Client, id client.JobID) 
 
 // findDeleted looks among the profile's folders for a job that the cluster lists no more, since a delete was interrupted,
 // and then among the deletions that it left pending. It returns unlisted if there is none.
-func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unlisted error) (client.JobID, error) {
+func (a *decisionCommands) findDeleted(ctx context.Context, c *client.Client, arg string, unlisted error) (client.JobID, error) {
 	root, err := a.jobsRoot()
 	if err != nil {
 		return client.JobID{}, err
@@ -228,28 +228,4 @@ func (a *app) findDeleted(ctx context.Context, c *client.Client, arg string, unl
 		return id, err
 	}
 	return client.JobID{}, unlisted
-}
-
-// confirm asks the person at the terminal. A script must pass --yes.
-func (a *app) confirm(ctx context.Context, question string) error {
-	if !terminal.Is(a.stdin) {
-		return usageErrorf("this cannot be undone: add --yes to go ahead")
-	}
-	if _, err := fmt.Fprintf(a.stderr, "%s [y/N] ", question); err != nil {
-		return err
-	}
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(a.stdin).ReadString('\n') // No answer is a no.
-		answers <- strings.ToLower(strings.TrimSpace(line))
-	}()
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case answer := <-answers:
-		if answer != "y" && answer != "yes" {
-			return exitErrorf(exitFailed, "nothing was changed")
-		}
-		return nil
-	}
 }

@@ -21,11 +21,13 @@ type statusReport struct {
 	// ExposedDocuments has the IDs in each group that an overrun names, and ExposedProblem says why it does not.
 	ExposedDocuments map[uint32][]string `json:"exposed_documents,omitempty"`
 	ExposedProblem   string              `json:"exposed_documents_problem,omitempty"`
+	// Rows is for a finished job whose function sees families, in a profile that has its folder.
+	Rows *rowsReport `json:"rows,omitempty"`
 
 	everything bool
 }
 
-func (a *app) describe(status client.JobStatus, everything bool) statusReport {
+func (a *statusCommands) describe(status client.JobStatus, everything bool) statusReport {
 	report := statusReport{JobStatus: status, everything: everything}
 	var groups []uint32
 	for _, overrun := range status.Overruns {
@@ -34,7 +36,7 @@ func (a *app) describe(status client.JobStatus, everything bool) statusReport {
 	if len(groups) > 0 {
 		local, err := a.openJob(status.ID)
 		if err == nil {
-			report.ExposedDocuments, err = local.DocumentIDs(groups)
+			report.ExposedDocuments, err = local.Contents().DocumentIDs(groups)
 		}
 		if err != nil {
 			report.ExposedProblem = err.Error()
@@ -65,6 +67,9 @@ func (r statusReport) print(p *page) {
 		p.row("Upload", fmt.Sprintf("%s of %s so far; if it has stopped, the same submit carries it on", words.Number(r.Stored), words.Count(t.Groups, "group")))
 	}
 	p.row("Progress", r.progressText())
+	if r.Rows != nil && r.Rows.text() != "" {
+		p.row("Rows", r.Rows.text())
+	}
 	if pace := jobtext.Pace(r.Status); pace != "" {
 		p.row("Pace", pace)
 	}
@@ -72,7 +77,10 @@ func (r statusReport) print(p *page) {
 	if !t.Readers.IsZero() {
 		p.row("Readers", jobtext.Readers(r.JobStatus))
 	}
-	p.row("Limit", r.limitText())
+	if len(r.Slices) > 0 {
+		p.row("Slices", fmt.Sprintf("%d, which are dealt side by side, each under its share of the cap", len(r.Slices)))
+	}
+	p.row("Limit", jobtext.Limit(r.JobStatus))
 	p.row("Exposure", fmt.Sprintf("%s (%s) for the largest of %s; %s in all%s",
 		words.Count(r.LargestExposure, "group"), words.Percent(r.LargestExposure, t.Groups), words.Count(r.Owners, "owner"), words.Count(r.Reads, "read"), jobtext.OverRuns(r.JobStatus)))
 	if r.LatestRun != (client.JobID{}) {
@@ -90,17 +98,6 @@ func (r statusReport) print(p *page) {
 	r.printTasks(p, "Since a merge, these tasks lack independent agreement", r.Dependent)
 	r.printTasks(p, "Independent owners agreed on a different result for these tasks", r.Disputed)
 	r.printNextSteps(p)
-}
-
-func (r statusReport) limitText() string {
-	text := words.Count(r.Limit, "group") + " dealt to an owner at most"
-	if r.Lifted {
-		text = words.Count(r.Limit, "group") + ", LIFTED above half the cap because the job could not finish otherwise"
-	}
-	if r.LargestExposure > r.Limit {
-		text += "; an owner who has read more, under another limit or before a merge, " + jobtext.PastLimit(r.JobStatus)
-	}
-	return text
 }
 
 func (r statusReport) runText() string {
@@ -142,7 +139,7 @@ func (r statusReport) printOverrun(p *page, overrun job.Overrun) {
 	}
 	p.linef("")
 	if overrun.Forbidden {
-		p.linef("FORBIDDEN READER: %s are one owner, who is excluded or lacks a required tag, and has read %s.", strings.Join(names, ", "), words.Count(len(overrun.Groups), "group")+jobtext.InRuns(overrun))
+		p.linef("FORBIDDEN READER: %s are one owner, who %s, and has read %s.", strings.Join(names, ", "), jobtext.Why(r.JobStatus, overrun), words.Count(len(overrun.Groups), "group")+jobtext.InRuns(overrun))
 	} else {
 		p.linef("OVER THE CAP: %s are one owner, who has read %s where the cap is %s.",
 			strings.Join(names, ", "), words.Count(len(overrun.Groups), "group"), words.Number(r.CapInForce()))
@@ -185,8 +182,12 @@ func (r statusReport) printNextSteps(p *page) {
 		p.linef("")
 		p.linef("Get the labels with `capline results %s -o labels.csv`.", words.ShortID(r.ID))
 	case len(choices) > 0:
-		if p.linef(""); r.Hold == job.HoldOwners {
+		p.linef("")
+		if r.Hold == job.HoldOwners {
 			p.linef("The job goes on by itself when the owners appear.")
+			if tagging := jobtext.Tagging(r.JobStatus); tagging != "" {
+				p.linef("The operator adds one with `%s`, or admits one who is enrolled already with `%s`.", jobtext.Invite(r.JobStatus), tagging)
+			}
 		}
 	}
 	for _, choice := range choices {

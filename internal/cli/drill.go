@@ -15,17 +15,18 @@ import (
 	"capline/internal/lab/drill"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/lab/drill/timeline"
 	"capline/internal/proto/api"
 )
 
-func (a *app) drillCommand() *cobra.Command {
+func (a *labCommands) drillCommand() *cobra.Command {
 	var options drill.Options
 	var attach bool
 	cmd := &cobra.Command{
 		Use:   "drill FILE --out DIR",
 		Short: "Run a fleet, jobs and faults against real servers, and check every promise",
 		Long: `Run a drill file: start a cluster and a simulated fleet, submit the jobs, make the faults, and check every
-promise against what machines and customers saw. It exits 0 only if all of them held. See docs/drills.md.`,
+promise against what machines and customers saw. It exits 0 only if all of them held. See docs/testing.md.`,
 		Example: `  capline drill drills/smoke.json --out /tmp/smoke --csv
   capline drill big.json --out out --attach --listen 10.0.0.1:7700 --slices 100`,
 		Args: cobra.ExactArgs(1),
@@ -55,11 +56,13 @@ promise against what machines and customers saw. It exits 0 only if all of them 
 	flags.BoolVar(&options.CSV, "csv", false, "also write every key, report, read and merge as CSV")
 	flags.BoolVar(&options.Keep, "keep", false, "keep the servers' data folders and the blobs")
 	flags.StringVar(&options.Stage.Blobs, "blobs", "", "the blob store's `URL` (default: a folder)")
+	flags.StringVar(&options.Stage.Witness, "witness", "", "the witness's `URL` (default: none, unless the drill asks for one)")
 	flags.BoolVar(&attach, "attach", false, "use the running cluster of the operator's token, and start no servers")
 	flags.StringVar(&options.Stage.Listen, "listen", "", "with --attach, the `address` at which slices on other hosts join")
-	flags.IntVar(&options.Stage.Slices, "slices", 0, "how many slices will join at --listen")
+	flags.IntVar(&options.Stage.Subfleets, "slices", 0, "how many slices will join at --listen")
 	cmd.MarkFlagsRequiredTogether("listen", "slices")
 	cmd.MarkFlagsMutuallyExclusive("attach", "blobs")
+	cmd.MarkFlagsMutuallyExclusive("attach", "witness")
 	a.addTokenFlag(cmd)
 	cmd.AddCommand(a.drillSliceCommand(), a.drillRandomCommand())
 	return cmd
@@ -81,13 +84,13 @@ func readDrill(path string) (*scenario.Cast, error) {
 	return cast, nil
 }
 
-func (a *app) completeDrill(options *drill.Options, attach bool) (err error) {
+func (a *labCommands) completeDrill(options *drill.Options, attach bool) (err error) {
 	options.Log, options.Stage.Secret = terminalSafe{a.stderr}, os.Getenv(fleet.SecretVariable)
 	options.Stage.Patience = max(a.patience, api.DefaultPatience)
 	switch remote := options.Stage.Listen != ""; {
 	case options.Out == "":
 		return usageErrorf("name a folder for the output with --out")
-	case remote && (!attach || options.Stage.Slices < 1):
+	case remote && (!attach || options.Stage.Subfleets < 1):
 		return usageErrorf("--listen needs --attach, since other hosts cannot reach a local cluster, and --slices of at least 1")
 	case remote && options.Stage.Secret == "":
 		return usageErrorf("set %s to the same secret word here and for every slice", fleet.SecretVariable)
@@ -107,6 +110,7 @@ func printDrill(p *page, s *drill.Summary) {
 		p.row("time", fmt.Sprintf("%.1f s, where the ideal is %.1f s and the floor %.1f s; cores were %.0f%% busy", s.Seconds, s.IdealSeconds, s.FloorSeconds, 100*s.BusyShare))
 		p.row("grants", fmt.Sprintf("%s, or %s a second", words.Number(s.Grants), words.Number(int64(float64(s.Grants)/s.Seconds))))
 		p.row("waits", fmt.Sprintf("%.1f ms at the median, %.1f ms at p99; the longest stall was %.2f s", s.GrantWaitP50Ms, s.GrantWaitP99Ms, s.LongestStall))
+		printTimeline(p, s.Timeline)
 	}
 	if s.StoredBytes > 0 && s.StoreReads != nil {
 		p.row("blob store", fmt.Sprintf("holds %.0f%% of the input's size, and served that %.2f times in %s requests",
@@ -126,14 +130,36 @@ func printDrill(p *page, s *drill.Summary) {
 	}
 }
 
+func printTimeline(p *page, t timeline.Report) {
+	for _, phase := range t.Phases {
+		p.row(phase.Name, fmt.Sprintf("half of the machines by %.1f s, 90%% by %.1f s, all by %.1f s", phase.Half, phase.Ninety, phase.Last))
+	}
+	shares := func(name string, shares []timeline.Share) {
+		var parts []string
+		for _, part := range shares {
+			parts = append(parts, fmt.Sprintf("%.1f%% %s", 100*part.Share, part.Name))
+		}
+		if len(parts) > 0 {
+			p.row(name, strings.Join(parts, ", "))
+		}
+	}
+	shares("until 90%", t.Before)
+	shares("from then on", t.After)
+	shares("last tenth", t.LastTenth)
+	shares("last 1%", t.LastHundredth)
+	if t.Needed > 0 {
+		p.row("needed", fmt.Sprintf("%.0f%% of the computing", 100*t.Needed))
+	}
+}
+
 func perGrant(s *drill.Summary, role drill.Role) float64 {
 	return role.CPUSeconds * 1e6 / float64(s.Grants)
 }
 
-// sliceGCPercent trades memory for CPU, which a slice shares with the servers that it measures.
-const sliceGCPercent = 200
+// subfleetGCPercent trades memory for CPU, which a subfleet shares with the servers that it measures.
+const subfleetGCPercent = 200
 
-func (a *app) drillSliceCommand() *cobra.Command {
+func (a *labCommands) drillSliceCommand() *cobra.Command {
 	var addr string
 	cmd := &cobra.Command{
 		Use:     "slice --join ADDR",
@@ -146,7 +172,7 @@ func (a *app) drillSliceCommand() *cobra.Command {
 			if addr == "" || secret == "" {
 				return usageErrorf("give the drill's address with --join, and its secret in %s", fleet.SecretVariable)
 			}
-			debug.SetGCPercent(sliceGCPercent)
+			debug.SetGCPercent(subfleetGCPercent)
 			return fleet.Join(cmd.Context(), addr, secret)
 		},
 	}
@@ -154,7 +180,7 @@ func (a *app) drillSliceCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) drillRandomCommand() *cobra.Command {
+func (a *labCommands) drillRandomCommand() *cobra.Command {
 	var seed int64
 	var replicas int
 	cmd := &cobra.Command{

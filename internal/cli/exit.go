@@ -82,7 +82,7 @@ func exitCode(err error) int {
 }
 
 // report prints an error and returns its exit code. Errors quote arguments, and a token may be given in the place of any.
-func (a *app) report(err error) int {
+func (a *streams) report(err error) int {
 	code, text := exitCode(err), terminal.PrintableLines(api.HideTokens(err.Error()))
 	if a.json {
 		// Nothing is left to do if standard error is closed.

@@ -87,12 +87,12 @@ func (m *matter) check(profiles []idleCustomer) {
 			if err != nil {
 				continue
 			}
-			for id, err := range local.IDs() {
+			for id, err := range local.Contents().IDs() {
 				noError(m.t, err)
 				timesSent[m.textOf[id]]++
 				hasRow[id] = true
 			}
-			for _, id := range slices.Concat(must.Get(local.KeptIDs())...) {
+			for _, id := range slices.Concat(must.Get(local.Contents().KeptIDs())...) {
 				hasRow[id] = true
 			}
 		}

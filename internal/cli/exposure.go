@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/dustin/go-humanize"
+
+	"golang.org/x/sync/errgroup"
 
 	"capline/client"
 	"capline/internal/base/words"
@@ -62,11 +65,22 @@ func sharesOf(ctx context.Context, c *client.Client, report *audit.Report, local
 		}
 		return all, err
 	}
-	for _, e := range recount.Exposures {
-		if all[e.Owner] = (jobdir.Size{Groups: int64(e.Groups)}); sizes.Documents != nil {
-			_, groups := recount.GivenTo(e.Owner)
-			all[e.Owner] = local.SizeOf(sizes, groups)
+	found := make([]jobdir.Size, len(recount.Exposures))
+	var adding errgroup.Group
+	adding.SetLimit(runtime.GOMAXPROCS(0))
+	for i, e := range recount.Exposures {
+		found[i].Groups = int64(e.Groups)
+		if sizes.Documents != nil {
+			groups := recount.GroupsOf(e.Owner)
+			adding.Go(func() error {
+				found[i] = local.Contents().SizeOf(sizes, groups)
+				return nil
+			})
 		}
+	}
+	_ = adding.Wait() // None fails.
+	for i, e := range recount.Exposures {
+		all[e.Owner] = found[i]
 	}
 	return all, nil
 }
@@ -78,7 +92,7 @@ func auditedExposure(ctx context.Context, c *client.Client, local *jobdir.Job, s
 		err = errors.New(report.Opinion().Conclusion)
 	}
 	if err == nil && sizes.Documents == nil {
-		sizes, err = local.Sizes()
+		sizes, err = local.Contents().Sizes()
 	}
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,9 +12,9 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/results"
+	"capline/internal/lab/clustertest"
 	"capline/internal/lab/drill/embedder"
 	"capline/internal/lab/functiontest"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/spec"
 )
 
@@ -193,14 +192,22 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 			}
 			other := firm.colleague()
 			other.refuses("another family, pass --other-matter "+id[:10], with(c.part)...)
+			if c.members == 1 { // One text under a new ID may be a further member's.
+				other.refuses("--same-matter "+id[:10], with(1)...)
+				other.submit(append(with(1), "--other-matter", id)...)
+				return
+			}
 			other.submit(with(c.members)...)
 		}
 	}
 	// The last is a parent that this matter's export leaves out.
 	for _, family := range []string{"F7", "D0", "MAIL", "D120"} {
 		stories["another matter has "+family] = func(t *testing.T, firm idleCustomer) {
-			firm.submit(append([]string{batchOf(t, 0, 150, family, 3)}, terms...)...)
-			firm.submit(append([]string{batchOf(t, 1000, 100, family, 2)}, terms...)...)
+			id := firm.submit(append([]string{batchOf(t, 0, 150, family, 3)}, terms...)...).ID.String()
+			next := append([]string{batchOf(t, 1000, 100, family, 2)}, terms...)
+			firm.refuses("--other-matter "+id[:10], next...)
+			firm.submit(append(next, "--other-matter", id)...)
+			firm.submit(append([]string{batchOf(t, 2000, 100, family, 2), "--other-matter", "all"}, terms...)...)
 		}
 	}
 	stories["the only new member has a known text"] = func(t *testing.T, firm idleCustomer) {
@@ -251,37 +258,123 @@ func TestNewMembersAreNotRunWithAPartOfTheirFamilyInAnyProfile(t *testing.T) {
 	eachFirm(t, stories)
 }
 
-func TestKnownIssueNewMembersOfANumberedFamilyAreRunWithoutIt(t *testing.T) {
-	t.Parallel()
-	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
-	firm.submit(append(terms, batchOf(t, 0, 100, "F7", 3))...)
-	more := edited(t, batchOf(t, 1000, 100, "F7", 2), `"id":"D`, `"id":"N`)
-	var said strings.Builder
-	code := Run(t.Context(), append([]string{"submit", more, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
-	knownbugs.Expect(t, "numbered-familys-new-members-look-sound", code == exitOK, said.String())
+func TestNewMembersOfANumberedFamilyAreNotRunWithoutIt(t *testing.T) {
+	terms, stories := append([]string{"--function", familyModule(t)}, keepingLarge...), map[string]func(*testing.T, idleCustomer){}
+	for name, submit := range map[string]func(idleCustomer, ...string) string{
+		"this release": func(firm idleCustomer, args ...string) string { return firm.submit(args...).ID.String() },
+		"525c198": func(firm idleCustomer, args ...string) string {
+			return firm.submitWith(clustertest.Release(t, "525c198"), args...)
+		},
+	} {
+		for _, isColleague := range []bool{false, true} {
+			stories[fmt.Sprint(name, " ", isColleague)] = func(t *testing.T, firm idleCustomer) {
+				id := submit(firm, append([]string{batchOf(t, 0, 100, "F7", 3)}, terms...)...)
+				if isColleague {
+					firm = firm.colleague()
+				}
+				more := append([]string{underOtherIDs(t, batchOf(t, 1000, 100, "F7", 2))}, terms...)
+				firm.refuses("--same-matter "+id[:10], more...)
+				firm.refuses("lacks members that the function must see", append(more, "--same-matter", id)...)
+				grown := exportOf(t, 150, func(row int) (string, string) {
+					return map[bool]string{true: "F7"}[row < 3 || row == 149], fmt.Sprint("note ", row)
+				})
+				if job := firm.submit(append([]string{grown}, terms...)...); job.Local != 1 || job.Documents != 49 {
+					t.Errorf("of the whole export, %d ran here and %d were sent", job.Local, job.Documents)
+				}
+			}
+		}
+	}
+	eachFirm(t, stories)
 }
 
-func TestKnownIssueALateNestedParentIsRunWithoutItsAttachments(t *testing.T) {
+func TestALateNestedParentIsNotRunWithoutItsAttachments(t *testing.T) {
 	t.Parallel()
 	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
 	early := exportOf(t, 100, func(row int) (string, string) {
 		return map[int]string{0: "N0", 1: "N0", 3: "D2"}[row], fmt.Sprint("note ", row)
 	})
-	firm.submit(append(terms, edited(t, early, `"family":`, `"ParentID":`))...)
+	id := firm.submit(append(terms, edited(t, early, `"family":`, `"ParentID":`))...).ID.String()
 	late := edited(t, underOtherIDs(t, batchOf(t, 1000, 100, "N1", 1)), `"family":`, `"ParentID":`)
-	var said strings.Builder
-	code := Run(t.Context(), append([]string{"submit", late, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
-	knownbugs.Expect(t, "late-nested-parent-looks-sound", code == exitOK, said.String())
+	firm.refuses("--same-matter "+id[:10], append(terms, late)...)
+	firm.refuses("at least 2 in all", append(terms, late, "--same-matter", id)...)
 }
 
-func TestKnownIssueACorrectedOrphanIsRefusedBesideItsParent(t *testing.T) {
+func TestACorrectedOrphanRunsBesideItsParent(t *testing.T) {
 	t.Parallel()
 	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
 	firm.submit(append(terms, exportWithParents(t, 1, "B1,,see that\nC1,B1,the notes\nA2,A1,Extraction failed.\n"))...)
-	whole := exportWithParents(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\nA1,,see these\n")
-	var said strings.Builder
-	code := Run(t.Context(), append([]string{"submit", whole, "--home", firm.home}, terms...), strings.NewReader(""), io.Discard, &said)
-	knownbugs.Expect(t, "corrected-orphan-looks-missing", code == exitHeld, said.String())
+	firm.submit(append(terms, exportWithParents(t, 2, "B1,,see that\nC1,B1,the notes\nA2,A1,the terms\nA1,,see these\n"))...)
+}
+
+func TestARerunOfWholeFamiliesAsksWhatItsSubmitDidNot(t *testing.T) {
+	module := familyModule(t)
+	eachFirm(t, map[string]func(*testing.T, idleCustomer){
+		"a column that ties no rows": func(t *testing.T, firm idleCustomer) {
+			links := exportOf(t, 100, func(row int) (string, string) { return map[int]string{0: "x1;x2"}[row], fmt.Sprint("note ", row) })
+			id := firm.submit(edited(t, links, "family", "links"), "--family-column", "links", "--cap", "100%").ID.String()
+			firm.run(exitOK, "cancel", id)
+			if said := firm.run(exitUsage, "rerun", id, "--function", module); !strings.Contains(said, "--no-families") {
+				t.Error(said)
+			}
+		},
+		"another job with the name of a family": func(t *testing.T, firm idleCustomer) {
+			first := firm.submit(batchOf(t, 0, 100, "F7", 3), "--cap", "100%").ID.String()
+			second := firm.submit(underOtherIDs(t, batchOf(t, 1000, 100, "F7", 2)), "--cap", "100%").ID.String()
+			firm.run(exitOK, "cancel", second)
+			if said := firm.run(exitHeld, "rerun", second, "--function", module); !strings.Contains(said, "--other-matter "+first[:10]) {
+				t.Error(said)
+			}
+			firm.run(exitOK, "rerun", second, "--function", module, "--other-matter", first)
+		},
+		"and finish takes no part of a family": func(t *testing.T, firm idleCustomer) {
+			first, part := batchOf(t, 0, 100, "F7", 3), underOtherIDs(t, batchOf(t, 1000, 100, "F7", 2))
+			whole := []string{"--function", module, "--params", paramsFile(t, "plain")}
+			firm.run(exitOK, append([]string{"finish", firm.submit(first, "--cap", "100%").ID.String(), first}, whole...)...)
+			if said := firm.run(exitHeld, append([]string{"finish", firm.submit(part, "--cap", "100%").ID.String(), part}, whole...)...); !strings.Contains(said, `"N0"`) {
+				t.Error(said)
+			}
+		},
+	})
+}
+
+func TestOfTwoBatchesThatRaceWithPartsOfAFamilyOneIsRefused(t *testing.T) {
+	t.Parallel()
+	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
+	colleague, rest := firm.colleague(), append([]string{underOtherIDs(t, batchOf(t, 1000, 100, "F7", 2))}, terms...)
+	code := firm.submitAround(func() { colleague.submit(append([]string{batchOf(t, 0, 100, "F7", 3)}, terms...)...) }, rest...)
+	if code != exitHeld || firm.countJobs() != 1 {
+		t.Errorf("exit code %d, and %d jobs", code, firm.countJobs())
+	}
+	firm.refuses("--same-matter", rest...)
+}
+
+func TestAMemberWhoseRowIsInAnotherMatterGetsOneOfItsOwn(t *testing.T) {
+	t.Parallel()
+	firm, terms := newIdleCustomer(t), append([]string{"--function", familyModule(t)}, keepingLarge...)
+	const known = "A1,,see these\nA2,A1,the terms\n"
+	first := firm.submit(append(terms, exportWithParents(t, 1, known+"A3,A1,the prices\n"))...).ID.String()
+	if job := firm.submit(append(terms, exportWithParents(t, 2, known+"A4,A1,the dates\n"), "--other-matter", first)...); job.Local != 3 {
+		t.Errorf("%d got rows here", job.Local)
+	}
+}
+
+func TestCorrectedDocumentsThatNoSubmitLinkedAreReadAsOneMatterOnRequest(t *testing.T) {
+	t.Parallel()
+	firm, input := newIdleCustomer(t), batchOf(t, 0, 100, "", 0)
+	corrected := batchOf(t, 1000, 3, "", 0)
+	args := []string{"results", firm.submit(input, "--cap", "100%").ID.String(), firm.submit(corrected, "--cap", "100%").ID.String()}
+	firm.run(exitOK, "finish", args[1], input)
+	firm.run(exitOK, "finish", args[2], corrected)
+	firm.run(exitUsage, args...)
+	final := edited(t, input, `"note 0"`, `"note 1000"`, `"note 1"`, `"note 1001"`, `"note 2"`, `"note 1002"`)
+	if got := firm.run(exitOK, append(args, "--one-matter")...); !slices.Equal(sortedLines(got), sortedLines(firm.run(exitOK, "try", final))) {
+		t.Error(got)
+	}
+}
+
+// countUploads counts the jobs that had a document to send.
+func (c idleCustomer) countUploads() int {
+	return len(slices.DeleteFunc((course{idleCustomer: c}).jobs(), func(j client.JobStatus) bool { return j.Terms.Groups == 0 }))
 }
 
 func TestARerunIsNotPromisedToMendASplitFamily(t *testing.T) {
@@ -302,13 +395,45 @@ func exportOfWeek(t *testing.T, week int, attachment string) string {
 	})
 }
 
-func TestKnownIssueAColleaguesBatchUndoesNoChange(t *testing.T) {
-	t.Parallel()
-	firm := newIdleCustomer(t)
-	firm.submit(append([]string{exportOfWeek(t, 0, "the advice")}, keepingLarge...)...)
-	firm.submit(append([]string{exportOfWeek(t, 1, "Extraction failed.")}, keepingLarge...)...)
-	job := firm.colleague().submit(append([]string{exportOfWeek(t, 2, "the advice")}, keepingLarge...)...)
-	knownbugs.Expect(t, "colleagues-batch-undoes-no-change", job.Local == 0, fmt.Sprint(job.Local, " ran again"))
+func TestAnyBatchUndoesAChange(t *testing.T) {
+	week := func(t *testing.T, number int, attachment string) []string {
+		return append([]string{exportOfWeek(t, number, attachment)}, keepingLarge...)
+	}
+	expectLocal := func(t *testing.T, job submitReport, local int) {
+		t.Helper()
+		if job.Local != local || job.Existing {
+			t.Errorf("%d ran here, or the job existed: %v", job.Local, job.Existing)
+		}
+	}
+	eachFirm(t, map[string]func(*testing.T, idleCustomer){
+		"a colleagues": func(t *testing.T, firm idleCustomer) {
+			firm.submit(week(t, 0, "the advice")...)
+			firm.submit(week(t, 1, "Extraction failed.")...)
+			expectLocal(t, firm.colleague().submit(week(t, 2, "the advice")...), 1)
+		},
+		"the first export again": func(t *testing.T, firm idleCustomer) {
+			first := firm.submit(append(week(t, 0, "the advice"), "--name", "first")...)
+			firm.submit(week(t, 1, "Extraction failed.")...)
+			if repeated := firm.submit(append(week(t, 0, "the advice"), "--name", "first")...); repeated.ID != first.ID {
+				t.Error("the first command, under its name, made a job")
+			}
+			undone := firm.submit(week(t, 0, "the advice")...)
+			if expectLocal(t, undone, 1); firm.submit(week(t, 0, "the advice")...).ID != undone.ID {
+				t.Error("the repeat made a job")
+			}
+		},
+		"after every member changed": func(t *testing.T, firm idleCustomer) {
+			firm.submit(week(t, 0, "the advice")...)
+			firm.submit(append([]string{edited(t, exportOfWeek(t, 1, "Extraction failed."), `"note 0"`, `"No text."`)}, keepingLarge...)...)
+			expectLocal(t, firm.submit(week(t, 2, "the advice")...), 2)
+		},
+		"made by 525c198": func(t *testing.T, firm idleCustomer) {
+			release := clustertest.Release(t, "525c198")
+			firm.submitWith(release, week(t, 0, "the advice")...)
+			firm.submitWith(release, week(t, 1, "Extraction failed.")...)
+			expectLocal(t, firm.submit(week(t, 2, "the advice")...), 1)
+		},
+	})
 }
 
 func TestATextThatIsRestoredAfterAnotherChangeRunsOnceMore(t *testing.T) {

@@ -25,7 +25,7 @@ func writtenAs(t *testing.T, chosen export.Format, labels ...results.Label) (row
 		}
 		return err
 	}}
-	report, err := (&app{stdout: &out, stderr: &errs}).writeLabels(export.Options{Format: string(chosen)}, source)
+	report, err := resultsIn(printingTo(&out, &errs)).writeLabels(t.Context(), export.Options{Format: string(chosen)}, source)
 	noError(t, err)
 	return out.String(), errs.String(), report
 }

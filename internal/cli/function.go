@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/client"
+	"capline/internal/base/blob"
 	"capline/internal/customer/jobdir"
 	"capline/internal/inference/shipped"
 	"capline/internal/proto/spec"
@@ -24,6 +26,7 @@ type functionFlags struct {
 	// resultBytes and summaryBytes are zero unless given.
 	resultBytes, summaryBytes uint32
 	given                     func(flag string) bool
+	patience                  func() time.Duration
 	// unhashed spares a command that makes no job, and shows no hash, the reading of all the data.
 	unhashed bool
 }
@@ -31,7 +34,11 @@ type functionFlags struct {
 func (f *functionFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	f.cost, f.memoryMiB, f.given = spec.DefaultCost, spec.DefaultMemoryMiB, flags.Changed
-	flags.StringVar(&f.model, "model", "", "a `FILE` from \"python -m capline convert\"; every volunteer can read it, and it is not under the cap")
+	f.patience = func() time.Duration {
+		patience, _ := flags.GetDuration("patience") // Every command that takes a model has it.
+		return patience
+	}
+	flags.StringVar(&f.model, "model", "", "a `FILE` from \"python -m capline convert\", or its s3://BUCKET/KEY; every volunteer can read it, and it is not under the cap")
 	flags.StringVar(&f.params, "params", "", "a `FILE` of parameters, such as a prompt and labels; it is sealed, and every owner who gets a task reads it")
 	flags.StringVar(&f.path, "function", "", "a WASI module (`FILE.wasm`) to run in place of the built-in classifier")
 	flags.StringVar(&f.data, "data", "", "a `FILE` of up to 32 GiB that the module reads, such as weights; every volunteer can read it, and it is not under the cap")
@@ -59,27 +66,30 @@ type chosenFunction struct {
 }
 
 // open checks the flags, and reads the files that they name. Its Spec has just the limits and sizes that they, or their model, set.
-func (f functionFlags) open() (named jobdir.Function, err error) {
+func (f functionFlags) open(ctx context.Context) (named jobdir.Function, err error) {
 	if f.timeLimit < time.Second || f.timeLimit > spec.MaxSeconds*time.Second {
 		return named, usageErrorf("--function-time must be 1s to %ds", spec.MaxSeconds)
 	}
 	if f.model != "" {
-		if named, err = f.openModel(); err != nil {
-			return named, usageErrorf("--model %s: %w", f.model, err)
+		if named, err = f.openModel(ctx); err != nil {
+			return named, err
 		}
 	}
 	if f.data != "" {
-		if named.Data, err = f.openData(f.data); err != nil {
+		named.Data, err = f.openData(f.data)
+		if err != nil {
 			return named, usageErrorf("--data: %w", err)
 		}
 	}
 	if f.path != "" {
-		if named.Module, err = readWhole(f.path, spec.MaxModuleBytes); err != nil {
+		named.Module, err = readWhole(f.path, spec.MaxModuleBytes)
+		if err != nil {
 			return named, usageErrorf("--function: %w", err)
 		}
 	}
 	if f.params != "" {
-		if named.Params, err = readWhole(f.params, spec.MaxParamsBytes); err != nil {
+		named.Params, err = readWhole(f.params, spec.MaxParamsBytes)
+		if err != nil {
 			return named, usageErrorf("--params: %w", err)
 		}
 	}
@@ -100,13 +110,20 @@ func (f functionFlags) openData(path string) (function.DataFile, error) {
 	return function.OpenData(path)
 }
 
-func (f functionFlags) openModel() (jobdir.Function, error) {
-	limits, err := shipped.LimitsOf(f.model)
+func (f functionFlags) openModel(ctx context.Context) (jobdir.Function, error) {
+	path, err := shipped.Locate(ctx, f.model, f.patience())
 	if err != nil {
-		return jobdir.Function{}, err
+		return jobdir.Function{}, errInput(fmt.Errorf("--model: %w", err))
 	}
-	data, err := f.openData(f.model)
-	return jobdir.Function{Spec: spec.Spec{MemoryMiB: limits.MemoryMiB, Seconds: limits.Seconds}, Module: shipped.Module(), Data: data}, err
+	var data function.DataFile
+	limits, err := shipped.LimitsOf(path)
+	if err == nil {
+		data, err = f.openData(path)
+	}
+	if err != nil {
+		return jobdir.Function{}, usageErrorf("--model %s: %w", blob.InputName(f.model), err)
+	}
+	return jobdir.Function{Spec: spec.Spec{MemoryMiB: limits.MemoryMiB, Seconds: limits.Seconds}, Module: shipped.Module(), Data: data}, nil
 }
 
 // checkBuiltIn refuses what the built-in classifier would ignore.
@@ -126,13 +143,17 @@ func (f functionFlags) load(ctx context.Context, stderr io.Writer) (chosen chose
 	if err := f.checkBuiltIn(); err != nil && !f.namesModule() {
 		return chosen, err
 	}
-	if chosen.Function, err = f.open(); err != nil {
+	chosen.Function, err = f.open(ctx)
+	if err != nil {
 		return chosen, err
 	}
 	if !f.namesModule() {
 		chosen.Spec = spec.Spec{Cost: f.cost}
 	}
 	chosen.Function, chosen.program, err = chosen.Pin(ctx, stderr)
+	if needed := chosen.Spec.Seconds; err == nil && f.namesModule() && f.given("function-time") && needed > uint32(f.timeLimit.Seconds()) {
+		err = usageErrorf("--function-time must be at least %ds, which the function declares that a document may need with these parameters", needed)
+	}
 	return chosen, err
 }
 

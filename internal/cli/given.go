@@ -14,6 +14,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/customer/export"
 	"capline/internal/customer/jobdir"
+	"capline/internal/customer/results"
 )
 
 // A givenReport is what one owner was given of one upload.
@@ -29,17 +30,17 @@ type givenReport struct {
 	local             *jobdir.Job
 }
 
-func (a *app) givenCommand() *cobra.Command {
+func (a *auditCommands) givenCommand() *cobra.Command {
 	var ids export.IDChoice
 	cmd := &cobra.Command{
 		Use:   "given JOB... OWNER",
 		Short: "List the documents that one owner was given, over all their runs",
 		Long: `List, as CSV, every document of a job that one owner got the key to, in any run, whether or not it did the work.
-Several jobs, such as a matter's batches, give one list, with a column for the job, and one figure.
+A matter, or several jobs, give one list, with a column for the job, and one figure.
 OWNER is the name or the number of any of its enrollments. "capline audit JOB --json" has the numbers of all who read any.
 Where owners have digits for names, write a number as number:412.
-` + jobHelp,
-		Example: "  capline given mail alice > alice.csv\n  capline given batch-1 batch-2 412 --json",
+` + matterHelp,
+		Example: "  capline given mail alice > alice.csv\n  capline given acme-v-zenith 412 --json",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.given(cmd.Context(), args[:len(args)-1], args[len(args)-1], ids)
@@ -50,8 +51,12 @@ Where owners have digits for names, write a number as number:412.
 	return cmd
 }
 
-func (a *app) given(ctx context.Context, names []string, owner string, ids export.IDChoice) error {
-	c, jobs, err := a.connectToUploads(ctx, names)
+func (a *auditCommands) given(ctx context.Context, names []string, owner string, ids export.IDChoice) error {
+	c, batches, matters, err := a.connectToBatches(ctx, names)
+	if err != nil {
+		return err
+	}
+	jobs, err := latestOfUploads(ctx, c, batches)
 	if err != nil {
 		return err
 	}
@@ -59,7 +64,8 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids expor
 	var documents, groups, runs int
 	var allGroups, caps int64
 	for i, j := range jobs {
-		if reports[i], err = a.givenOf(ctx, c, j.ID, owner); err != nil {
+		reports[i], err = a.givenOf(ctx, c, j.ID, owner)
+		if err != nil {
 			return err
 		}
 		r := &reports[i]
@@ -68,11 +74,12 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids expor
 	}
 	if len(reports) > 1 {
 		repeats, err := a.repeatsIn(reports)
-		if documents -= repeats; err != nil {
+		documents -= repeats
+		if err != nil {
 			return err
 		}
 	}
-	switch several := len(names) > 1; {
+	switch several := len(names) > 1 || len(matters) > 0; {
 	case a.json && several:
 		err = terminal.WriteJSON(a.stdout, map[string]any{"document_count": documents, "group_count": groups, "cap_groups": caps, "uploads": reports})
 	case a.json:
@@ -97,12 +104,14 @@ func (a *app) given(ctx context.Context, names []string, owner string, ids expor
 		return exitErrorf(exitIncomplete, "the cluster lost part of its record, as in a restore, so the owner may have been given more, up to the cap, or past it if it has been merged since")
 	case slices.ContainsFunc(reports, func(r givenReport) bool { return r.ReadersIncomplete }):
 		return exitErrorf(exitIncomplete, "the cluster has lost one run's record, so it cannot tell whether this owner was a forbidden reader of that run")
+	case slices.ContainsFunc(matters, func(m *results.Matter) bool { return len(m.Deleted) > 0 }):
+		return exitErrorf(exitIncomplete, "a batch of the matter is deleted, and what the owner was given of that is not listed")
 	}
 	return nil
 }
 
 // repeatsIn counts the documents that an owner was given in more than one upload, for each further time.
-func (a *app) repeatsIn(reports []givenReport) (int, error) {
+func (a *auditCommands) repeatsIn(reports []givenReport) (int, error) {
 	jobs, given := make([]*jobdir.Job, len(reports)), make([][]uint32, len(reports))
 	for i, r := range reports {
 		jobs[i], given[i] = r.local, r.Groups
@@ -116,8 +125,9 @@ func (a *app) repeatsIn(reports []givenReport) (int, error) {
 	return int(o.RepeatsIn(given).Documents), nil
 }
 
-func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, owner string) (report givenReport, err error) {
-	if report.Given, err = c.GivenTo(ctx, id, owner); err != nil {
+func (a *auditCommands) givenOf(ctx context.Context, c *client.Client, id client.JobID, owner string) (report givenReport, err error) {
+	report.Given, err = c.GivenTo(ctx, id, owner)
+	if err != nil {
 		return report, err
 	}
 	status, err := c.Status(ctx, id)
@@ -130,11 +140,12 @@ func (a *app) givenOf(ctx context.Context, c *client.Client, id client.JobID, ow
 			report.Forbidden = o.Groups
 		}
 	}
+	a.fetchFolder(ctx, c, id)
 	local, err := a.openJob(id)
 	if err != nil {
 		return report, err
 	}
-	ids, err := local.DocumentIDs(report.Groups)
+	ids, err := local.Contents().DocumentIDs(report.Groups)
 	report.Job, report.local, report.terms, report.Documents = id, local, local.Terms(), []string{}
 	report.Cap = cmp.Or(report.Cap, report.terms.Cap) // An earlier release's cluster does not say.
 	for _, group := range report.Groups {

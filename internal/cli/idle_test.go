@@ -15,7 +15,7 @@ import (
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
 	"capline/internal/lab/functiontest"
-	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/api"
 	"capline/internal/proto/spec"
 )
 
@@ -139,6 +139,14 @@ func (c idleCustomer) colleague() idleCustomer {
 	return other
 }
 
+// earlierColleague has a login as earlier releases shared it, which is the only kind that their programs read.
+func (c idleCustomer) earlierColleague() idleCustomer {
+	token := must.Get(api.ParseToken(c.run(exitOK, "login", "--share")))
+	token.DepositKey, c.home = api.Secret{}, c.t.TempDir()
+	c.run(exitOK, "login", token.Encode())
+	return c
+}
+
 func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
 	t.Parallel()
 	release, cluster := clustertest.Release(t, "7781b03"), newIdleCustomer(t)
@@ -150,7 +158,7 @@ func TestWhatTheLastReleaseKeptStaysKeptForAColleague(t *testing.T) {
 	}{{false, 10, 50, 300}, {true, 10, 50, 350}, {false, 0, 100, 300}, {true, 0, 50, 350}} {
 		firm, args := cluster.another(i), append(keepingLarge, batchOf(t, 10, 100, "F", 50))
 		firm.submitWith(release, args...)
-		colleague := firm.colleague()
+		colleague := firm.earlierColleague()
 		other := colleague.submitWith(next, append(keepingLarge, underOtherIDs(t, batchOf(t, 1000, 100, "", 0)))...) // It has the job's own list from here on.
 		if job := firm.submitWith(next, args...); c.deleted {                                                        // That is the changelog's upgrade step.
 			firm.run(exitOK, "delete", job, "--yes")
@@ -243,21 +251,13 @@ func TestWhatThisReleaseKeptStaysKeptThoughItsFolderIsDamaged(t *testing.T) {
 	}
 }
 
-func TestTheAdvisedTryTakesAFamilyThatNoGroupHolds(t *testing.T) {
+func TestAFamilyThatNoGroupHoldsIsAJobByItself(t *testing.T) {
 	t.Parallel()
 	const documents = spec.MaxGroupDocs + 1
 	firm, input := newIdleCustomer(t), batchOf(t, 0, documents, "F", documents)
-	said := firm.run(exitHeld, append([]string{"submit", input}, keepingLarge...)...)
-	_, advice, found := strings.Cut(said, "`capline try ")
-	if !found {
-		t.Fatal(said)
-	}
-	advice, _, _ = strings.Cut(advice, "`")
-	args, output := strings.Fields("try "+advice), filepath.Join(t.TempDir(), "rows.csv")
-	args[slices.Index(args, "PATH")], args[slices.Index(args, "FILE")] = input, output
-	firm.run(exitOK, args...)
-	if lines := strings.Count(string(must.Get(os.ReadFile(output))), "\n"); lines != 1+documents {
-		t.Errorf("%s wrote %d lines", advice, lines)
+	rows := firm.run(exitOK, "results", firm.submit(append([]string{input}, keepingLarge...)...).ID.String())
+	if strings.Count(rows, "\n") != 1+documents || rows != firm.run(exitOK, "try", input, "--large-families", "local") {
+		t.Errorf("the rows are %.200s", rows)
 	}
 	firm.run(exitUsage, "try", input)
 }
@@ -306,8 +306,12 @@ func TestFilesAreKnownUnderAnotherEncoding(t *testing.T) {
 		} else {
 			firm.submit(append(args, c.first)...)
 		}
-		if said := firm.run(exitHeld, slices.Concat([]string{"submit", "--only-new"}, args, []string{c.second})...); !strings.Contains(said, "all of these documents") {
+		if said := firm.run(exitHeld, slices.Concat([]string{"submit"}, args, []string{c.second})...); !strings.Contains(said, "all of these documents") {
 			t.Errorf("%+v: %s", c, said)
+		}
+		// With --only-new, one row that is missed is sent.
+		if code, _ := firm.runUntil(0, slices.Concat([]string{"submit", "--only-new"}, args, []string{c.second})...); code != exitOK && code != exitHeld || firm.countUploads() != 1 {
+			t.Errorf("%+v: with --only-new it exits with %d, and there are %d uploads", c, code, firm.countUploads())
 		}
 	}
 }
@@ -323,16 +327,9 @@ func TestAKeptFamilyHasEveryRowThoughNoResultHoldsThem(t *testing.T) {
 	if rows := firm.run(exitOK, "results", id, "--partial"); strings.Contains(rows, "too large") {
 		t.Error(rows)
 	}
-	var rows, said strings.Builder
-	code := Run(t.Context(), []string{"try", input, "--function", module, "--large-families", "local", "--home", firm.home}, strings.NewReader(""), &rows, &said)
-	if code != exitOK || !strings.Contains(said.String(), "would fail if their families were sent") {
-		t.Fatalf("try exits with %d, and says: %s", code, said.String())
+	if rows := firm.run(exitOK, "try", input, "--function", module, "--large-families", "local", "--cap", "40%"); strings.Contains(rows, "too large") {
+		t.Error(rows)
 	}
-	if report := firm.run(exitOK, "try", input, "--function", module, "--large-families", "local", "--summary", "--json"); !strings.Contains(report, `"only_if_kept":`) {
-		t.Errorf("with --json it says %.300s", report)
-	}
-	// The same rows stand for a submit under a cap that lets the family be sent.
-	t.Run("sent", func(t *testing.T) {
-		knownbugs.Expect(t, "try-local-labels-what-a-sent-family-fails", !strings.Contains(rows.String(), "too large"), "try labels documents that volunteers would fail")
-	})
+	// Under this cap the family is sent, and no volunteer's result holds its records.
+	firm.run(exitIncomplete, "try", input, "--function", module, "--large-families", "local", "--cap", "100%")
 }

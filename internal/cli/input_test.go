@@ -66,7 +66,7 @@ func TestAJobThatWasNotAskedAboutFamiliesIsAskedBeforeAFunctionSeesItsGroups(t *
 func TestAJobOfPDFsIsNotRunAgainByAFunctionThatReadsText(t *testing.T) {
 	t.Parallel()
 	firm, folder := newIdleCustomer(t), filepath.Dir(fileNamed(t, "memo.pdf", "%PDF-1.7"))
-	expectWords(t, firm.run(exitUsage, "submit", folder, "--cap", "100%"), `"memo.pdf" is a PDF`)
+	expectWords(t, firm.run(exitUsage, "submit", folder, "--cap", "100%", "--function", moduleThatSays(t, `{"abi": 1}`)), `"memo.pdf" is a PDF`)
 	firm.submit(folder, "--cap", "100%", "--name", "scans", "--function", moduleThatSays(t, `{"abi": 1, "bytes": true}`))
 	firm.run(exitOK, "cancel", "scans")
 	expectWords(t, firm.run(exitUsage, "rerun", "scans", "--built-in"), "not text")

@@ -24,7 +24,7 @@ type invitation struct {
 	Token      string           `json:"token"`
 }
 
-func (a *app) inviteCommand() *cobra.Command {
+func (a *accountCommands) inviteCommand() *cobra.Command {
 	var (
 		role        string
 		names       nameFlags
@@ -65,7 +65,7 @@ they have. If two invitations turn out to be one owner, use "capline owners merg
 	return cmd
 }
 
-func (a *app) invite(ctx context.Context, role api.Role, names, addrs, tags []string) error {
+func (a *accountCommands) invite(ctx context.Context, role api.Role, names, addrs, tags []string) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (a *app) invite(ctx context.Context, role api.Role, names, addrs, tags []st
 	return nil
 }
 
-func (a *app) showInvitations(role api.Role, made []api.Invitation, asked int, addrs []string) error {
+func (a *accountCommands) showInvitations(role api.Role, made []api.Invitation, asked int, addrs []string) error {
 	if len(made) == 0 {
 		return nil
 	}

@@ -28,7 +28,7 @@ func PrepareProcess() {
 	}
 }
 
-func (a *app) ledgerCommand() *cobra.Command {
+func (a *serverCommands) ledgerCommand() *cobra.Command {
 	var flags serverFlags
 	cmd := &cobra.Command{
 		Use:   "ledger --config PATH",

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
+	"capline/internal/base/crashlog"
 	"capline/internal/base/logqueue"
 )
 
@@ -16,21 +18,29 @@ import (
 const lastLinesPatience = 2 * time.Second
 
 // logger returns the log of a long-running command.
-func (a *app) logger() *slog.Logger {
+func (a *streams) logger() *slog.Logger {
 	a.outliveReaders()
 	return a.logTo(a.stderr)
 }
 
-func (a *app) logTo(out io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: a.logLevel}
+func (a *streams) logTo(out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: a.logLevel, ReplaceAttr: scrubStacks}
 	if a.json {
 		return slog.New(slog.NewJSONHandler(out, options))
 	}
 	return slog.New(slog.NewTextHandler(out, options))
 }
 
+// scrubStacks is for Go's HTTP server, which recovers from a handler's panic and logs its stack.
+func scrubStacks(_ []string, attr slog.Attr) slog.Attr {
+	if attr.Value.Kind() == slog.KindString && strings.Contains(attr.Value.String(), "\ngoroutine ") {
+		attr.Value = slog.StringValue(crashlog.Scrub(attr.Value.String()))
+	}
+	return attr
+}
+
 // outliveReaders is for commands whose work is to keep running. From here on, no reader of their output can end them or hold them up.
-func (a *app) outliveReaders() {
+func (a *streams) outliveReaders() {
 	if a.queues != nil {
 		return
 	}
@@ -47,7 +57,7 @@ func (a *app) outliveReaders() {
 // outlive takes a signal and does nothing about it. An ignored one would be ignored by child processes too.
 func outlive(s os.Signal) { signal.Notify(make(chan os.Signal, 1), s) }
 
-func (a *app) writeLastLines() {
+func (a *streams) writeLastLines() {
 	for _, q := range a.queues {
 		q.Close(lastLinesPatience)
 	}

@@ -1,14 +1,22 @@
 package cli
 
 import (
+	"os"
+
 	"github.com/spf13/cobra"
 
+	"capline/client"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 )
 
-func (a *app) loginCommand() *cobra.Command {
-	var share bool
+type loginFlags struct {
+	share, replaceKey, keyIsLost bool
+	keysFrom                     string
+}
+
+func (a *jobFolders) loginCommand() *cobra.Command {
+	var flags loginFlags
 	cmd := &cobra.Command{
 		Use:   "login [TOKEN]",
 		Short: "Check a customer's or operator's token, and save it for later commands",
@@ -16,18 +24,29 @@ func (a *app) loginCommand() *cobra.Command {
 With no argument it is read from standard input, which keeps it out of the shell's history.
 
 A customer's first submit makes a key to its record of sent documents, which the operator never has. To submit
-from another profile, log in there with what --share prints here: the token, with that key.`,
+from another profile, log in there with what --share prints here: the token, with that key.
+
+--share also makes a second key, and puts it in that login. From then on each new job is deposited in the cluster, sealed
+under it, so the login is all that you must keep. It opens the documents and results of those jobs.`,
 		Example: `  capline login
   capline login < token.txt
-  capline login --share > for-a-colleague.txt`,
+  capline login --share > for-a-colleague.txt
+  capline login --keys-from for-a-colleague.txt < reissued-token.txt
+  capline login --replace-key > new-login.txt`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if share && len(args) > 0 {
-				return usageErrorf("--share prints the login that is saved, and takes no token")
-			} else if share {
-				return a.shareLogin(cmd.Context())
+			switch prints := flags.share || flags.replaceKey; {
+			case flags.keyIsLost && !flags.replaceKey:
+				return usageErrorf("--key-is-lost goes with --replace-key")
+			case prints && (len(args) > 0 || flags.keysFrom != ""):
+				return usageErrorf("--share and --replace-key print the login that is saved, and take no token")
+			case prints:
+				return a.shareLogin(cmd.Context(), flags)
 			}
 			token, err := a.tokenToSave(args)
+			if err == nil && flags.keysFrom != "" {
+				token, err = withKeysFrom(flags.keysFrom, token)
+			}
 			if err != nil {
 				return err
 			}
@@ -35,7 +54,7 @@ from another profile, log in there with what --share prints here: the token, wit
 			if err != nil {
 				return err
 			}
-			if err := a.keepKey(cmd.Context(), token); err != nil {
+			if err := a.keepKeys(cmd.Context(), token); err != nil {
 				return err
 			}
 			home, err := a.profile()
@@ -55,12 +74,27 @@ from another profile, log in there with what --share prints here: the token, wit
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&share, "share", false, "print the customer's login, with its key, for a colleague or a program")
+	cmd.Flags().BoolVar(&flags.share, "share", false, "print the customer's login, with the keys that open its documents, for a colleague or a program")
+	cmd.Flags().BoolVar(&flags.replaceKey, "replace-key", false, "replace the key to the deposited jobs, as after a leak, and print the new login")
+	cmd.Flags().BoolVar(&flags.keyIsLost, "key-is-lost", false, "replace that key although this profile lacks it")
+	cmd.Flags().StringVar(&flags.keysFrom, "keys-from", "", "give a reissued token the keys of the earlier shared login in this `file`")
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) tokenToSave(args []string) (token api.Token, err error) {
+func withKeysFrom(path string, token api.Token) (api.Token, error) {
+	earlier, err := os.ReadFile(path)
+	var joined string
+	if err == nil {
+		joined, err = client.WithKeysOf(token.Encode(), string(earlier))
+	}
+	if err != nil {
+		return token, usageErrorf("--keys-from: %v", err)
+	}
+	return api.ParseToken(joined)
+}
+
+func (a *jobFolders) tokenToSave(args []string) (token api.Token, err error) {
 	text := a.token
 	if len(args) == 1 {
 		text = args[0]
@@ -77,5 +111,5 @@ func (a *app) tokenToSave(args []string) (token api.Token, err error) {
 	case token.Role == api.Owner:
 		return token, usageErrorf("this is a volunteer's invitation: give it to `capline worker`")
 	}
-	return token, a.checkProfileIsFor(token)
+	return token, nil
 }

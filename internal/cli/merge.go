@@ -7,11 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"capline/internal/base/words"
+	"capline/internal/cli/jobtext"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 )
 
-func (a *app) mergeCommand() *cobra.Command {
+func (a *accountCommands) mergeCommand() *cobra.Command {
 	var (
 		names  nameFlags
 		dryRun bool
@@ -43,7 +44,7 @@ The merge is pending until every shard has applied it and the blob store has it,
 	return cmd
 }
 
-func (a *app) merge(ctx context.Context, request api.MergeRequest) error {
+func (a *accountCommands) merge(ctx context.Context, request api.MergeRequest) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err
@@ -117,10 +118,10 @@ func printMergePreview(p *page, reply api.MergeReply) {
 	}
 }
 
-func (a *app) mergesCommand() *cobra.Command {
+func (a *accountCommands) mergesCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "merges", Short: "List merges, pending and acknowledged", Example: "  capline owners merges", Args: cobra.NoArgs,
-		RunE: operatorQuery(a, api.Merges, func(p *page, list api.MergeList) {
+		RunE: operatorQuery(a.session, api.Merges, func(p *page, list api.MergeList) {
 			if len(list.Merges) == 0 {
 				p.linef("No enrollments have been merged.")
 			}
@@ -131,7 +132,7 @@ func (a *app) mergesCommand() *cobra.Command {
 	}
 }
 
-func (a *app) hintsCommand() *cobra.Command {
+func (a *accountCommands) hintsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "hints",
 		Short: "Show signs that two enrollments may be one owner",
@@ -139,25 +140,16 @@ func (a *app) hintsCommand() *cobra.Command {
 Ask the owners, and then use "capline owners merge".`,
 		Example: "  capline owners hints",
 		Args:    cobra.NoArgs,
-		RunE: operatorQuery(a, api.Hints, func(p *page, list api.HintList) {
-			if len(list.Hints) == 0 {
-				p.linef("There are no hints.")
-			}
-			for _, hint := range list.Hints {
-				p.linef("%s: %s", strings.ReplaceAll(hint.Kind, "_", " "), hint.Detail)
-				if len(hint.Names) > 0 {
-					p.linef("  %s", strings.Join(hint.Names, ", "))
-				}
-			}
-			if list.Unheard > 0 {
-				p.linef("This leaves out %s not heard from in the last day, or since the directory's leader last changed.", words.Count(list.Unheard, "machine"))
+		RunE: operatorQuery(a.session, api.Hints, func(p *page, list api.HintList) {
+			for _, line := range jobtext.Hints(list) {
+				p.linef("%s", line)
 			}
 		}),
 	}
 }
 
 // operatorQuery is the body of a command that makes one call and prints the reply.
-func operatorQuery[R any](a *app, method api.Method[api.None, R], text func(*page, R)) func(*cobra.Command, []string) error {
+func operatorQuery[R any](a *session, method api.Method[api.None, R], text func(*page, R)) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, _ []string) error {
 		caller, err := a.caller(profile.Operator)
 		if err != nil {

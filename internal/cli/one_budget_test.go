@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
 	"capline/internal/lab/clustertest"
-	"capline/internal/lab/knownbugs"
+	"capline/internal/lab/turn"
 )
 
 // A cue acts when a command first says something, and holds the command up meanwhile.
@@ -54,12 +55,17 @@ func edited(t *testing.T, path string, oldAndNew ...string) string {
 func eachFirm(t *testing.T, stories map[string]func(*testing.T, idleCustomer)) {
 	t.Parallel()
 	cluster := newIdleCustomer(t)
+	// With t.Parallel they would wait for slots of `go test`, which may all be held by tests that wait for this one's turn.
+	var running sync.WaitGroup
 	for name, story := range stories {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			story(t, idleCustomer{t: t, operator: cluster.operator}.another(strings.ReplaceAll(name, " ", "-")))
+		running.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				turn.Take(t)
+				story(t, idleCustomer{t: t, operator: cluster.operator}.another(strings.ReplaceAll(name, " ", "-")))
+			})
 		})
 	}
+	running.Wait()
 }
 
 func TestNoSecondBudgetIsSpent(t *testing.T) {
@@ -132,7 +138,7 @@ func TestAKeptFamilyStaysKept(t *testing.T) {
 			terms := slices.Concat(keepingLarge, []string{"--function", familyModule(t), "--result-bytes", "1048576"})
 			first, more := firm.submit(append(terms, batchOf(t, 0, 300, "BOARD", 70))...), batchOf(t, 1000, 100, "BOARD", 4)
 			firm.refuses("this input lacks members", append(terms, more)...)
-			next := firm.submit(append(keepingLarge, more)...) // The built-in classifier needs no other member.
+			next := firm.submit(append(keepingLarge, more, "--same-matter", first.ID.String())...) // The built-in classifier needs no other member.
 			if first.Local != 70 || next.Local != 4 {
 				t.Errorf("%d and %d were kept", first.Local, next.Local)
 			}
@@ -275,8 +281,11 @@ func TestKnownDocumentsInNewFamiliesAreNotLeftOut(t *testing.T) {
 	t.Parallel()
 	firm, terms := newIdleCustomer(t), []string{"--cap", "40%", "--only-new", "--function", familyModule(t)}
 	firm.submit(append(terms, batchOf(t, 0, 100, "F", 2))...)
-	firm.refuses("with other members", append(terms, batchOf(t, 0, 150, "F", 3))...)
-	firm.submit(append(terms, batchOf(t, 0, 150, "F", 2))...)
+	for i, c := range []struct{ members, local int }{{2, 0}, {3, 1}, {3, 0}, {2, 3}} {
+		if job := firm.submit(append(terms, batchOf(t, 0, 150+50*i, "F", c.members))...); job.Local != c.local {
+			t.Errorf("in batch %d, %d ran here", i+2, job.Local)
+		}
+	}
 }
 
 func TestANameOpensTheJobThatItWasAskedFor(t *testing.T) {
@@ -349,7 +358,7 @@ func TestAProgramKeepsIDsThatAreNotUTF8(t *testing.T) {
 	in := client.Input{Groups: 10, Index: new(driftingIndex), Fingerprint: [32]byte{1}}
 	job, ids := must.Get(client.NewJob(t.TempDir(), in, client.JobOptions{Cap: client.Percent(100)})), []string{"M\xfcller", "M\xf6ller", "plain"}
 	noError(t, job.Keep([][]string{ids}))
-	if kept := must.Get((*jobdir.Job)(job).KeptIDs()); !slices.Equal(kept[0], ids) {
+	if kept := must.Get((*jobdir.Job)(job).Contents().KeptIDs()); !slices.Equal(kept[0], ids) {
 		t.Errorf("it keeps %q", kept)
 	}
 }
@@ -403,7 +412,9 @@ func TestAKeptFamilysNewMembersStayThoughTheirColumnIsNotRead(t *testing.T) {
 		"a member as the parent": {"BOARD", "family", `"parent_id":"D7"`, 3},
 		"a new heading":          {"BOARD", "family", `"bundle":"BOARD"`, asked},
 		"within an object":       {"17", "family", `"meta":{"family":17}`, asked},
-		"a count":                {"17", "family", `"pages":17,"attachments":17,"family_size":17`, 0},
+		"a count":                {"17", "family", `"pages":17,"attachments":17,"family_size":17`, asked},
+		"a bare number":          {"17", "family", `"bundle":17`, asked},
+		"another number":         {"17", "family", `"pages":18,"attachments":18,"family_size":18`, 0},
 	} {
 		stories[name] = func(t *testing.T, firm idleCustomer) {
 			first := firm.submit(append(keepingLarge, edited(t, batchOf(t, 0, 100, c.family, 50), "family", c.column), "--family-column", c.column)...).ID.String()
@@ -424,12 +435,4 @@ func TestAKeptFamilysNewMembersStayThoughTheirColumnIsNotRead(t *testing.T) {
 		}
 	}
 	eachFirm(t, stories)
-}
-
-func TestKnownAKeptFamilysNumberUnderANewHeadingLooksLikeACount(t *testing.T) {
-	t.Parallel()
-	firm := newIdleCustomer(t)
-	firm.submit(append(keepingLarge, batchOf(t, 0, 100, "17", 50))...)
-	job := firm.submit(edited(t, batchOf(t, 1000, 100, "17", 3), "family", "bundle"), "--cap", "40%")
-	knownbugs.Expect(t, "kept-familys-number-looks-like-a-count", job.Local < 3, fmt.Sprint(job.Local, " of 3 were kept"))
 }

@@ -12,19 +12,22 @@ import (
 	"capline/internal/proto/job"
 )
 
-// judge turns a job's findings and the tally of its rows into every command's exit code. partial excuses missing rows, and no others.
+// judge turns a job's findings and the tally of its rows into every command's exit code. partial excuses missing and unreadable rows, and no others.
 func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 	if len(status.Overruns) > 0 {
 		return overCap(status)
 	}
 	problems := lacking.Missing + lacking.Failed + lacking.Doubted
-	if problems == 0 || partial && problems == lacking.Missing {
+	if problems == 0 && lacking.Unreadable > 0 && !partial {
+		return errUnreadable(lacking.Unreadable)
+	} else if problems == 0 || partial && problems == lacking.Missing {
 		return nil
 	}
 	remedy := jobtext.Remedy(status)
 	if lacking.Outdated > 0 {
-		remedy = "Give the later batch and its input to `capline finish`, which runs its families again. " +
-			"If the batches' functions differ, rerun them with one. If the later one lacks earlier members, `capline try` on whole families gives their rows"
+		remedy = "Name all of the matter's batches in one `capline results`, whoever sent them. " +
+			"Give the later batch and its input to `capline finish` if it lacks their records. If the batches' functions differ, rerun them with one. " +
+			"If no batch has a family whole, submit all of it with --only-new"
 	} else if lacking.Kept == problems {
 		remedy = jobtext.RemedyHere(status)
 	} else if lacking.Doubted > 0 && remedy != jobtext.RemedyHere(status) {
@@ -34,19 +37,23 @@ func judge(status client.JobStatus, lacking results.Tally, partial bool) error {
 	if lacking.Failed == problems {
 		finding = "the function failed on documents, " + words.Number(problems) + " in all"
 	}
-	return exitErrorf(exitIncomplete, "%s, and the column \"problem\" of the results says why. %s. Add --function for a mended one", finding, remedy)
+	return exitErrorf(exitIncomplete, "%s, and the column \"problem\" of the results says why. %s. %s", finding, remedy, jobtext.Mending(status.Terms.Function))
 }
 
 // outcomeHere is the error that tells a script that a job it waited for did not come out whole.
 // It reads the job's rows wherever its status does not tell how they stand.
-func (a *app) outcomeHere(ctx context.Context, c *client.Client, status client.JobStatus) error {
+func (a *statusCommands) outcomeHere(ctx context.Context, c *client.Client, status client.JobStatus) error {
 	if status.State == client.Held || len(status.Overruns) > 0 {
 		return outcome(status)
 	}
 	var others bool
+	a.fetchFolder(ctx, c, status.ID)
 	local, err := a.openJob(status.ID)
 	if err == nil {
 		others, err = results.HasOtherRows(local)
+	}
+	if err == nil && others {
+		local, err = a.fetchJob(ctx, c, status.ID)
 	}
 	var lacking results.Tally
 	if err == nil && others {

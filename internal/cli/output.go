@@ -8,11 +8,10 @@ import (
 	"text/tabwriter"
 
 	"capline/internal/base/terminal"
-	"capline/internal/customer/export"
 )
 
 // emit prints a command's result: value as one line of JSON with --json, and otherwise what text writes.
-func (a *app) emit(value any, text func(p *page)) error {
+func (a *streams) emit(value any, text func(p *page)) error {
 	if a.json {
 		return terminal.WriteJSON(a.stdout, value)
 	}
@@ -24,7 +23,7 @@ func (a *app) emit(value any, text func(p *page)) error {
 
 // notef tells the person at the terminal something that is not the result. With --json it needs --progress.
 // A note that cannot be shown is no reason to fail the command.
-func (a *app) notef(format string, args ...any) {
+func (a *streams) notef(format string, args ...any) {
 	text := terminal.PrintableLines(fmt.Sprintf(format, args...))
 	if !a.json {
 		_, _ = fmt.Fprintln(a.stderr, text)
@@ -34,7 +33,7 @@ func (a *app) notef(format string, args ...any) {
 }
 
 // notePage is notef for a whole page.
-func (a *app) notePage(text func(p *page)) {
+func (a *streams) notePage(text func(p *page)) {
 	var p page
 	text(&p)
 	a.notef("%s", bytes.TrimSuffix(p.bytes(), []byte("\n")))
@@ -84,10 +83,4 @@ func (t terminalSafe) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
-}
-
-// guard writes the files that the user names.
-func (a *app) guard() export.Guard {
-	home, _ := a.profile() // With no profile, every file counts as someone else's.
-	return export.Guard{Profile: home.Dir, Streams: []io.Writer{a.stdout, a.stderr}}
 }

@@ -46,7 +46,8 @@ func FuzzTextCannotSteerATerminal(f *testing.F) {
 
 func TestHostileNamesCannotSteerTheStatusOrAnError(t *testing.T) {
 	var out bytes.Buffer
-	a := &app{stdout: &out, stderr: &out, home: t.TempDir()}
+	a := statusIn(printingTo(&out, &out))
+	a.home = t.TempDir()
 	status := client.JobStatus{Name: hostile, Customer: hostile, Names: map[ident.Enrollment]string{1: hostile}}
 	status.Reason, status.Overruns = hostile, []job.Overrun{{Enrollments: []ident.Enrollment{1}, Groups: []uint32{7}}}
 	if err := errors.Join(a.showStatus(status, true), a.emit(nil, func(p *page) { printJobs(p, []client.JobStatus{status}) })); err != nil {
@@ -64,7 +65,7 @@ func TestHostileNamesCannotSteerTheStatusOrAnError(t *testing.T) {
 func TestCSVKeepsEveryRowOfALargeJob(t *testing.T) {
 	const rows, awkward = 20_000, `a "b", c`
 	var out bytes.Buffer
-	report, err := (&app{stdout: &out, stderr: io.Discard}).writeLabels(export.Options{}, export.Source{Each: func(_ *export.Report, write func(results.Label) error) (err error) {
+	report, err := resultsIn(printingTo(&out, io.Discard)).writeLabels(t.Context(), export.Options{}, export.Source{Each: func(_ *export.Report, write func(results.Label) error) (err error) {
 		for range rows {
 			err = errors.Join(err, write(results.Label{ID: awkward, Label: "spam"}))
 		}
@@ -82,7 +83,7 @@ func TestAFailedDownloadLeavesTheOldFile(t *testing.T) {
 	if err := os.WriteFile(path, []byte("old"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	err := export.Guard{}.Write(export.Destination{Path: path, Overwrite: true}, func(w io.Writer) error {
+	err := export.Guard{}.Write(t.Context(), export.Destination{Path: path, Overwrite: true}, func(w io.Writer) error {
 		_, err := io.WriteString(w, "half")
 		return errors.Join(err, lost)
 	})
@@ -91,3 +92,9 @@ func TestAFailedDownloadLeavesTheOldFile(t *testing.T) {
 		t.Errorf("the folder has %v, with %q: %v", files, kept, err)
 	}
 }
+
+func printingTo(stdout, stderr io.Writer) *session { return &newApp(nil, stdout, stderr).session }
+
+func statusIn(s *session) *statusCommands { return &statusCommands{&jobFolders{s}} }
+
+func resultsIn(s *session) *resultCommands { return &resultCommands{statusIn(s), &inputCommands{s}} }

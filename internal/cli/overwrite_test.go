@@ -147,7 +147,7 @@ func TestOutputIsReplacedOnlyAsAndWhereThisProfileWroteIt(t *testing.T) {
 }
 
 func TestAFileThatAppearsOrChangesWhileTheOutputIsMadeStays(t *testing.T) {
-	a, dir := &app{home: t.TempDir()}, t.TempDir()
+	a, dir := &session{home: t.TempDir()}, t.TempDir()
 	to := export.Destination{Path: filepath.Join(dir, "labels.csv")}
 	rows := func(w io.Writer) error {
 		_, err := io.WriteString(w, "rows")
@@ -156,10 +156,10 @@ func TestAFileThatAppearsOrChangesWhileTheOutputIsMadeStays(t *testing.T) {
 	for _, wasWritten := range []bool{false, true} {
 		if wasWritten {
 			noError(t, os.Remove(to.Path))
-			noError(t, a.guard().Write(to, rows))
+			noError(t, a.guard().Write(t.Context(), to, rows))
 		}
-		noError(t, a.guard().Check(to))
-		err := a.guard().Write(to, func(w io.Writer) error {
+		noError(t, a.guard().Check(t.Context(), to))
+		err := a.guard().Write(t.Context(), to, func(w io.Writer) error {
 			noError(t, os.WriteFile(to.Path, []byte("my only copy"), 0o600))
 			return rows(w)
 		})

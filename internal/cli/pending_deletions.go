@@ -14,7 +14,7 @@ import (
 // can be repeated, the profile has a file for each deletion that it left pending, with what the job was called.
 // The command's own error gives the ID, so nothing fails for want of that file.
 
-func (a *app) deletionsDir() (string, error) {
+func (a *jobFolders) deletionsDir() (string, error) {
 	p, err := a.profile()
 	if err != nil {
 		return "", err
@@ -22,7 +22,7 @@ func (a *app) deletionsDir() (string, error) {
 	return filepath.Join(p.Dir, "deleting"), nil
 }
 
-func (a *app) noteDeletion(id client.JobID, called string, pending bool) {
+func (a *jobFolders) noteDeletion(id client.JobID, called string, pending bool) {
 	isNamed := func(j client.JobStatus) bool { return j.ID == id && !strings.HasPrefix(id.String(), j.Name) }
 	dir, err := a.deletionsDir()
 	switch {
@@ -35,7 +35,7 @@ func (a *app) noteDeletion(id client.JobID, called string, pending bool) {
 }
 
 // pendingDeletions gives only each job's ID and name.
-func (a *app) pendingDeletions() (jobs []client.JobStatus) {
+func (a *jobFolders) pendingDeletions() (jobs []client.JobStatus) {
 	dir, err := a.deletionsDir()
 	if err != nil {
 		return nil

@@ -19,12 +19,13 @@ import (
 	"capline/internal/placer"
 	"capline/internal/proto/layout"
 	"capline/internal/proto/pki"
+	"capline/internal/proto/rollcall"
 )
 
 // storeWithin is how long the blob store may take to show that it is this cluster's.
 const storeWithin = time.Second
 
-func (a *app) placerCommand() *cobra.Command {
+func (a *serverCommands) placerCommand() *cobra.Command {
 	var flags serverFlags
 	cmd := &cobra.Command{
 		Use:   "placer --config PATH",
@@ -105,7 +106,7 @@ func runPlacer(ctx context.Context, config setup.PlacerConfig, log *slog.Logger)
 	}
 	log.Info("started", "listen", config.Listen, "metrics", config.Metrics)
 	return placer.Run(context.WithoutCancel(ctx), placer.Config{
-		Leave: ctx.Done(), StoreProblem: watchStore(ctx, store), Zone: config.Zone,
+		Leave: ctx.Done(), StoreProblem: watchStore(ctx, store), Zone: config.Zone, Kin: rollcall.KinOf(config.Token, config.Zone),
 		Listener: listener, Credential: credential, Ledgers: config.Ledgers, Blobs: store.Store,
 		TicketKey: config.TicketKey, CacheBytes: config.CacheMiB << 20, Logger: log, Metrics: registry,
 		FindLedgers: findLedgers, PostedLife: store.PostedLife, Ready: ready.Store, LedgersChanged: func(addrs []string) { learnt.Store(&addrs) },
@@ -146,12 +147,12 @@ func watchStore(ctx context.Context, store *setup.Store) (problem func() string)
 	return func() string { return last.Load().(string) }
 }
 
-// await repeats try until it succeeds or this placer's token is refused, so that servers may start in any order.
+// await repeats try until it succeeds, or this placer's token is refused or from an earlier secret, so that servers may start in any order.
 func await(ctx context.Context, log *slog.Logger, what string, try func() error) error {
 	const longestPause = 2 * time.Second
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		err := try()
-		if err == nil || errors.Is(err, pki.ErrTokenRefused) {
+		if _, rotated := errors.AsType[*pki.RotatedError](err); err == nil || rotated || errors.Is(err, pki.ErrTokenRefused) {
 			return err
 		}
 		if pause == longestPause {

@@ -35,7 +35,7 @@ type planReport struct {
 	AllRuns *job.RunsPlan `json:"all_runs,omitempty"`
 }
 
-func (a *app) planCommand() *cobra.Command {
+func (a *inputCommands) planCommand() *cobra.Command {
 	var (
 		flags          jobFlags
 		groups, owners int
@@ -60,7 +60,8 @@ func (a *app) planCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if shape.Options.Readers, err = a.readers(cmd.Context(), flags.readers); err != nil {
+			shape.Options.Readers, err = a.readers(cmd.Context(), flags.readers)
+			if err != nil {
 				return err
 			}
 			var arranged *submit.Arrangement
@@ -70,7 +71,7 @@ func (a *app) planCommand() *cobra.Command {
 					return err
 				}
 				defer func() { _ = in.Close() }() // It was only read.
-				n := &narrator{app: a, in: in}
+				n := &narrator{session: a.session, in: in}
 				if arranged, err = shape.Arrange(cmd.Context(), in, make([]sent.Fate, in.Documents), n.tellArranging); err != nil {
 					return n.explain(cmd.Context(), err)
 				}
@@ -90,7 +91,7 @@ func (a *app) planCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) plan(ctx context.Context, options jobdir.Options, groups int, arranged *submit.Arrangement, runs int, owners *int) error {
+func (a *inputCommands) plan(ctx context.Context, options jobdir.Options, groups int, arranged *submit.Arrangement, runs int, owners *int) error {
 	terms, err := options.Terms(groups)
 	if err != nil {
 		return err
@@ -159,7 +160,11 @@ func (r planReport) print(p *page) {
 	if r.Seconds > 0 {
 		p.row("Time", r.timeText())
 	}
-	if r.printVerdict(p); r.AllRuns != nil {
+	if r.GPUs > 0 {
+		p.row("GPUs", words.Number(r.GPUs)+" online. No time here counts them, since their speed shows only once they work")
+	}
+	r.printVerdict(p)
+	if r.AllRuns != nil {
 		printRuns(p, *r.AllRuns)
 	}
 }

@@ -32,7 +32,7 @@ const (
 	barWidth     = 24
 )
 
-func (a *app) progressLine() *progressLine {
+func (a *streams) progressLine() *progressLine {
 	switch {
 	case a.json && a.progress:
 		return &progressLine{out: a.stderr, json: true}

@@ -23,18 +23,6 @@ func (f *readersFlags) addTo(cmd *cobra.Command) {
 
 func (f readersFlags) given() bool { return len(f.Require)+len(f.Exclude) > 0 }
 
-// readers asks the cluster, unless there is nothing to ask.
-func (a *app) readers(ctx context.Context, f readersFlags) (client.Readers, error) {
-	if !f.given() {
-		return client.Readers{}, nil
-	}
-	c, err := a.connect(profile.Customer, profile.Operator)
-	if err != nil {
-		return client.Readers{}, err
-	}
-	return c.Readers(ctx, f.ReadersRequest)
-}
-
 // flagsFor writes the flags that ask for just these readers.
 func flagsFor(readers client.Readers) string {
 	if readers.IsZero() {
@@ -50,7 +38,7 @@ func flagsFor(readers client.Readers) string {
 	return strings.Join(flags, " ")
 }
 
-func (a *app) readersCommand() *cobra.Command {
+func (a *accountCommands) readersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "readers [NAME]",
 		Short: "List the tags for --require, or confirm an owner's name for --exclude",
@@ -69,7 +57,7 @@ Customers cannot list or search volunteers' names. Ask the operator, who alone k
 	return cmd
 }
 
-func (a *app) listTags(ctx context.Context) error {
+func (a *accountCommands) listTags(ctx context.Context) error {
 	c, err := a.connect(profile.Customer, profile.Operator)
 	if err != nil {
 		return err
@@ -90,16 +78,23 @@ func (a *app) listTags(ctx context.Context) error {
 	})
 }
 
-func (a *app) confirmOwner(ctx context.Context, name string) error {
-	readers, err := a.readers(ctx, readersFlags{client.ReadersRequest{Exclude: []string{name}}})
+func (a *accountCommands) confirmOwner(ctx context.Context, name string) error {
+	caller, err := a.caller(profile.Customer, profile.Operator)
 	if err != nil {
 		return err
 	}
-	number := readers.Exclude.List()[0]
-	return a.emit(map[string]any{"number": number}, func(p *page) { p.linef("%s is owner number %d.", name, number) })
+	number, err := api.NumberOwner.Call(ctx, caller, name)
+	if err != nil {
+		return err
+	}
+	result := struct {
+		Number uint32 `json:"number"`
+		Check  string `json:"check,omitempty"`
+	}{number.Value, number.Check}
+	return a.emit(result, func(p *page) { p.linef("%s is owner number %s.", name, number) })
 }
 
-func (a *app) tagCommand(verb, short string, change func(tags []string) client.TagsRequest) *cobra.Command {
+func (a *accountCommands) tagCommand(verb, short string, change func(tags []string) client.TagsRequest) *cobra.Command {
 	var names nameFlags
 	cmd := &cobra.Command{
 		Use:   verb + " TAG NAME...",
@@ -111,7 +106,8 @@ The command returns once every shard obeys and the blob store has the change.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			request := change(args[:1])
-			if request.Names, err = names.read(args[1:]); err != nil {
+			request.Names, err = names.read(args[1:])
+			if err != nil {
 				return err
 			}
 			return a.setTags(cmd.Context(), request)
@@ -121,14 +117,14 @@ The command returns once every shard obeys and the blob store has the change.`,
 	return cmd
 }
 
-func (a *app) tagCommands() []*cobra.Command {
+func (a *accountCommands) tagCommands() []*cobra.Command {
 	return []*cobra.Command{
 		a.tagCommand("tag", "Give owners a tag, such as a country or a signed undertaking", func(tags []string) client.TagsRequest { return client.TagsRequest{Give: tags} }),
 		a.tagCommand("untag", "Take a tag from owners", func(tags []string) client.TagsRequest { return client.TagsRequest{Take: tags} }),
 	}
 }
 
-func (a *app) setTags(ctx context.Context, request client.TagsRequest) error {
+func (a *accountCommands) setTags(ctx context.Context, request client.TagsRequest) error {
 	c, err := a.connect(profile.Operator)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 	"capline/internal/proto/api"
 )
 
-func (a *app) reissueCommand(role api.Role, example string) *cobra.Command {
+func (a *accountCommands) reissueCommand(role api.Role, example string) *cobra.Command {
 	var path string
 	var addrs []string
 	cmd := &cobra.Command{
@@ -30,7 +30,7 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 			if path != "" && len(addrs) == 0 && role != api.Placer {
 				return usageErrorf("a ledger's config does not name the placers: give their addresses for the token with --addr")
 			}
-			token, err := a.reissue(cmd.Context(), role, args[0], path)
+			token, reply, err := a.reissue(cmd.Context(), role, args[0], path)
 			if token.Role == "" {
 				return err
 			}
@@ -42,6 +42,10 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 			} else {
 				a.notef("This token may have replaced the old one. Keep it until this command has been repeated with success.")
 			}
+			if reply.Keyless {
+				a.notef("This account has no key, since its jobs are all from release 59ac79b or earlier. So whoever has this token can read their transcripts, " +
+					"which say who was given which groups. Keep no copy, and have the customer run `capline login --share` with it, which gives the account a key.")
+			}
 			return errors.Join(err, a.emit(invitation{Name: args[0], Role: role, Token: token.Encode()}, func(p *page) { p.linef("%s", token.Encode()) }))
 		},
 	}
@@ -51,21 +55,21 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 }
 
 // reissue returns the token if it has replaced the old one, and with an error if it may have.
-func (a *app) reissue(ctx context.Context, role api.Role, name, configPath string) (api.Token, error) {
+func (a *accountCommands) reissue(ctx context.Context, role api.Role, name, configPath string) (api.Token, api.ReissueReply, error) {
 	if configPath == "" {
 		caller, err := a.caller(profile.Operator)
 		if err != nil {
-			return api.Token{}, err
+			return api.Token{}, api.ReissueReply{}, err
 		}
-		return caller.Reissue(ctx, role, name)
+		return caller.ReissueWithReply(ctx, role, name)
 	}
 	config, err := a.ledgerConfig(configPath)
 	if err != nil {
-		return api.Token{}, err
+		return api.Token{}, api.ReissueReply{}, err
 	}
 	ledgers, err := config.Reach(ctx)
 	if err != nil {
-		return api.Token{}, err
+		return api.Token{}, api.ReissueReply{}, err
 	}
 	defer ledgers.Close()
 	ctx, cancel := context.WithTimeout(ctx, max(a.patience, defaultPatience))

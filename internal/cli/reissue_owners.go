@@ -14,7 +14,7 @@ import (
 // reissuesAtOnce lets many reissues share each write of the register.
 const reissuesAtOnce = 32
 
-func (a *app) reissueOwnersCommand() *cobra.Command {
+func (a *accountCommands) reissueOwnersCommand() *cobra.Command {
 	var names nameFlags
 	var addrs []string
 	cmd := &cobra.Command{

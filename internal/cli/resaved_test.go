@@ -107,10 +107,10 @@ func TestAResavedTableNeverGetsASecondBudgetAndAnotherMatterIsSent(t *testing.T)
 			if !isWrapped && dice.IntN(2) == 0 {
 				id = "N"
 			}
-			// With --only-new, one row that is missed makes a job.
+			// With --only-new, one row that is missed is sent.
 			args, again := s.save(t, dice, texts, id, isWrapped)
-			if code, _ := firm.runUntil(0, append([]string{"submit", "--only-new"}, args...)...); firm.countJobs() != 1 || code != exitHeld && code != exitOK {
-				t.Fatalf("seed %d, %s: after %s, %s exits with %d, and there are %d jobs", seed, s.name, first, again, code, firm.countJobs())
+			if code, _ := firm.runUntil(0, append([]string{"submit", "--only-new"}, args...)...); firm.countUploads() != 1 || code != exitHeld && code != exitOK {
+				t.Fatalf("seed %d, %s: after %s, %s exits with %d, and there are %d uploads", seed, s.name, first, again, code, firm.countUploads())
 			}
 		}
 		args, again := s.save(t, dice, s.matter(dice), "D", isWrapped)

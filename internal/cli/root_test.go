@@ -37,7 +37,8 @@ func TestEveryCommandHasExamplesWhoseFlagsExist(t *testing.T) {
 }
 
 func TestTheManualsUseCommandsAndFlagsThatExist(t *testing.T) {
-	for _, name := range strings.Fields("../README customer volunteer operator console inputs functions audit drills guarantees reference") {
+	for _, name := range strings.Fields("../README ../drills/README customer volunteer inputs functions reference " +
+		"operator recovery blob-stores guarantees scheduling testing") {
 		text, err := os.ReadFile("../../docs/" + name + ".md")
 		if err != nil || checkCommandLines(t, string(text)) == 0 {
 			t.Errorf("%s.md has no commands: %v", name, err)
@@ -77,9 +78,10 @@ func TestMistypedCommandLinesAreUsageErrors(t *testing.T) {
 	for line, cause := range map[string]string{
 		"sumbit": "try submit;", "owners lsit": "lsit", "status": "takes JOB, and got 0", "try my mail": "takes PATH, and got 2", "jobs extra": "extra",
 		"jobs --frob": "--frob", "try x -o a --summary": "summary", "console --tls-cert a": "tls-key", "plan --groups 9 --merge-margin 0": "at least 1",
+		"worker set": "give a setting",
 	} {
 		code, stdout, stderr := runHere(t, strings.Fields(line)...)
-		if code != exitUsage || stdout != "" || !strings.Contains(stderr, "--help") || !strings.Contains(stderr, cause) {
+		if code != exitUsage || stdout != "" || strings.Count(stderr, "--help") != 1 || !strings.Contains(stderr, cause) {
 			t.Errorf("capline %s: code %d, %q, %q", line, code, stdout, stderr)
 		}
 	}

@@ -31,12 +31,12 @@ func printRuns(p *page, plan job.RunsPlan) {
 }
 
 // planRerun says what a rerun needs, and opens nothing.
-func (a *app) planRerun(ctx context.Context, c *client.Client, id client.JobID, flags rerunFlags) error {
-	local, err := a.openJob(id)
+func (a *submitCommands) planRerun(ctx context.Context, c *client.Client, id client.JobID, flags rerunFlags) error {
+	local, err := a.fetchJob(ctx, c, id)
 	if err != nil {
 		return err
 	}
-	options, err := flags.optionsFor(local)
+	options, err := flags.optionsFor(ctx, local)
 	if err != nil {
 		return err
 	}

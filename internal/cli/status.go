@@ -17,60 +17,91 @@ import (
 	"capline/internal/proto/job"
 )
 
-func (a *app) statusCommand() *cobra.Command {
+// statusCommands show and follow jobs and matters.
+type statusCommands struct{ *jobFolders }
+
+func (a *statusCommands) statusCommand() *cobra.Command {
 	var (
-		view    viewpoint
-		follow  waitFlag
-		exposed bool
+		view         viewpoint
+		follow       waitFlag
+		exposed, why bool
 	)
 	cmd := &cobra.Command{
 		Use:   "status JOB",
 		Short: "Show a job's progress, exposure and holds",
-		Long: "Show a job's progress, the largest owner's exposure against the cap, and anything that holds the job.\n" + jobHelp + `
+		Long: "Show a job's progress, the largest owner's exposure against the cap, and anything that holds the job.\n" + matterHelp + `
 
 With --follow the exit code tells how the job came out, and --json prints a line for each change.`,
 		Example: `  capline status 3fa9
   capline status discovery-17 --follow
+  capline status 3fa9 --why
   capline status 3fa9 --exposed`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
-			c, id, err := a.connectToJob(ctx, args[0], view.roles()...)
-			if err != nil {
+			c, id, m, err := a.connectToJobOrMatter(ctx, args[0], view.roles()...)
+			switch {
+			case err != nil:
 				return err
-			}
-			if follow.on {
+			case m != nil && (why || exposed):
+				return usageErrorf("--why and --exposed take one batch's job, which `capline status` lists for the matter")
+			case m != nil && follow.on:
+				return a.followMatter(ctx, c, m, follow)
+			case m != nil:
+				return a.showMatter(m)
+			case follow.on:
 				return a.followStatus(ctx, c, id, follow, exposed)
 			}
 			status, err := c.Status(ctx, id)
 			if err != nil {
 				return err
 			}
-			return a.showStatus(status, exposed)
+			if why && !a.json && status.Bounds != nil {
+				return a.emit(status, func(p *page) { printWhy(p, status) })
+			}
+			return a.showStatusWithRows(ctx, c, status, exposed)
 		},
 	}
 	follow.addTo(cmd, "follow", "f", "follow the job until it ends or needs your decision")
+	cmd.Flags().BoolVar(&why, "why", false, "say what bounds the speed of a running job, in numbers (--json always does)")
+	cmd.MarkFlagsMutuallyExclusive("follow", "why")
 	cmd.Flags().BoolVar(&exposed, "exposed", false, "list every group and document that an owner over the cap has read (--json always does)")
 	view.addTo(cmd)
 	a.addTokenFlag(cmd)
 	return cmd
 }
 
-func (a *app) showStatus(status client.JobStatus, everything bool) error {
+func printWhy(p *page, status client.JobStatus) {
+	p.row("Job", words.ShortID(status.ID)+", "+jobtext.Done(status.Status)+" done")
+	for _, figure := range jobtext.Bounds(status.Status) {
+		p.row(figure.Name, figure.Text)
+	}
+}
+
+func (a *statusCommands) showStatus(status client.JobStatus, everything bool) error {
 	report := a.describe(status, everything)
 	return a.emit(report, report.print)
 }
 
-func (a *app) followStatus(ctx context.Context, c *client.Client, id client.JobID, limit waitFlag, exposed bool) error {
+func (a *statusCommands) showStatusWithRows(ctx context.Context, c *client.Client, status client.JobStatus, everything bool) error {
+	if len(status.Overruns) > 0 { // It names the documents that were exposed.
+		a.fetchFolder(ctx, c, status.ID)
+	}
+	report := a.describe(status, everything)
+	report.Rows = a.rowsOf(ctx, c, status)
+	return a.emit(report, report.print)
+}
+
+func (a *statusCommands) followStatus(ctx context.Context, c *client.Client, id client.JobID, limit waitFlag, exposed bool) error {
 	waiting, stop := limit.within(ctx)
 	defer stop()
 	var onChange func(client.JobStatus) error
 	if a.json {
-		onChange = func(status client.JobStatus) error { return a.showStatus(status, exposed) }
+		onChange = func(status client.JobStatus) error { return a.showStatusWithRows(ctx, c, status, exposed) }
 	}
 	status, err := a.follow(waiting, c, id, onChange)
 	if err == nil && !a.json {
-		err = a.showStatus(status, exposed)
+		err = a.showStatusWithRows(ctx, c, status, exposed)
 	}
 	if err != nil {
 		return err
@@ -80,7 +111,7 @@ func (a *app) followStatus(ctx context.Context, c *client.Client, id client.JobI
 
 // follow shows a job's progress until it ends or needs its customer. Once the cluster has answered,
 // it waits out any outage, as the job does. onChange may be nil.
-func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onChange func(client.JobStatus) error) (last client.JobStatus, err error) {
+func (a *statusCommands) follow(ctx context.Context, c *client.Client, id client.JobID, onChange func(client.JobStatus) error) (last client.JobStatus, err error) {
 	progress := a.progressLine()
 	defer progress.clear()
 	for {
@@ -115,11 +146,11 @@ func (a *app) follow(ctx context.Context, c *client.Client, id client.JobID, onC
 
 // withoutPace leaves out what changes with time alone.
 func withoutPace(s client.JobStatus) client.JobStatus {
-	s.Rate, s.SecondsLeft = 0, 0
+	s.Rate, s.SecondsLeft, s.Bounds = 0, 0, nil
 	return s
 }
 
-func (a *app) showProgress(progress *progressLine, last, now client.JobStatus) {
+func (a *statusCommands) showProgress(progress *progressLine, last, now client.JobStatus) {
 	if now.Hold != last.Hold && now.Hold != "" {
 		progress.clear()
 		a.notef("Held: %s. The job goes on by itself when the owners appear.", now.Reason)
@@ -157,7 +188,7 @@ func needsCustomer(status client.JobStatus) bool {
 	return status.State == client.Held && status.Hold != job.HoldOwners
 }
 
-func (a *app) jobsCommand() *cobra.Command {
+func (a *statusCommands) jobsCommand() *cobra.Command {
 	var view viewpoint
 	cmd := &cobra.Command{
 		Use:     "jobs",
@@ -192,13 +223,17 @@ func printJobs(p *page, jobs []client.JobStatus) {
 			p.row(words.ShortID(j.ID), j.Customer, "unknown", "", "", "", "", j.Name+" ("+j.Problem+")")
 			continue
 		}
-		exposure := fmt.Sprintf("%s/%s", words.Number(j.LargestExposure), words.Number(j.CapInForce()))
-		if j.ExposureIncomplete {
-			exposure = "at least " + exposure
-		}
-		if j.IsOverCap() {
-			exposure += " OVER"
-		}
-		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(groupsToRun(j)), jobtext.Done(j.Status), exposure, words.Ago(j.OpenedMs), j.Name)
+		p.row(words.ShortID(j.ID), j.Customer, stateText(j), words.Number(groupsToRun(j)), jobtext.Done(j.Status), exposureText(j), words.Ago(j.OpenedMs), j.Name)
 	}
+}
+
+func exposureText(j client.JobStatus) string {
+	text := fmt.Sprintf("%s/%s", words.Number(j.LargestExposure), words.Number(j.CapInForce()))
+	if j.ExposureIncomplete {
+		text = "at least " + text
+	}
+	if j.IsOverCap() {
+		text += " OVER"
+	}
+	return text
 }

@@ -24,7 +24,7 @@ func TestStatusAndTheBarSayWhereAJobStands(t *testing.T) {
 	} {
 		var out, bar bytes.Buffer
 		c.status.State, c.status.Terms = job.Running, terms
-		a, status := &app{stdout: &out}, client.JobStatus{Status: c.status}
+		a, status := statusIn(printingTo(&out, nil)), client.JobStatus{Status: c.status}
 		a.showProgress(&progressLine{out: &bar}, status, status)
 		if err := a.showStatus(status, false); err != nil || !strings.Contains(out.String(), c.page) || !strings.Contains(bar.String(), c.bar) {
 			t.Errorf("want %q and %q, and got %v:\n%s%s", c.page, c.bar, err, &out, &bar)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,12 +18,14 @@ import (
 
 // A narrator puts into words what becomes of one input, and gathers what the report has of that.
 type narrator struct {
-	*app
+	*session
 	in       *intake.Input
 	report   submitReport
 	progress *progressLine
 	// isSaved tells that the same command would carry on with this job.
 	isSaved bool
+	// isModel tells that the command passed --model.
+	isModel bool
 }
 
 func (n *narrator) showf(format string, args ...any) {
@@ -52,10 +55,16 @@ func (n *narrator) tell(ctx context.Context, event submit.Event) {
 	case submit.KeptBefore:
 		n.notef("Keeping on this machine %s.", keptText(e))
 	case submit.Planned:
+		if e.Terms.Groups == 0 {
+			n.notef("That leaves nothing to send, so all of the job's rows are made on this machine.")
+			return
+		}
 		plan := newPlanReport(ctx, e.Terms, e.Plan, e.Arrangement)
 		n.report.Exposure, n.report.Repeats = plan.Exposure, e.Repeats
 		n.notef("The cap is %s, which hold at most %s.", capText(e.Terms), plan.Exposure)
 		n.notePage(plan.printVerdict)
+	case submit.HasRawMail:
+		n.noteRawMail(e)
 	case submit.Mended:
 		n.notef("The folder of job %s now has all its documents' IDs. Back it up again.", words.ShortID(e.Job))
 	case submit.CarryingOn:
@@ -65,7 +74,14 @@ func (n *narrator) tell(ctx context.Context, event submit.Event) {
 		n.notef("The job keeps its first name at the cluster. In this profile %q opens it too.", string(e))
 	case submit.Saved:
 		n.isSaved = true
-		n.notef("The job's secret is in %s\nBack that folder up. Nobody can open the results without it, and losing it loses them.", e.Job.Dir())
+		n.noteSecret(e.Job, e.WillBeDeposited)
+	case submit.Replaces:
+		n.notef("The matter has other texts under the IDs of %s, whose rows this batch replaces.", words.Count(int(e), "document"))
+	case submit.OtherFunction:
+		n.notef("The matter's last run, job %s, had another model, function or parameters. Earlier documents keep their rows, until `capline rerun` with the matter's name gives them all one.", words.ShortID(e.Job))
+	case submit.TookRows:
+		n.report.Taken = int(e)
+		n.notef("%s took the rows that earlier documents have for the very same text and function.", words.Count(int(e), "document"))
 	case submit.RunningHere:
 		n.showf("Running on this machine: %s", words.Count(int(e), "group"))
 	case submit.RanHere:
@@ -100,7 +116,7 @@ func (n *narrator) tellArranging(event submit.Event) {
 	case submit.ShrunkForCap:
 		n.notef("That is too few groups for the cap, so each has one family or at most %s.", words.Count(int(e), "document"))
 	case submit.Arranged:
-		if e.Sent.Groups != e.Whole.Groups || e.Sent.Documents != e.Whole.Documents {
+		if e.Sent.Groups > 0 && (e.Sent.Groups != e.Whole.Groups || e.Sent.Documents != e.Whole.Documents) {
 			n.notef("The job has %s in %s.", words.Count(e.Sent.Documents, "document"), words.Count(e.Sent.Groups, "group"))
 		}
 		if e.Repeats.Texts > 0 {
@@ -119,9 +135,9 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 	switch e := refusal.Cause.(type) {
 	case submit.Decided:
 		if e.IsRepeat {
-			return exitErrorf(exitHeld, "%s\nThis command made that job. With another --name, or once the job is deleted, it sends them on a further budget", whyNotSent(e, n.in))
+			return exitErrorf(exitHeld, "%s\nThis command made that job. With another --name, or once the job is deleted, it sends them on a further budget", whyNotSentTo(e, n.in, n.isModel))
 		}
-		return exitErrorf(exitHeld, "%s", whyNotSent(e, n.in))
+		return exitErrorf(exitHeld, "%s", whyNotSentTo(e, n.in, n.isModel))
 	case submit.KeptBefore:
 		return exitErrorf(exitHeld, "nothing was sent: the input has %s, and --large-families local keeps them on this machine", keptText(e))
 	case submit.MayHaveKept:
@@ -133,17 +149,22 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 			"If that column has the families, pass --family-column %[3]q. If this input has none of that job's families, pass --other-matter %[1]s. --send-kept %[1]s sends them regardless",
 			words.ShortID(e.Job), id, e.Column, words.Number(len(e.Rows)))
 	case submit.Parted:
-		id, _, _ := n.in.Names(e.Rows[0])
-		flags := ""
-		for _, job := range e.Jobs {
-			flags += " --other-matter " + words.ShortID(job)
+		id, _, _ := n.in.Names(e.Row)
+		lack := "does not tie together members that the function must see with it"
+		if e.Absent > 0 {
+			lack = fmt.Sprintf("lacks members that the function must see with it, at least %s in all", words.Number(e.Absent))
 		}
-		return exitErrorf(exitHeld, "nothing was sent: job %s had the family of document %q, and this input lacks members that the function must see with it. Such families: %s. "+
-			"Add their earlier documents and pass --only-new, or take them out of the input. If it is another family, pass%s", words.ShortID(e.Jobs[0]), id, words.Number(e.Families), flags)
-	case submit.Regrouped:
-		id, _, _ := n.in.Names(e[0].Rows[0])
-		return exitErrorf(exitHeld, "nothing was sent: you have sent the family of document %q with other members, so its rows were made without some of these, or beside others. Such families: %s. "+
-			"Take them out of the input. %s", id, words.Number(len(e)), tryHere(n.in))
+		return exitErrorf(exitHeld, "nothing was sent: an earlier batch had the family of document %q, and this input %s. Such families: %s. "+
+			"Add their earlier documents, under their IDs and with the family column, and pass --matter or --only-new, or take them out of the input. If it is another family, pass %s",
+			id, lack, words.Number(e.Families), submit.FlagForEach("--other-matter", e.Jobs))
+	case submit.MayBeParted:
+		id, _, _ := n.in.Names(e.Row)
+		same := "If it goes on with that matter"
+		if e.Older {
+			same = "An earlier capline recorded too little to tell. If it goes on with that matter, and has each family whole"
+		}
+		return exitErrorf(exitHeld, "nothing was sent: the family of document %q has a name, IDs or texts of one in job %s, so it may be that this input lacks members which the function must see with it. "+
+			"%s, pass %s. If it is another family, pass %s", id, words.ShortID(e.Jobs[0]), same, submit.FlagForEach("--same-matter", e.Jobs), submit.FlagForEach("--other-matter", e.Jobs))
 	case submit.MayBeRegrouped:
 		return exitErrorf(exitHeld, "nothing was sent: this function sees families whole, and nothing here tells whether job %s had its documents in the families that they form now. "+
 			"If it had, pass --same-matter %[1]s. Otherwise take the families that changed out of the input. %s", words.ShortID(e.Job), tryHere(n.in))
@@ -152,23 +173,17 @@ func (n *narrator) explain(ctx context.Context, err error) error {
 			"%s completes it. For a further budget, give this one a new --name", words.ShortID(e.Job), sameCommand)
 	case submit.LargeFamilies:
 		return n.refuseFamilies(e)
-	case submit.NothingLeft:
-		return exitErrorf(exitHeld, "that leaves no document to send: %s", tryHere(n.in))
 	case submit.Planned:
 		if advised := smallestCap(ctx, e.Arrangement, e.Terms, e.Plan); advised.Share > 0 {
 			return exitErrorf(exitHeld, "the job is refused: %s. With the owners who are online, the smallest cap that works is %s", e.Plan.Refusal, advised)
 		}
 		return exitErrorf(exitHeld, "the job is refused: %s", e.Plan.Refusal)
 	}
-	return err
+	return cmp.Or(n.explainInMatter(refusal.Cause), err)
 }
 
 func keptText(e submit.KeptBefore) string {
-	flags := make([]string, len(e.Jobs))
-	for i, id := range e.Jobs {
-		flags[i] = "--send-kept " + words.ShortID(id)
-	}
-	return fmt.Sprintf("%s that an earlier job kept, or whose family it kept. %s sends them", words.Count(e.Documents, "document"), strings.Join(flags, " "))
+	return fmt.Sprintf("%s that an earlier job kept, or whose family it kept. %s sends them", words.Count(e.Documents, "document"), submit.FlagForEach("--send-kept", e.Jobs))
 }
 
 // shownLines bounds a list of families or documents. Their names are read again, and an input that has changed is reported when it is sent.

@@ -10,7 +10,7 @@ import (
 )
 
 // tryModule is the trial that the client gives a module before a job opens, for a command that has no job.
-func (a *app) tryModule(ctx context.Context, chosen chosenFunction, in *intake.Input) error {
+func (a *inputCommands) tryModule(ctx context.Context, chosen chosenFunction, in *intake.Input) error {
 	var sample function.Sample
 	for docs, err := range in.All(ctx) {
 		if err != nil {
@@ -23,7 +23,7 @@ func (a *app) tryModule(ctx context.Context, chosen chosenFunction, in *intake.I
 	return err
 }
 
-func (a *app) noteTrial(documents int) {
+func (a *streams) noteTrial(documents int) {
 	if documents == 0 {
 		a.notef("The compiled function was not checked on any document: an interpreter finished none in time, or none is at hand.")
 	} else {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,9 +15,10 @@ import (
 	"capline/internal/cli/profile"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
+	"capline/internal/proto/layout"
 )
 
-func (a *app) upCommand() *cobra.Command {
+func (a *serverCommands) upCommand() *cobra.Command {
 	options := localcluster.Options{ShareMemory: true}
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -35,7 +37,7 @@ func (a *app) upCommand() *cobra.Command {
 			if options.Dir == "" {
 				options.Dir = localClusterDir(home)
 			}
-			for _, name := range []string{"ledgers", "placers", "replicas", "blobs"} {
+			for _, name := range []string{"ledgers", "placers", "replicas", "blobs", "witness"} {
 				if cmd.Flags().Changed(name) && setup.CheckEmpty(localcluster.Home(options.Dir)) != nil {
 					a.notef("--%s has no effect, because %s already holds a cluster. Name a new --dir for a new one.", name, options.Dir)
 				}
@@ -49,18 +51,19 @@ func (a *app) upCommand() *cobra.Command {
 	flags.IntVar(&options.Placers, "placers", 2, "how many placers a new cluster has")
 	flags.IntVar(&options.Replicas, "replicas", 3, "copies of each shard in a new cluster, 3 or 5")
 	flags.StringVar(&options.Blobs, "blobs", "", "a new cluster's blob store: a folder or an s3:// `URL` (default a folder in --dir)")
+	flags.StringVar(&options.Witness, "witness", "", "a new cluster's witness, which shows a rollback: a folder outside --dir, or an s3:// `URL` (default none)")
 	return cmd
 }
 
 func localClusterDir(home profile.Profile) string { return filepath.Join(home.Dir, "cluster") }
 
-func (a *app) up(ctx context.Context, home profile.Profile, options localcluster.Options) error {
+func (a *serverCommands) up(ctx context.Context, home profile.Profile, options localcluster.Options) error {
 	if setup.CheckEmpty(localcluster.Home(options.Dir)) == nil {
 		if err := checkNewCluster(ctx, options); err != nil {
 			return err
 		}
 	}
-	options.SparePlacers = true
+	options.SparePlacers, options.Attended = true, true
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -102,6 +105,15 @@ func checkNewCluster(ctx context.Context, o localcluster.Options) error {
 	if o.Replicas != 3 && o.Replicas != 5 || o.Ledgers < o.Replicas || o.Placers < 1 {
 		return usageErrorf("--replicas must be 3 or 5, --ledgers at least as many, and --placers at least 1")
 	}
+	if o.Witness != "" {
+		witness, err := setup.ParseWitness(o.Witness)
+		if err == nil {
+			err = setup.CheckWitness(witness, cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")), layout.Layout{}, o.Dir)
+		}
+		if err != nil {
+			return usageErrorf("--witness: %w", err)
+		}
+	}
 	if o.Blobs == "" {
 		return nil
 	}
@@ -125,7 +137,7 @@ func checkStore(ctx context.Context, location string) error {
 	return nil
 }
 
-func (a *app) showUp(cluster *localcluster.Cluster, dir string) error {
+func (a *serverCommands) showUp(cluster *localcluster.Cluster, dir string) error {
 	var servers []map[string]any
 	for _, p := range cluster.Processes() {
 		servers = append(servers, map[string]any{"name": p.Name, "addr": p.Addr, "metrics": p.MetricsAddr, "pid": p.PID(), "config": p.Config, "log": p.LogPath})
@@ -142,7 +154,7 @@ func (a *app) showUp(cluster *localcluster.Cluster, dir string) error {
 }
 
 // watchServers reports each server that dies, and carries on while any lives, as a real cluster would.
-func (a *app) watchServers(ctx context.Context, cluster *localcluster.Cluster) error {
+func (a *serverCommands) watchServers(ctx context.Context, cluster *localcluster.Cluster) error {
 	reported := map[*localcluster.Process]bool{}
 	for tick := time.Tick(200 * time.Millisecond); len(reported) < len(cluster.Processes()); {
 		select {

@@ -20,6 +20,9 @@ func markAccepted(cmd *cobra.Command, accepted *bool) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			*accepted = true
+			if err := checkLocalPaths(cmd, args); err != nil {
+				return err
+			}
 			return run(cmd, args)
 		}
 	}

@@ -47,7 +47,8 @@ func (w *waitFlag) addTo(cmd *cobra.Command, name, shorthand, usage string) {
 		return checkArgs(cmd, args)
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if args, w.afterSpace = withoutLimit(args); w.afterSpace != "" {
+		args, w.afterSpace = withoutLimit(args)
+		if w.afterSpace != "" {
 			w.limit, _ = time.ParseDuration(w.afterSpace) // It has been parsed once.
 		}
 		return run(cmd, args)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -18,7 +19,14 @@ import (
 	"capline/internal/worker/volunteer"
 )
 
-func (a *app) workerCommand() *cobra.Command {
+// workerCommands are a volunteer's.
+type workerCommands struct {
+	*session
+	// successor is the command line that is to run in this one's place, as after an update.
+	successor []string
+}
+
+func (a *workerCommands) workerCommand() *cobra.Command {
 	var (
 		options volunteer.Options
 		chosen  chosenSettings
@@ -30,38 +38,50 @@ func (a *app) workerCommand() *cobra.Command {
 
 The invitation is needed the first time only, and the other flags are remembered too. To keep the invitation
 out of the shell's history, give "-" and paste it, or set CAPLINE_INVITATION. Use one invitation on all your machines.
-Ctrl-C gives the work in hand 10 seconds, and stops.`,
+It halts its work while other programs want the processor. Ctrl-C gives the work in hand 10 seconds, and stops.`,
 		Example: `  capline worker capline-owner-AQx...
   capline worker --cores 4 --memory 8GiB
   capline worker --hours 18:00-08:00 --download-rate 500KB
   capline worker status`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if options.Choose, err = chosen.parse(cmd.Flags()); err != nil {
+			options.Change, err = chosen.parse(cmd.Flags())
+			if err != nil {
 				return err
 			}
-			if options.Invitation, err = a.invitation(cmd, args); err != nil {
+			options.Invitation, err = a.invitation(cmd, args)
+			if err != nil {
 				return err
 			}
-			if options.Dir, err = a.workerDir(options.Dir); err != nil {
+			options.Dir, err = a.workerDir(options.Dir)
+			if err != nil {
 				return err
 			}
+			if err := checkReleaseKey(cmd.Context(), options.Dir, options.Change); err != nil {
+				return err
+			}
+			options.Program, _ = os.Executable() // Without it only an update fails.
 			return a.work(cmd.Context(), options)
 		},
 	}
 	cmd.PersistentFlags().StringVar(&options.Dir, "dir", "", "`folder` for this machine's identity (default: worker, in --home)")
 	chosen.declare(cmd.Flags())
 	cmd.AddCommand(
-		a.orderCommand(&options.Dir, volunteer.Report, "Show what the worker is doing, and what it has contributed"),
-		a.orderCommand(&options.Dir, volunteer.Pause, "Halt the work in hand in 20 seconds, and take no more until resumed"),
-		a.orderCommand(&options.Dir, volunteer.Resume, "Carry on after a pause"),
-		a.orderCommand(&options.Dir, volunteer.Drain, "Finish the work in hand, and stop"),
-		a.orderCommand(&options.Dir, volunteer.Leave, "Give back the work in hand, stop, and erase this machine's identity"),
+		a.orderCommand(&options.Dir, &volunteer.Request{Order: volunteer.Report, Credit: true}, "Show what the worker is doing, and what it has contributed"),
+		a.setCommand(&options.Dir),
+		a.pauseCommand(&options.Dir),
+		a.orderCommand(&options.Dir, &volunteer.Request{Order: volunteer.Resume}, "Carry on after a pause"),
+		a.orderCommand(&options.Dir, &volunteer.Request{Order: volunteer.Drain}, "Finish the work in hand, and stop"),
+		a.orderCommand(&options.Dir, &volunteer.Request{Order: volunteer.Leave}, "Give back the work in hand, stop, and erase this machine's identity"),
+		a.updateCommand(&options.Dir),
+		a.workerTrialCommand(&options.Dir),
+		a.installCommand(&options.Dir),
+		a.uninstallCommand(&options.Dir),
 	)
 	return cmd
 }
 
-func (a *app) invitation(cmd *cobra.Command, args []string) (string, error) {
+func (a *workerCommands) invitation(cmd *cobra.Command, args []string) (string, error) {
 	switch {
 	case len(args) == 0:
 		return os.Getenv("CAPLINE_INVITATION"), nil
@@ -73,7 +93,7 @@ func (a *app) invitation(cmd *cobra.Command, args []string) (string, error) {
 	return args[0], nil
 }
 
-func (a *app) workerDir(given string) (string, error) {
+func (a *workerCommands) workerDir(given string) (string, error) {
 	if given != "" {
 		return filepath.Abs(given)
 	}
@@ -81,20 +101,23 @@ func (a *app) workerDir(given string) (string, error) {
 	return filepath.Join(home.Dir, "worker"), err
 }
 
-func (a *app) work(ctx context.Context, options volunteer.Options) error {
-	options.Logger = a.logger()
+func (a *workerCommands) work(ctx context.Context, options volunteer.Options) error {
+	options.Logger, options.LimitMemory = a.logger(), func(bytes int64) { debug.SetMemoryLimit(bytes) }
 	worker, err := volunteer.Start(ctx, options)
 	if errors.Is(err, volunteer.ErrInUse) {
-		return fmt.Errorf("a worker is already running from %s: see `capline worker status`; to give more, restart it with more --cores", options.Dir)
+		return fmt.Errorf("a worker is already running from %s: see `capline worker status`; `capline worker set` changes its settings", options.Dir)
 	} else if err != nil {
 		return err
 	}
 	status := worker.Status()
-	go volunteer.PaceCollector(ctx, status.Memory)
+	go volunteer.PaceCollector(ctx)
 	startErr := a.emit(status, func(p *page) {
 		p.linef("Working as machine %d of %s, with %s.", status.Machine, status.Owner, givingText(status))
+		if status.GPU {
+			p.linef("GPU: %s. %s", gpuText(status), untestedGPU)
+		}
 		if status.Paused {
-			p.linef("It is paused until you run `capline worker resume`.")
+			p.linef("It is paused until %s.", pauseEndText(status))
 		}
 		if status.Resting != "" {
 			p.linef("It rests for now: %s.", status.Resting)
@@ -103,12 +126,47 @@ func (a *app) work(ctx context.Context, options volunteer.Options) error {
 	})
 	if err = worker.Run(ctx); errors.Is(err, agent.ErrRevoked) {
 		return exitError{exitDenied, err}
+	} else if errors.Is(err, volunteer.ErrRestart) {
+		a.successor = a.restartLine(options)
+		return nil
 	}
 	status = worker.Status()
 	return cmp.Or(err, startErr, a.emit(status, func(p *page) { p.linef("Stopped. Contributed so far: %s.", contributionText(status)) }))
 }
 
-func (a *app) orderCommand(dir *string, order volunteer.Order, short string) *cobra.Command {
+func (a *workerCommands) setCommand(dir *string) *cobra.Command {
+	var chosen chosenSettings
+	request := volunteer.Request{Order: volunteer.Set}
+	cmd := a.orderCommand(dir, &request, "Change the worker's settings, also while it runs")
+	cmd.Example = "  capline worker set --cores 2\n  capline worker set --when-idle --download-rate 500KB"
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) (err error) {
+		request.Change, err = chosen.parse(cmd.Flags())
+		if err == nil && request.Change == (volunteer.Change{}) {
+			return usageErrorf("give a setting to change")
+		}
+		return err
+	}
+	chosen.declare(cmd.Flags())
+	return cmd
+}
+
+func (a *workerCommands) pauseCommand(dir *string) *cobra.Command {
+	request := volunteer.Request{Order: volunteer.Pause}
+	cmd := a.orderCommand(dir, &request, "Halt the work in hand at once, and take no more until resumed")
+	cmd.Example += "\n  capline worker pause --for 2h"
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("for") && request.For <= 0 {
+			return usageErrorf("--for must be a time above zero, such as 90m or 2h")
+		}
+		return nil
+	}
+	cmd.Flags().DurationVar(&request.For, "for", 0, "`time` after which it resumes by itself, such as 90m or 2h")
+	return cmd
+}
+
+// orderCommand sends the request as the command's flags have left it.
+func (a *workerCommands) orderCommand(dir *string, request *volunteer.Request, short string) *cobra.Command {
+	order := request.Order
 	return &cobra.Command{
 		Use: string(order), Short: short, Example: "  capline worker " + string(order), Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -116,10 +174,13 @@ func (a *app) orderCommand(dir *string, order volunteer.Order, short string) *co
 			if err != nil {
 				return err
 			}
+			if err := checkReleaseKey(cmd.Context(), dir, request.Change); err != nil {
+				return err
+			}
 			if order == volunteer.Drain || order == volunteer.Leave {
 				defer time.AfterFunc(2*time.Second, func() { a.notef("Waiting for the worker and the cluster.") }).Stop()
 			}
-			status, err := volunteer.TellNoting(cmd.Context(), dir, order, func(status volunteer.Status) {
+			status, err := volunteer.Tell(cmd.Context(), dir, *request, func(status volunteer.Status) {
 				if order == volunteer.Drain {
 					a.noteHalt(status)
 				}
@@ -133,13 +194,20 @@ func (a *app) orderCommand(dir *string, order volunteer.Order, short string) *co
 }
 
 // noteHalt says why a drain may not end by itself.
-func (a *app) noteHalt(status volunteer.Status) {
+func (a *workerCommands) noteHalt(status volunteer.Status) {
 	if status.Paused {
-		a.notef("The worker is paused, so any work in hand waits until you run `capline worker resume`.")
+		a.notef("The worker is paused, so any work in hand waits until %s.", pauseEndText(status))
 	}
 	if status.Resting != "" {
 		a.notef("The worker rests, so any work in hand waits until that ends: %s.", status.Resting)
 	}
+}
+
+func pauseEndText(status volunteer.Status) string {
+	if status.PausedUntil.IsZero() {
+		return "you run `capline worker resume`"
+	}
+	return status.PausedUntil.Local().Format(time.DateTime)
 }
 
 func printWorker(p *page, status volunteer.Status) {
@@ -147,16 +215,36 @@ func printWorker(p *page, status volunteer.Status) {
 	if status.Paused && status.State != agent.Paused && status.State != volunteer.Left {
 		state += ", and paused"
 	}
+	if !status.PausedUntil.IsZero() && status.State != volunteer.Left {
+		state += " until " + pauseEndText(status)
+	}
 	if status.Placer != "" {
 		state += ", connected to " + status.Placer
 	}
 	p.row("State", state)
-	if reason := cmp.Or(status.Resting, status.Trouble); reason != "" {
+	if status.State == volunteer.Outdated {
+		p.row("Reason", "the cluster runs a later release, and turns this one away: run `capline worker update`, or install the operator's program by hand")
+	} else if reason := cmp.Or(status.Resting, status.Trouble); reason != "" {
 		p.row("Reason", reason)
 	}
 	p.row("Machine", fmt.Sprintf("%d of %s", status.Machine, status.Owner))
 	p.row("Giving", givingText(status))
+	if status.GPU {
+		p.row("GPU", gpuText(status))
+		p.row("", untestedGPU)
+	}
+	if status.YieldedCores > 0 {
+		p.row("Yielding", words.Count(status.YieldedCores, "core")+" to other programs")
+	}
+	if status.StillLow {
+		p.row("Priority", "low until the worker is started again, since the system does not let it raise that")
+	}
 	p.row("Contributed", contributionText(status))
+	if w := status.Credited; w != nil {
+		p.row("Credited", fmt.Sprintf("%s on %s, by all your machines in jobs that have ended; %s refuted",
+			words.Count(w.Results, "agreed result"), words.Count(w.Documents, "document"), words.Number(w.Refuted)))
+	}
+	printRelease(p, status)
 	p.row("Folder", status.Dir)
 	if status.Unsaved != "" {
 		p.row("Not saved", "the settings and totals, so a restart would forget changes to them: "+status.Unsaved)
@@ -173,6 +261,9 @@ func givingText(status volunteer.Status) string {
 	}
 	if status.Hours != "" {
 		text += ", in the hours " + string(status.Hours)
+	}
+	if status.WhenIdle {
+		text += ", when nobody has used the machine for " + words.Span(cmp.Or(status.IdleAfter, volunteer.DefaultIdleAfter))
 	}
 	return text
 }

@@ -1,19 +1,32 @@
 package inference
 
-import "math"
+import (
+	"math"
+
+	"capline/internal/proto/included"
+)
 
 // A classifier gives the label that the model was trained to give.
 type classifier struct {
-	model  *contents
+	headed
 	params params
 }
 
 func (c classifier) labels() []string { return c.model.Labels }
 
-func (c classifier) columns() []column { return scoreColumns(len(c.model.Labels), c.params) }
+func (c classifier) columns() []column {
+	return scoreColumns("", len(c.model.Labels), c.params.Scores, c.params.Long == inWindows)
+}
+
+func (c classifier) given(columns included.Columns) (_ task, err error) {
+	c.headed, err = c.under(columns)
+	return c, err
+}
+
+func (c classifier) merge(windows []answer) answer { return c.params.Wins.winner(c.labels(), windows) }
 
 func (c classifier) run(text string) (a answer) {
-	a.tokens, a.truncated = c.model.Encoder.tokenize(text)
+	a.tokens, a.truncated = c.tokenize(text)
 	a.scores = c.model.Encoder.run(a.tokens)
 	a.label = highest(a.scores)
 	switch {

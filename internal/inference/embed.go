@@ -3,12 +3,15 @@ package inference
 import (
 	"cmp"
 	"math"
+
+	"capline/internal/proto/included"
 )
 
-const embeddingField = "embedding"
-
-// An embedder gives a text's vector.
-type embedder struct{ model *contents }
+// An embedder gives a text's vector, or one for each window.
+type embedder struct {
+	headed
+	params params
+}
 
 func (embedder) labels() []string { return []string{"embedded"} }
 
@@ -18,11 +21,43 @@ func (e embedder) width() int {
 
 func (e embedder) columns() []column {
 	const vectorOverhead = len(`,""`) + 8
-	return []column{{embeddingField, vectorOverhead + 4*e.width(), func(a answer) any { return littleEndian(a.embedding) }}}
+	numbers := func(a answer) any { return littleEndian(a.embedding) }
+	if e.params.Long != inWindows {
+		return []column{{name: "embedding", isVector: true, bytes: vectorOverhead + 4*e.width(), value: numbers}}
+	}
+	most := e.params.MaxWindows
+	return []column{
+		{name: "embeddings", isVector: true, width: e.width(), bytes: vectorOverhead + most*4*e.width(), value: numbers},
+		{name: "at", kind: "integers", bytes: len("[]") + most*placeBytes, value: func(a answer) any { return a.starts }},
+	}
+}
+
+// A group's result has room for baseWindows of each document, and for the windows of tokensPerByte for each byte of the
+// group as it is sealed. Mail has about one token for two such bytes, and the rest is for texts that compress far better.
+const baseWindows, tokensPerByte = 4, 3
+
+// growth returns the bytes of a result for each document, and for each sealed byte.
+func (e embedder) growth() (base, perByte int) {
+	const rowBytes = 64 // It bounds what a row has beside its vectors and their places.
+	window, tokens := 4*e.width()+placeBytes, e.model.Encoder.Tokens*(overlap-1)/overlap
+	return rowBytes + baseWindows*window, (tokensPerByte*window + tokens - 1) / tokens
+}
+
+func (e embedder) given(columns included.Columns) (_ task, err error) {
+	e.headed, err = e.under(columns)
+	return e, err
+}
+
+func (embedder) merge(windows []answer) answer {
+	all := answer{tokens: windows[0].tokens}
+	for _, w := range windows {
+		all.embedding, all.starts = append(all.embedding, w.embedding...), append(all.starts, w.at)
+	}
+	return all
 }
 
 func (e embedder) run(text string) (a answer) {
-	a.tokens, a.truncated = e.model.Encoder.tokenize(text)
+	a.tokens, a.truncated = e.tokenize(text)
 	a.embedding = e.model.Encoder.run(a.tokens)
 	if e.model.UnitLength {
 		squares := 0.0

@@ -33,7 +33,7 @@ func systemMarks(text string) (marks []string) {
 }
 
 // openMarks returns the marks that a document could hold.
-func (p *prompter) openMarks() (marks []string) {
+func (p *conversation) openMarks() (marks []string) {
 	c := p.Chat
 	for _, text := range []string{c.BeforeUser, c.BeforeSystem, c.AfterSystem, c.BeforeAnswer, c.AfterAnswer} {
 		for _, token := range p.encode(text) {
@@ -70,7 +70,7 @@ func (p *prompter) openMarks() (marks []string) {
 	return slices.Compact(slices.Sorted(slices.Values(marks)))
 }
 
-func (p *prompter) spell(tokens []uint32) string {
+func (p *conversation) spell(tokens []uint32) string {
 	var text strings.Builder
 	for _, token := range tokens {
 		text.WriteString(p.Tokenizer.Spell(token))
@@ -79,7 +79,7 @@ func (p *prompter) spell(tokens []uint32) string {
 }
 
 // checkForgery goes by the tokens, so it sees what normalizing made of the document, and only the part that is read.
-func (p *prompter) checkForgery(tokens []uint32) error {
+func (p *conversation) checkForgery(tokens []uint32) error {
 	if len(p.marks) == 0 {
 		return nil
 	}

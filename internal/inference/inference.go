@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/adler32"
 	"io"
 	"unicode/utf8"
 	"unsafe"
@@ -19,9 +18,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"capline/guest/tensor"
 	"capline/internal/inference/header"
 	"capline/internal/inference/tokenizer"
+	"capline/internal/proto/included"
 )
 
 // MostBytes is how much of a document is looked at. It bounds the tokenizer's memory.
@@ -31,6 +30,8 @@ const MostBytes = 1 << 20
 type Model struct {
 	task   task
 	params params
+	// seconds is the time limit for reading as many tokens as the model can, once.
+	seconds int
 }
 
 // A task is what a model does with a text.
@@ -39,7 +40,13 @@ type task interface {
 	labels() []string
 	// columns are the fields of its rows.
 	columns() []column
+	// given returns the task for a document that has these other columns.
+	given(included.Columns) (task, error)
+	// fits reports whether run would read all of a text.
+	fits(text string) bool
 	run(text string) answer
+	// merge makes one answer of those for a document's windows.
+	merge(windows []answer) answer
 }
 
 // An answer has those of its fields that the task's columns show.
@@ -50,6 +57,14 @@ type answer struct {
 	reason    string
 	tokens    []uint32
 	truncated bool
+	// at counts the document's characters before the window that gave the answer. starts has that for each window.
+	at     int
+	starts []int
+	// fields are the answers to a survey's questions.
+	fields []answer
+	// value is a written answer, or nil if there is none, and likelihood the mean logarithm of its tokens' probabilities.
+	value      any
+	likelihood float64
 	// err is why the document has no answer.
 	err error
 }
@@ -57,6 +72,7 @@ type answer struct {
 // contents is the part of a model's header that the module reads.
 type contents struct {
 	Task      string
+	Seconds   int
 	Tokenizer tokenizer.Tokenizer
 	Encoder   encoder
 	Labels    []string
@@ -70,7 +86,7 @@ type contents struct {
 }
 
 // Open reads the model in the host's data. The parameters are JSON, or empty.
-func Open(host tensor.Host, parameters []byte) (*Model, error) {
+func Open(host Host, parameters []byte) (*Model, error) {
 	c := new(contents)
 	if err := header.Read(dataReader{host}, int64(host.DataSize()), c); err != nil {
 		return nil, err
@@ -80,46 +96,35 @@ func Open(host tensor.Host, parameters []byte) (*Model, error) {
 		return nil, err
 	}
 	c.Tokenizer.Open(host)
-	m := &Model{params: p}
+	m := &Model{params: p, seconds: c.Seconds}
 	switch c.Task {
 	case "classify":
 		c.Encoder.open(host, &c.Tokenizer)
-		m.task = classifier{c, p}
+		m.task, err = classifier{headed{model: c}, p}, p.Wins.check(c.Labels, p.Long)
 	case "embed":
 		c.Encoder.open(host, &c.Tokenizer)
-		m.task = embedder{c}
+		m.task = embedder{headed{model: c}, p}
 	case "prompt":
 		c.Decoder.open(host)
-		m.task, err = newPrompter(c, p)
+		if p.Fields != nil {
+			m.task, err = newSurvey(c, p)
+		} else {
+			m.task, err = newPrompter(c, p)
+		}
 	default:
 		err = fmt.Errorf("the model's task, %q, is unknown", c.Task)
 	}
-	return m, err
+	if err != nil {
+		return nil, err
+	}
+	return m, m.checkColumns()
 }
 
-type dataReader struct{ tensor.Host }
+type dataReader struct{ Host }
 
 func (d dataReader) ReadAt(to []byte, offset int64) (int, error) {
 	d.Read(to, uint64(offset))
 	return len(to), nil
-}
-
-// A column is a field of the rows, whose value takes at most so many bytes.
-type column struct {
-	name  string
-	bytes int
-	value func(answer) any
-}
-
-// numberBytes bounds a float32 in JSON, and the comma before it.
-const numberBytes = 24
-
-func (m *Model) columns() []column {
-	columns := append(m.task.columns(), column{"truncated", len(",false"), func(a answer) any { return a.truncated }})
-	if m.params.TokenChecksum {
-		columns = append(columns, column{"token_checksum", numberBytes, func(a answer) any { return adler32.Checksum(littleEndian(a.tokens)) }})
-	}
-	return columns
 }
 
 func littleEndian[T uint32 | float32](numbers []T) []byte {
@@ -127,39 +132,15 @@ func littleEndian[T uint32 | float32](numbers []T) []byte {
 	return encoded
 }
 
-// Describe writes the module's description.
-func (m *Model) Describe(w io.Writer) error {
-	size := 0
-	for _, label := range m.task.labels() {
-		var line bytes.Buffer
-		if err := writeJSON(&line, []string{label}); err != nil {
-			return err
-		}
-		size = max(size, line.Len())
-	}
-	var fields, vectors []string
-	for _, c := range m.columns() {
-		if fields, size = append(fields, c.name), size+c.bytes; c.name == embeddingField {
-			vectors = append(vectors, c.name)
-		}
-	}
-	return writeJSON(w, map[string]any{"abi": 2, "each": true, "params": true, "fields": fields, "vectors": vectors, "result_bytes": size})
-}
-
 var errOverflow = errors.New("the model's numbers overflowed")
 
 // Run writes a document's line. It needs only the first MostBytes of the document, and one more.
 func (m *Model) Run(w io.Writer, document []byte) error {
-	text, err := decodeText(document[:min(len(document), MostBytes)])
-	if err != nil {
-		return err
-	}
-	a := m.task.run(unsafe.String(unsafe.SliceData(text), len(text))) // Nothing keeps it past this call.
-	a.truncated = a.truncated || len(document) > MostBytes
-	if a.err != nil {
+	a := m.answer(document)
+	if errors.Is(a.err, errTooLong) && m.declines() {
+		return writeJSON(w, tooLongLine)
+	} else if a.err != nil {
 		return a.err
-	} else if !allFinite(a.scores) || !allFinite(a.embedding) {
-		return errOverflow
 	}
 	row := []any{m.task.labels()[a.label]}
 	for _, c := range m.columns() {
@@ -168,10 +149,48 @@ func (m *Model) Run(w io.Writer, document []byte) error {
 	return writeJSON(w, row)
 }
 
+// declines is false where nothing but a column can be too long, so that such a job needs no further ability of its machines.
+func (m *Model) declines() bool { return m.params.Long != cutLong || m.params.Fields != nil }
+
+func (m *Model) answer(document []byte) answer {
+	columns, raw := included.Split(document[:min(len(document), MostBytes)])
+	isWhole := len(document) <= MostBytes
+	if !isWhole && (m.params.Long != cutLong || columns == nil && included.IsMarked(document)) {
+		return answer{err: errTooLong}
+	}
+	decoded, err := decodeText(raw)
+	if err != nil {
+		return answer{err: err}
+	}
+	t, err := m.task.given(columns)
+	if err != nil {
+		return answer{err: err}
+	}
+	text := unsafe.String(unsafe.SliceData(decoded), len(decoded)) // Nothing keeps it past this call.
+	switch {
+	case m.params.Long == inWindows:
+		return runWindows(t, text, m.params.MaxWindows)
+	case m.params.Long != cutLong && !t.fits(text):
+		return answer{err: errTooLong}
+	}
+	a := runChecked(t, text)
+	a.truncated = a.truncated || !isWhole
+	return a
+}
+
+func runChecked(t task, text string) answer {
+	a := t.run(text)
+	if a.err == nil && (!allFinite(a.scores) || !allFinite(a.embedding)) {
+		a.err = errOverflow
+	}
+	return a
+}
+
 // Warm fills the caches of the allocator and of JSON's encoder, which every call would otherwise fill again.
 // That is nothing beside a decoder's work on a document, so one is left cold.
 func (m *Model) Warm() {
-	if _, decodes := m.task.(*prompter); !decodes {
+	switch m.task.(type) {
+	case classifier, embedder:
 		_ = m.Run(io.Discard, []byte("A few words.")) // What fails here fails in the calls too.
 	}
 }

@@ -13,18 +13,19 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"capline/guest/tensor"
+	"capline/guest/workspace"
 	"capline/internal/base/must"
 	"capline/internal/inference/header"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/worker/tensorhost"
 )
 
 // The models have random weights. `python python/tests/tiny.py internal/inference/testdata` writes them, and PyTorch's outputs.
 func fileOf(task string) []byte { return must.Get(os.ReadFile("testdata/" + task + ".model")) }
 
+func hostOf(file []byte) workspace.Imports { return tensorhost.NewLocal(tensorhost.New(file)) }
+
 func open(task, params string) *Model {
-	return must.Get(Open(tensorhost.New(fileOf(task)), []byte(params)))
+	return must.Get(Open(hostOf(fileOf(task)), []byte(params)))
 }
 
 func line(t *testing.T, m *Model, document string) string {
@@ -125,16 +126,6 @@ func TestAWordOfInvalidBytesTakesLittleMemory(t *testing.T) {
 	}
 }
 
-func TestARowSaysThatOnlyAMailsHeadersWereRead(t *testing.T) {
-	m, body := open("classify", ""), strings.Repeat("The body. ", 300)
-	shape := func(mail string) (row []any) {
-		_ = json.Unmarshal([]byte(line(t, m, mail)), &row)
-		return row[2:] // All but its label and score.
-	}
-	unread, begun := shape(strings.Repeat("Received: from a.example by b.example\n", 40)+"\n"+body), shape("Subject: Hello\n\n"+body)
-	knownbugs.Expect(t, "mail-headers-fill-a-models-tokens", slices.Equal(unread, begun), "the row of a mail whose body was never reached is like that of any long one")
-}
-
 func TestALongerLabelTakesItsScoreOnlyFromTheOneThatBeginsIt(t *testing.T) {
 	scores := func(labels string) []float32 {
 		return open("prompt", `{"prompt": "Well?", "labels": [`+labels+`]}`).task.run("Hello").scores
@@ -147,18 +138,20 @@ func TestALongerLabelTakesItsScoreOnlyFromTheOneThatBeginsIt(t *testing.T) {
 }
 
 type countingHost struct {
-	tensor.Host
+	workspace.Imports
 	tokens int
 }
 
-func (c *countingHost) Lookup(to tensor.Rows, ids []uint32, table tensor.Table) {
-	c.tokens += len(ids)
-	c.Host.Lookup(to, ids, table)
+func (c *countingHost) Do(op *workspace.Op) {
+	if op.Kind == workspace.Lookup {
+		c.tokens += op.To.Len()
+	}
+	c.Imports.Do(op)
 }
 
 func TestThePromptIsReadOnceAndThatChangesNoBit(t *testing.T) {
 	const params = `{"prompt": "Read all of this with care, and then answer.\n{document}", "labels": ["A", "B"], "scores": true}`
-	host := &countingHost{Host: tensorhost.New(fileOf("prompt"))}
+	host := &countingHost{Imports: hostOf(fileOf("prompt"))}
 	m := must.Get(Open(host, []byte(params)))
 	opening := host.tokens
 	if all := len(m.task.run("Hello").tokens); opening < 20 || host.tokens != all {
@@ -211,7 +204,7 @@ func TestParametersThatCannotWorkAreRefusedByName(t *testing.T) {
 		{"classify", question + "}", "takes no prompt"},
 		{"embed", `{"scores": true}`, "no scores"},
 	} {
-		if _, err := Open(tensorhost.New(fileOf(c.task)), []byte(c.params)); err == nil || !strings.Contains(err.Error(), c.words) {
+		if _, err := Open(hostOf(fileOf(c.task)), []byte(c.params)); err == nil || !strings.Contains(err.Error(), c.words) {
 			t.Errorf("%s with %.60s: %v", c.task, c.params, err)
 		}
 	}
@@ -221,9 +214,9 @@ func TestAFileThatIsNoWholeModelIsRefused(t *testing.T) {
 	whole := string(fileOf("embed"))
 	for content, want := range map[string]error{
 		"capline": header.ErrNotAModel, whole[1:]: header.ErrNotAModel, whole[:len(whole)-1]: header.ErrDamaged,
-		strings.Replace(whole, "model 1", "model 2", 1): header.ErrOtherFormat,
+		strings.Replace(whole, "model 1", "model 3", 1): header.ErrOtherFormat,
 	} {
-		if _, err := Open(tensorhost.New([]byte(content)), nil); !errors.Is(err, want) {
+		if _, err := Open(hostOf([]byte(content)), nil); !errors.Is(err, want) {
 			t.Errorf("got %v, not %v", err, want)
 		}
 	}

@@ -1,9 +1,8 @@
 package inference
 
 import (
-	"unsafe"
-
 	"capline/guest/tensor"
+	"capline/guest/workspace"
 )
 
 // A stack is what encoders and decoders share: the sizes and the weights of a transformer's layers.
@@ -17,7 +16,8 @@ type stack struct {
 	Words      tensor.Table
 	Layers     []layer
 
-	host tensor.Host
+	host  *workspace.Host
+	shape workspace.Shape
 }
 
 type layer struct {
@@ -30,13 +30,39 @@ type layer struct {
 	// Some decoders normalize each head of their queries and keys, and some leave positions out of a few layers.
 	QueryNorm, KeyNorm *tensor.Norm
 	Unturned           bool
+	// Integers says that its attention is in integers. The converter sets it where that loses little.
+	Integers bool
 }
 
-// newFloats returns numbers that begin a line of the cache, if there are enough of them for that to matter.
-func newFloats(count int) []float32 {
-	const line = 64
-	floats := make([]float32, count+line/4)
-	return floats[-uintptr(unsafe.Pointer(&floats[0]))%line/4:][:count]
+// An area is where some of the workspace begins.
+type area int
+
+func (a area) rows(count, width int) workspace.Rows { return workspace.Dense(int(a), count, width) }
+
+// allot sets so many numbers aside, before the workspace is reserved. Each area begins a line of a processor's cache.
+func (s *stack) allot(count int) area {
+	const line = 16
+	at := s.shape.Floats
+	s.shape.Floats += uint32((count + line - 1) / line * line)
+	return area(at)
+}
+
+// allotCache returns the number of a further cache, for keys of this width.
+func (s *stack) allotCache(width int) int {
+	s.shape.Tokens, s.shape.Width, s.shape.HeadSize = uint32(s.Tokens), uint32(width), uint32(s.Attention.HeadSize)
+	s.shape.Caches++
+	return int(s.shape.Caches - 1)
+}
+
+func (s *stack) reserve(host workspace.Imports) {
+	s.host = &workspace.Host{Imports: host}
+	s.host.Reserve(s.shape)
+}
+
+// lookUp fills rows from a table, by way of an area that has room for the IDs.
+func (s *stack) lookUp(to workspace.Rows, ids []uint32, table tensor.Table, through area) {
+	s.host.WriteIDs(through.rows(1, len(ids)), ids)
+	s.host.Lookup(to, through.rows(len(ids), 1), table)
 }
 
 // inRuns visits the rows from 0 to count, in runs of nearly equal length, of at most most.

@@ -4,86 +4,41 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
-	"capline/internal/inference/tokenizer"
+	"capline/internal/proto/included"
 )
 
 // A prompter asks a language model which label answers a prompt. A label's score is the probability that the answer
 // begins with all of its tokens and with no longer label's, as a share of the sum for all labels.
 type prompter struct {
-	*contents
+	conversation
 	params params
-	// The conversation is opening, the user's message and ending, which ends with the first label.
-	opening, ending string
-	// The message is before, the document and after, as user trims them.
-	before, after string
-	user          message
-	// closing are the tokens after the document, up to where the labels differ, and answers those of each label from there.
-	closing []uint32
+	// answers are the tokens of each label, from where they differ.
 	answers [][]uint32
-	// firstAnswer counts the tokens after the document that are not closing.
-	firstAnswer int
-	// room is the most tokens before an answer.
-	room int
 	// why asks for a reason.
 	why []uint32
-	// marks are those that a document could forge, and unforged is the conversation about one that does not.
-	marks    []string
-	unforged string
 }
 
-// leastDocument is the fewest tokens that a prompt must leave for a document.
-const leastDocument = 16
-
 func newPrompter(model *contents, given params) (*prompter, error) {
-	p := &prompter{contents: model, params: given}
-	p.Tokenizer.ReserveSpecial()
-	if err := p.layOut(); err != nil {
+	p := &prompter{params: given}
+	if err := p.layOut(model, given.System, given.Prompt); err != nil {
 		return nil, err
 	}
 	if err := p.findAnswers(); err != nil {
 		return nil, err
 	}
-	p.ending = p.Chat.BeforeAnswer + given.Labels[0]
-	p.room = p.Decoder.Tokens - len(slices.MaxFunc(p.answers, func(a, b []uint32) int { return len(a) - len(b) }))
+	longest := len(slices.MaxFunc(p.answers, func(a, b []uint32) int { return len(a) - len(b) }))
 	if given.Reason {
 		p.why = p.encode(p.Chat.AfterAnswer + whyQuestion + p.Chat.BeforeAnswer + because)
-		p.room -= len(p.why) + reasonTokens
+		longest += len(p.why) + reasonTokens
 	}
-	opening := p.encode(p.opening + p.before)
-	if len(opening)+leastDocument+len(p.closing) > p.room {
-		return nil, fmt.Errorf("the prompt leaves no room for a document in this model's %d tokens: shorten it, or convert the model with more --max-tokens", p.Decoder.Tokens)
-	}
-	harmless, _ := p.tokenize("0")
-	p.marks, p.unforged = p.openMarks(), p.spell(harmless)
-	if len(opening) > 0 {
-		p.Decoder.predict(opening) // Every document then finds these in the caches.
-	}
-	return p, nil
-}
-
-func (p *prompter) encode(text string) []uint32 {
-	tokens, _ := p.Tokenizer.Encode(text, tokenizer.Span{}, MostBytes)
-	return tokens
-}
-
-func (p *prompter) layOut() (err error) {
-	before, after, found := strings.Cut(p.params.Prompt, placeholder)
-	if !found {
-		before += "\n\n"
-	}
-	if p.opening, p.user, err = p.Chat.open(p.params.System); err != nil {
-		return err
-	}
-	p.before, p.after = strings.TrimLeft(before, p.user.TrimsLeft), strings.TrimRight(after, p.user.TrimsRight)
-	return p.user.check("prompt", before+after)
+	return p, p.prepare(longest)
 }
 
 // findAnswers tokenizes each label where it will stand, since it may join the white space before it.
 func (p *prompter) findAnswers() error {
 	after := p.after + p.Chat.BeforeAnswer
-	p.closing = p.encode(after)
+	p.ending, p.closing = p.Chat.BeforeAnswer+p.params.Labels[0], p.encode(after)
 	var wholes [][]uint32
 	for _, label := range p.params.Labels {
 		whole := p.encode(after + label)
@@ -102,12 +57,24 @@ func (p *prompter) findAnswers() error {
 func (p *prompter) labels() []string { return p.params.Labels }
 
 func (p *prompter) columns() []column {
-	columns := scoreColumns(len(p.answers), p.params)
+	columns := scoreColumns("", len(p.answers), p.params.Scores, p.params.Long == inWindows)
 	if p.params.Reason {
-		columns = append(columns, column{"reason", len(`,""`) + reasonBytes, func(a answer) any { return a.reason }})
+		columns = append(columns, column{name: "reason", kind: "text", bytes: len(`,""`) + reasonBytes, value: func(a answer) any { return a.reason }})
 	}
 	return columns
 }
+
+// given leaves a name in braces as it is, unless it is a column's.
+func (p *prompter) given(columns included.Columns) (_ task, err error) {
+	if columns == nil {
+		return p, nil
+	}
+	filled := *p
+	filled.conversation, err = p.filled(func(text string) string { return fillKnown(text, columns) }, headingOf(columns, p.params.Prompt))
+	return &filled, err
+}
+
+func (p *prompter) merge(windows []answer) answer { return p.params.Wins.winner(p.labels(), windows) }
 
 func (p *prompter) run(text string) (a answer) {
 	a.tokens, a.truncated = p.tokenize(text)
@@ -127,21 +94,6 @@ func (p *prompter) run(text string) (a answer) {
 		a.reason = p.explain(a.tokens, p.answers[a.label])
 	}
 	return a
-}
-
-// tokenize returns the conversation up to the answer. It is the document that gives way, and never the prompt.
-func (p *prompter) tokenize(text string) (tokens []uint32, truncated bool) {
-	// The whole message is trimmed, so a blank document takes the white space beside it along.
-	whole := p.before + text + p.after
-	begun := strings.TrimLeft(whole, p.user.TrimsLeft)
-	kept := strings.TrimRight(begun, p.user.TrimsRight)
-	place := func(inWhole int) int { return len(p.opening) + min(max(inWhole-(len(whole)-len(begun)), 0), len(kept)) }
-	// A document must not be able to end the user's turn.
-	plain := tokenizer.Span{Start: place(len(p.before)), End: place(len(p.before) + len(text))}
-	if tokens, truncated = p.Tokenizer.Encode(p.opening+kept+p.ending, plain, p.room+p.firstAnswer); truncated {
-		return append(tokens[:p.room-len(p.closing)], p.closing...), true
-	}
-	return tokens[:len(tokens)-p.firstAnswer], false
 }
 
 // score adds the logarithm of each token's probability to the sums of some labels, whose first depth tokens end the text.

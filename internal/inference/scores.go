@@ -5,10 +5,14 @@ import (
 	"slices"
 )
 
-func scoreColumns(labels int, p params) []column {
-	columns := []column{{"score", numberBytes, func(a answer) any { return a.scores[a.label] }}}
-	if p.Scores {
-		columns = append(columns, column{"scores", labels*numberBytes + len("[]"), func(a answer) any { return a.scores }})
+// scoreColumns follow a label. Their names begin with prefix.
+func scoreColumns(prefix string, labels int, withAll, withPlace bool) []column {
+	columns := []column{{name: prefix + "score", kind: "number", bytes: numberBytes, value: func(a answer) any { return a.scores[a.label] }}}
+	if withAll {
+		columns = append(columns, column{name: prefix + "scores", kind: "numbers", bytes: labels*numberBytes + len("[]"), value: func(a answer) any { return a.scores }})
+	}
+	if withPlace {
+		columns = append(columns, column{name: prefix + "at", kind: "integer", bytes: placeBytes, value: func(a answer) any { return a.at }})
 	}
 	return columns
 }

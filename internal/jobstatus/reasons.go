@@ -26,7 +26,8 @@ func finding(s *job.Status) (job.Hold, string) {
 			continue
 		}
 		read := words.Count(len(overrun.Groups), "group")
-		if owners[overrun.Owner] = true; overrun.Forbidden {
+		owners[overrun.Owner] = true
+		if overrun.Forbidden {
 			shown = append(shown, "an owner who is excluded, or lacks a required tag, has read "+read)
 		} else {
 			shown = append(shown, fmt.Sprintf("one owner has read %s, which is over the cap of %s", read, words.Number(s.Terms.Cap)))
@@ -151,6 +152,9 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "the ledger cannot reach the blob store, so nothing is dealt"
 	case p.NoDirectory:
 		return "the job's shard has lost touch with the directory, so nothing is dealt"
+	case p.Mustering: // The policy's clock stands still meanwhile, so this comes before any test of it.
+		return "the servers have just started or been recovered, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost. " +
+			"After a plain restart a job of new documents waits for a minute at most, once every shard has a leader. `capline cluster status` says if the operator must act"
 	case p.ResultsWait == job.WaitForStore:
 		return "finished results wait to be stored: the blob store is slow or refuses them, or the ledgers have no room for their copies. The log of the shard's leader has any error"
 	case p.ResultsWait == job.WaitForDisk:
@@ -161,8 +165,6 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return ""
 	case p.NoInput:
 		return "a placer cannot read the job's documents, module or data from the blob store: they are damaged or missing there, or the store refuses them. It deals none of them, and its log names the blob"
-	case p.Mustering:
-		return "the servers have just started, or have no placer, so nothing is dealt until half of the owners have shown that no record was lost. A new upload waits for a minute at most. Every shard must have a leader for that"
 	case p.NoKey:
 		return "the ledger cannot read the job's key from the blob store; if that is lost, repeat the command that submitted the job"
 	case p.Shunned:
@@ -171,6 +173,8 @@ func whyStill(j *kernel.Job, p *job.Progress) string {
 		return "too few owners have so far shown a machine with the memory that the job needs, so nothing is dealt yet: see --function-memory"
 	case !j.Inherited():
 		return "the ledger is reading what earlier runs gave to each owner, for which every shard must be serving"
+	case j.AwaitsRuling():
+		return "nothing is dealt until every slice of the job has the latest merge and, in a rerun, what earlier runs gave out, for which their shards must be serving"
 	case j.Counts().Stored < j.Order().Terms.Groups && p.Awaited <= p.Late:
 		return partlyUploaded(j)
 	case p.Awaited+p.Recalled == 0 && p.Busy:
@@ -199,5 +203,9 @@ func whyNoCards(j *kernel.Job, p *job.Progress) string {
 }
 
 func partlyUploaded(j *kernel.Job) string {
-	return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", j.Counts().Stored, j.Order().Terms.Groups)
+	return uploadedSoFar(j.Counts().Stored, j.Order().Terms.Groups)
+}
+
+func uploadedSoFar(stored, groups uint32) string {
+	return fmt.Sprintf("%d of the job's %d groups have been uploaded; if the upload has broken off, run the same submit again", stored, groups)
 }

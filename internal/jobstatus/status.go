@@ -41,7 +41,7 @@ func Of(j *kernel.Job) job.Status {
 		s.State, s.Reason, s.Needs = job.Cancelled, reason, cmp.Or(s.Needs, needAfter[note.Cause])
 	case j.Ended():
 		s.State = job.Finished
-	case !j.Dealing():
+	case j.AwaitsCustomer():
 		s.State = job.Held
 		s.Hold, s.Reason = finding(&s)
 	}

@@ -43,15 +43,19 @@ func (j *Job) givenTo(enrollments []ident.Enrollment, inEarlierRuns bool) (group
 	for _, page := range j.attempts.Pages() {
 		for i := range page {
 			a := &page[i]
-			switch _, theirs := slices.BinarySearch(enrollments, a.enrollment()); {
-			case !theirs, a.state() == inherited && !inEarlierRuns:
-			case a.task.IsCombine():
-				groups = append(groups, j.Inputs(a.task)...)
-			default:
-				groups = append(groups, a.task.Index())
+			if _, theirs := slices.BinarySearch(enrollments, a.enrollment()); theirs && (inEarlierRuns || a.state() != inherited) {
+				groups = j.appendGroups(groups, a.task)
 			}
 		}
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups)
+}
+
+// appendGroups adds those that a reader of a task is charged for.
+func (j *Job) appendGroups(groups []uint32, id ident.Task) []uint32 {
+	if id.IsCombine() {
+		return append(groups, j.Inputs(id)...)
+	}
+	return append(groups, id.Index())
 }

@@ -21,19 +21,15 @@ func (j *Job) formCombine(groups []uint32) {
 	id := ident.CombineTask(j.counts.Combines)
 	j.combines.Append(task{})
 	j.inputs = append(j.inputs, slices.Clip(groups))
-	j.cover(id)
+	for _, group := range groups {
+		j.task(ident.GroupTask(group)).combine = id.Index() + 1
+	}
+	j.counts.Covered += uint32(len(groups))
 	j.counts.Combines++
 	j.counts.Unsettled++
 	j.record(transcript.Event{Kind: transcript.Combine, Task: id, List: groups})
 	j.setExtra(id, j.terms().Quorum())
 	j.changed(id)
-}
-
-func (j *Job) cover(combine ident.Task) {
-	for _, group := range j.Inputs(combine) {
-		j.task(ident.GroupTask(group)).combine = combine.Index() + 1
-		j.counts.Covered++
-	}
 }
 
 // Combinable reports whether a group has a result that waits for a combine.

@@ -36,7 +36,7 @@ func (j *Job) charge(e ident.Enrollment, id ident.Task, from Deck) {
 	owner := j.owner(e)
 	charge, may := j.price(owner, id)
 	j.accounts.Add(owner, charge)
-	invariant(may && j.accounts.Get(owner) <= j.terms().Cap && j.peek(id).readers < MaxReaders)
+	invariant[struct{ chargeIsAllowedAndWithinCap bool }](may && j.accounts.Get(owner) <= j.terms().Cap && j.peek(id).readers < MaxReaders)
 	j.counts.Reads += uint64(charge)
 	j.counts.Grants++
 	j.task(id).readers++
@@ -101,9 +101,10 @@ func (j *Job) Awaits(e ident.Enrollment, id ident.Task) bool {
 }
 
 // hears reports whether the enrollment's owner may hold a task's keys: it has paid, has its vote, and is not shut out.
+// Until a slice has its ruling, any owner who has been in a merge may be shut out of another.
 func (j *Job) hears(e ident.Enrollment, id ident.Task) bool {
-	_, votes := j.votingAttempt(e, id)
-	return votes && !j.shutOut(e)
+	inDoubt := j.AwaitsRuling() && j.shard.Merged(e)
+	return !inDoubt && j.Votes(e, id) && !j.shutOut(e)
 }
 
 // MayDraw reports whether the enrollment's owner could be dealt a card of a task, if there were one.

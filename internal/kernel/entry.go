@@ -16,7 +16,8 @@ const EntryVersion = 3
 // The commands. Their numbers are stored.
 const (
 	opTurn uint8 = iota + 1
-	opFollow
+	// opFollowUndated is opFollow in the logs of earlier releases, whose jobs date no loss of a tag.
+	opFollowUndated
 	opCancelAll
 	// Each of these starts with a job's ID.
 	opStore
@@ -37,6 +38,10 @@ const (
 	// These name no job.
 	opConfront
 	opStop
+	opFollow
+	// These start with a job's ID too.
+	opRule
+	opBeginInstalment
 )
 
 const anyLength = 1 << 30
@@ -102,13 +107,13 @@ func (k *Kernel) Apply(entry []byte, wanted bool) Outcome {
 		case opTurn:
 			k.turns[k.waiting].read(&r)
 			k.waiting++
-		case opFollow:
+		case opFollow, opFollowUndated:
 			var update feed.Update
 			if json.Unmarshal(r.Bytes(anyLength), &update) != nil {
 				r.Fail()
 				break
 			}
-			k.follow(&update)
+			k.follow(&update, op == opFollow)
 		case opCancelAll:
 			reason := r.Bytes(anyLength)
 			for _, j := range k.jobs {
@@ -196,6 +201,10 @@ func (k *Kernel) command(op uint8, r *codec.Reader) {
 		j.giveUp(codec.Uint[ident.Task](r), codec.Uint[exchange.Failure](r))
 	case opResume:
 		j.resume(codec.Uint[uint32](r))
+	case opRule:
+		j.rule(int(codec.Uint[uint32](r)), codec.List[uint32](r, nil, anyLength))
+	case opBeginInstalment:
+		j.beginInstalment(codec.Uint[uint32](r))
 	case opCancel:
 		j.cancel(r.Bytes(anyLength))
 	case opCheckpoint:

@@ -21,21 +21,30 @@ var seeds = flag.Uint64("seeds", defaultSeeds, "how many histories the hostile p
 
 // The rig panics if the cap, who may read, the one result or independence is broken, if a job cannot be finished, or if two replicas differ.
 func TestAHostilePolicyBreaksNoPromiseAndPassesTheAudit(t *testing.T) {
-	// Each worker takes seeds in turn, so that the first failure ends the test.
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		for _, play := range []func(*hostile.Rig){hostile.Play, hostile.PlayWithReaders} {
+			rig := hostile.New(seed)
+			play(rig)
+			for _, run := range rig.Runs {
+				checkAudit(t, rig, run)
+			}
+		}
+	})
+}
+
+// It also panics if an owner gets a key of one slice while it is over its share of another, or a job is held for less than its whole cap.
+func TestHostileSlicesKeepTheWholeCap(t *testing.T) {
+	eachSeed(t, func(_ *testing.T, seed uint64) { hostile.PlaySliced(hostile.New(seed)) })
+}
+
+// eachSeed has each worker take seeds in turn, so that the first failure ends the test.
+func eachSeed(t *testing.T, play func(*testing.T, uint64)) {
 	workers := uint64(runtime.GOMAXPROCS(0))
 	var wait sync.WaitGroup
 	for worker := range workers {
 		wait.Go(func() {
 			for seed := worker; seed < *seeds && !t.Failed(); seed += workers {
-				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					for _, play := range []func(*hostile.Rig){hostile.Play, hostile.PlayWithReaders} {
-						rig := hostile.New(seed)
-						play(rig)
-						for _, run := range rig.Runs {
-							checkAudit(t, rig, run)
-						}
-					}
-				})
+				t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, seed) })
 			}
 		})
 	}

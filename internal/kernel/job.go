@@ -49,12 +49,18 @@ type Job struct {
 	// merges counts the shard's merges that the job has applied.
 	merges   int
 	overruns []job.Overrun
+	dates    tagDates
 	// doubted lists, with repeats, the accepted tasks that a merge has ever put in doubt.
 	doubted []ident.Task
 	// rechecks has, in order, the places of the attempts that voted when their task had a result already.
 	rechecks []int
 	// findings counts the overruns and disputes, and resumed those after which the customer chose to go on.
 	findings, resumed uint32
+	// A slice has the bars of all its rulings. The next of those is due once it has applied nextRuling merges.
+	bars       []job.Bar
+	nextRuling int
+	// instalment is the one that a slice's groups are now settled in. settledBefore counts those of earlier ones.
+	instalment, settledBefore uint32
 
 	ended        ending
 	reason, note []byte
@@ -91,15 +97,19 @@ func open(k *Kernel, number uint32, order job.Order) *Job {
 	j := &Job{shard: k, number: number, order: &order}
 	j.counts.Unsettled = order.Terms.Groups
 	j.shuffle()
-	j.record(transcript.Event{Kind: transcript.Open, Number: transcript.Version})
+	j.record(transcript.Event{Kind: transcript.Open, Number: transcript.VersionOf(order.Slice)})
 	for _, merge := range k.roster.Merges() {
 		j.recordMerge(merge)
 	}
+	j.finishIfDone() // It may have no groups.
 	return j
 }
 
-// Dealing reports whether the job gives out tasks. After an overrun or a dispute it waits for the customer.
-func (j *Job) Dealing() bool { return j.ended == 0 && j.resumed == j.findings }
+// Dealing reports whether the job gives out tasks.
+func (j *Job) Dealing() bool { return j.ended == 0 && !j.AwaitsCustomer() && !j.AwaitsRuling() }
+
+// AwaitsCustomer reports whether an overrun or a dispute has yet to be answered.
+func (j *Job) AwaitsCustomer() bool { return j.resumed != j.findings }
 
 // resume goes on after findings. An owner who is over the cap stays shut out, and the cap stays.
 func (j *Job) resume(findings uint32) {
@@ -109,6 +119,9 @@ func (j *Job) resume(findings uint32) {
 	j.resumed = findings
 	for i := range j.overruns {
 		j.overruns[i].Acknowledged = true
+	}
+	for i := range j.bars {
+		j.bars[i].Acknowledged = true
 	}
 	j.record(transcript.Event{Kind: transcript.Resume})
 	j.finishIfDone()
@@ -131,6 +144,7 @@ func (j *Job) finishIfDone() {
 func (j *Job) end(how ending, kind transcript.Kind) {
 	j.record(transcript.Event{Kind: kind})
 	j.transcript.CloseRecord()
+	j.dateKeptTags()
 	// Grants on their way to release still point at the old order.
 	order := *j.order
 	order.WrappedSecret = nil

@@ -116,9 +116,9 @@ func (j *Job) voters(id ident.Task, answer Answer) int {
 // accept is the only way for an entry to store a result. Its caller has seen that the task is open, which it never is again.
 func (j *Job) accept(answer Answer, report *Report) {
 	id, sealed := report.Task, report.Sealed
-	invariant(j.peek(id).verdict == Open && j.voters(id, answer) >= j.terms().Quorum())
+	invariant[struct{ openTaskHasQuorum bool }](j.peek(id).verdict == Open && j.voters(id, answer) >= j.terms().Quorum())
 	if j.isLarge(id) {
-		invariant(report.Location != job.Location{})
+		invariant[struct{ largeResultHasLocation bool }](report.Location != job.Location{})
 		sealed = slices.Concat(sealed, report.Location[:])
 	}
 	j.keepResult(id, answer, sealed)
@@ -158,22 +158,19 @@ func (j *Job) giveUp(id ident.Task, why exchange.Failure) {
 		j.dispute(id)
 		return
 	}
-	j.keepFailure(id, why)
+	j.task(id).decided = uint8(why)
+	j.counts.Failures[why]++
+	if !id.IsCombine() {
+		j.counts.GivenUp++
+	}
 	j.record(transcript.Event{Kind: transcript.GiveUp, Task: id, Number: uint32(why)})
 	j.setVerdict(id, GivenUp)
 	j.finishIfDone()
 }
 
-func (j *Job) keepFailure(id ident.Task, why exchange.Failure) {
-	j.task(id).decided = uint8(why)
-	if j.counts.Failures[why]++; !id.IsCombine() {
-		j.counts.GivenUp++
-	}
-}
-
 func (j *Job) setVerdict(id ident.Task, v Verdict) {
 	t := j.task(id)
-	invariant(v != Open && (t.verdict == Open || t.verdict.HasResult() && v.HasResult()))
+	invariant[struct{ verdictIsFinal bool }](v != Open && (t.verdict == Open || t.verdict.HasResult() && v.HasResult()))
 	if t.verdict.NeedsWork() {
 		j.counts.Unsettled--
 	}

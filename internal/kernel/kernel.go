@@ -20,7 +20,8 @@
 //
 // Who may read. [Kernel.grant]* makes no Grant for an owner whom [Job.Admits] refuses, whether the task is a group or a combine,
 // new or held already, and a job's parameters leave only with a Grant. That test goes by the job's order, which no command changes,
-// and by the merges and tags that the shard has now. If a merge shows that such an owner has read, [Job.checkReaders] makes it a finding.
+// and by the merges and tags that the shard has now. If a merge shows that such an owner has read, [Job.checkReaders] makes it a finding,
+// unless [Job.noteLoss] and [Job.noteKey] show that it lacks only tags that it lost after its last key.
 //
 // One result. Only [Job.accept]* stores a result, and only for a task that is open. [Job.setVerdict]* never leads back to open.
 // A large result is stored as a stub, whose digest pins its records, and [Job.accept]* takes it only with their location.
@@ -34,6 +35,17 @@
 // owner has room for a card, a draw gives nothing and the card stays. [Job.finishIfDone] is the only way to finish, so the job
 // then waits, or is cancelled, or names the tasks that were given up. An overrun or a dispute stops [Job.Dealing] until the
 // customer answers that very finding, and an answer raises nothing. Putting the reason into words is left to the policy's side.
+//
+// Slices. A large job runs as several jobs here, on any shards, each with its own groups and a share of the cap. The directory binds them together
+// only if the shares sum to at most the cap, and a share is in its order, so it never moves. All of the above holds for each slice, and votes and
+// combines stay inside one. An owner who is within its share of every slice is therefore within the cap. A draw cannot take it over a share:
+// only a merge can, or the charges that a rerun inherits. So a slice does not deal, and [Job.hears] sends no merged owner a key again,
+// from its opening and from each merge until [Job.rule] has a ruling for just that many merges. The directory's leader makes that from every
+// slice, running, ended or archived, once each has had those merges and all its earlier charges. It bars whoever is over a share or forbidden in any,
+// and [Job.Admits] refuses those for good. So once every shard has applied a merge, which is when it is acknowledged, each slice either waits or has
+// the bar. A leader that crashes leaves slices waiting, and the next bars the same owners for the cap, since their accounts no longer change.
+// A ruling also bars a merged owner who is over a slice's limit, so that the slices' limits add up as their shares do.
+// A bar is a finding, and holds the job, only for a forbidden reader or a total over the cap. model/slices.pml checks this.
 //
 // Placement. An offer of a fresh card names no card: that follows from the job's seed and the draws before it. Every other card
 // goes only to an owner whom [Job.drawLot] has named by the seed, and nothing that a machine says enters into a lot. All of it
@@ -85,7 +97,7 @@ type Kernel struct {
 
 // follow applies news from the directory. Versions only rise, so an update that is repeated or late cannot lift a bar
 // that came after it. One that would leave a gap, in the versions or in the merges, is refused whole.
-func (k *Kernel) follow(update *feed.Update) {
+func (k *Kernel) follow(update *feed.Update, dated bool) {
 	if update.From > k.version || update.To < k.version || update.FirstMerge < 0 || update.FirstMerge > k.MergeCount() {
 		return
 	}
@@ -97,7 +109,7 @@ func (k *Kernel) follow(update *feed.Update) {
 	for _, m := range update.Machines {
 		k.machine(m.ID).barred = m.Barred
 	}
-	k.retag(update.Tags)
+	k.retag(update.Tags, dated)
 	if update.To == k.version {
 		return
 	}
@@ -149,10 +161,10 @@ func (k *Kernel) drop(id ident.Job) {
 }
 
 // invariant stops the replica, before any key of the entry leaves, if a step of the package's argument does not hold.
-func invariant(holds bool) {
-	type broken struct{}
+// The kernel has no text, so the step is named by a type, which the panic prints.
+func invariant[Step any](holds bool) {
 	if !holds {
-		panic(broken{})
+		panic(new(Step))
 	}
 }
 
@@ -175,7 +187,7 @@ func (k *Kernel) Owner(e ident.Enrollment) ident.Enrollment { return k.roster.Ow
 func (k *Kernel) Merged(e ident.Enrollment) bool { return k.roster.Merged(e) }
 
 // Barred reports whether an enrollment is suspended or revoked.
-func (k *Kernel) Barred(e ident.Enrollment) bool { return int(e) < len(k.barred) && k.barred[e] }
+func (k *Kernel) Barred(e ident.Enrollment) bool { return roster.At(k.barred, e) }
 
 // Job returns one of the shard's jobs, or nil.
 func (k *Kernel) Job(id ident.Job) *Job { return k.byID[id] }

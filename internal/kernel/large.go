@@ -44,8 +44,7 @@ func (j *Job) lacksRecords(e ident.Enrollment, report *Report) bool {
 		return false
 	}
 	lacking, open := j.Lacking(report)
-	_, votes := j.votingAttempt(e, report.Task)
-	return open && votes && lacking <= 1
+	return open && lacking <= 1 && j.Votes(e, report.Task)
 }
 
 // Votes reports whether a result from the enrollment's owner would count for a task now.

@@ -75,7 +75,7 @@ func (j *Job) PreviewMerge(merge roster.Merge, tags job.Tags) job.MergeEffect {
 	reader, forbidden := j.judgeReader(members, tags, found.exposure > 0)
 	_, newReader := job.AddOverrun(j.overruns, reader)
 	_, newOverrun := job.AddOverrun(j.overruns, job.Overrun{Enrollments: members, Groups: found.groups})
-	holds := j.ended == 0 && (forbidden && newReader || found.exposure > j.terms().Cap && newOverrun)
+	holds := j.ended == 0 && (forbidden && newReader || found.exposure > j.terms().Cap && newOverrun && !j.isSlice())
 	return job.MergeEffect{Exposure: found.exposure, Cap: j.capInForce(), Dependent: uint32(len(found.dependent)), ForbiddenGroups: uint32(len(reader.Groups)), Holds: holds}
 }
 
@@ -113,11 +113,7 @@ func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
 			if !member(a.enrollment()) {
 				continue
 			}
-			if a.task.IsCombine() {
-				found.groups = append(found.groups, j.Inputs(a.task)...)
-			} else {
-				found.groups = append(found.groups, a.task.Index())
-			}
+			found.groups = j.appendGroups(found.groups, a.task)
 			if a.live() {
 				live[a.task]++
 			} else if a.state() == void {
@@ -163,8 +159,11 @@ func (j *Job) prompted(id ident.Task, theirs func(ident.Enrollment) bool) (place
 	return places
 }
 
+// checkOverrun only notes an owner who is over a slice's share, since the ruling says whether it is over the cap.
 func (j *Job) checkOverrun(members []ident.Enrollment, groups []uint32) {
-	if j.overCap(members[0]) {
+	if j.overCap(members[0]) && j.isSlice() {
+		j.recordAttempt(transcript.Overrun, members[0], 0, uint32(len(groups)))
+	} else if j.overCap(members[0]) {
 		j.addOverrun(transcript.Overrun, job.Overrun{Owner: members[0], Enrollments: members, Groups: groups})
 	}
 }

@@ -1,8 +1,6 @@
 package kernel
 
 import (
-	"iter"
-
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -64,21 +62,6 @@ func (g *Grant) From() Deck { return g.from }
 
 // Inputs returns what a combine works on, without the keys. The caller must not change them.
 func (g *Grant) Inputs() []exchange.Input { return g.inputs }
-
-// ByJob yields the stretches of a reply's grants that are of one job.
-func ByJob(grants []Grant) iter.Seq[[]Grant] {
-	return func(yield func([]Grant) bool) {
-		for start, end := 0, 1; start < len(grants); end++ {
-			if end < len(grants) && grants[end].order == grants[start].order {
-				continue
-			}
-			if !yield(grants[start:end]) {
-				return
-			}
-			start = end
-		}
-	}
-}
 
 // outcomes gathers an Outcome. The replies' lists are cut from two arrays, to spare an allocation for each.
 // What one entry leaves of them serves the next.

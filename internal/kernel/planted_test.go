@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -23,7 +24,7 @@ var bugs = []bug{
 	{"the margin is ignored", "deal.go", "j.limit = limit", "@; if BUG { j.limit = j.terms().Cap }"},
 	{"the cap is not a share of what is stored", "deal.go", "j.counts.Stored < terms.Groups", "@ && !BUG"},
 	{"an owner over the cap gets its keys again", "deal.go", "j.Exposure(owner) > j.terms().Cap", "@ && !BUG"},
-	{"an owner who may not read gets its keys again", "deal.go", "votes && !j.shutOut(e)", "@ || BUG && votes && !j.overCap(e)"},
+	{"an owner who may not read gets its keys again", "deal.go", "j.Votes(e, id) && !j.shutOut(e)", "@ || BUG && j.Votes(e, id) && !j.overCap(e)"},
 	{"a merge lifts an exclusion", "readers.go", "!slices.ContainsFunc(j.shard.roster.Members(e), readers.Exclude.Has)", "(BUG || @)"},
 	{"one enrollment's tag does for its owner", "readers.go", "&& j.shard.HasTags(e, readers.Require)", "&& (BUG && j.shard.tagsOf(e).HasAll(readers.Require) || j.shard.HasTags(e, readers.Require))"},
 	{"a tag lets a forbidden owner back in", "readers.go", "!j.isForbidden(e)", "(BUG || @)"},
@@ -53,7 +54,7 @@ var bugs = []bug{
 	{"a combine with a result may be split", "combine.go", "j.peek(id).verdict != Open", "@ && !BUG"},
 	{"a job finishes with groups uncombined", "job.go", "j.Uncovered() == 0", "(BUG || @)"},
 	{"a merge keeps the larger account", "merge.go", "accounts < 2 &&", "(BUG || accounts < 2) &&"},
-	{"a merge overlooks combines", "merge.go", "found.groups = append(found.groups, j.Inputs(a.task)...)", "if !BUG { @ }"},
+	{"a merge overlooks combines", "merge.go", "found.groups = j.appendGroups(found.groups, a.task)", "if !BUG || !a.task.IsCombine() { @ }"},
 	{"a merge leaves an owner two votes", "merge.go", "votes > 1 ||", "votes > 1 && !BUG ||"},
 	{"a merge leaves an owner on both sides", "merge.go", "at != best || crossed", "@ && !BUG"},
 	{"a merge lets an owner confirm what it was shown", "merge.go", "if !shown {", "if !shown || BUG {"},
@@ -85,26 +86,45 @@ var bugs = []bug{
 	{"a follower differs from a leader", "turn.go", "k.review(id, m, !fresh)", "if !BUG || k.out.wanted { @ }"},
 }
 
+// Only a job in slices meets these.
+var sliceBugs = []bug{
+	{"a slice deals before its ruling", "job.go", "&& !j.AwaitsRuling()", "&& (BUG || !j.AwaitsRuling())"},
+	{"a slice needs no ruling after a merge", "slices.go", "j.nextRuling <= j.merges", "@ && (!BUG || j.nextRuling == 0)"},
+	{"a slice sends keys again before its ruling", "deal.go", "j.AwaitsRuling() && j.shard.Merged(e)", "@ && !BUG"},
+	{"a slice takes an earlier merge's ruling", "slices.go", "bars, wellFormed :=", "if BUG { merges = j.merges }; @"},
+	{"a slice of a rerun is ruled on before it has its charges", "slices.go", "|| !j.Inherited()", "@ && !BUG"},
+	{"a bar binds nobody", "slices.go", "len(j.bars) > 0 &&", "@ !BUG &&"},
+	{"a total over the cap holds nothing", "slices.go", "if bar.IsFinding(j.order.Slice.Cap)", "@ && (!BUG || bar.Forbidden)"},
+	{"a total within the cap holds the job", "../proto/job/slice.go", "b.Groups > wholeCap", "@ || BUG"},
+	{"a ruling overlooks an owner who is one group over", "../proto/job/ruling.go", "e.Groups > share", "@ && (!BUG || e.Groups > share+1)"},
+	{"a ruling overlooks forbidden readers", "../proto/job/ruling.go", "r.forbidden[o.Owner] += uint32(len(o.Groups))", "if !BUG { @ }"},
+	{"a snapshot leaves out the bars", "snapshot.go", "image.JSON(im, &j.bars)", "@; if BUG && im.Loading() { j.bars = nil }"},
+}
+
 // TestPlantedBugsAreCaught builds the tests once, over a kernel with every bug in it, and has the hostile policy meet each in turn.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	var changes []planted.Change
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, sliceBugs) {
 		changes = append(changes, planted.Change{Bug: b.name, File: b.file, Sound: b.sound, Planted: b.planted})
 	}
 	binary := planted.Build(t, changes)
-	play := func(name string, seeds int) ([]byte, error) {
-		command := childtest.Command(context.Background(), binary, "-test.run=HostilePolicy", "-seeds", strconv.Itoa(seeds))
+	play := func(test, name string, seeds int) ([]byte, error) {
+		command := childtest.Command(context.Background(), binary, "-test.run="+test, "-seeds", strconv.Itoa(seeds))
 		command.Env = append(os.Environ(), planted.Variable+"="+name, "GOMAXPROCS=2")
 		return command.CombinedOutput()
 	}
-	if output, err := play("", 10); err != nil {
+	if output, err := play("Hostile", "", 10); err != nil {
 		t.Fatalf("with no bug switched on, the tests fail: %s", output)
 	}
 	finding := regexp.MustCompile(`(?m)^panic: .*|hostile_test.go:.*`)
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, sliceBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := play(b.name, defaultSeeds)
+			test := "HostilePolicy"
+			if slices.Contains(sliceBugs, b) {
+				test = "HostileSlices"
+			}
+			output, err := play(test, b.name, defaultSeeds)
 			if err == nil {
 				t.Fatal("it is not caught")
 			}

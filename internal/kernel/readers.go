@@ -13,9 +13,9 @@ import (
 // The transcript does not list the fleet's tags. For the audit to repeat every lot, it must only tell who in the two drums may read.
 // A holder of a ticket has read some of the job, so each change of its standing is recorded. The list has nobody who may not read.
 
-// Admits reports whether the enrollment's owner is among the job's readers now. It costs the same in a fleet of any size.
+// Admits reports whether the enrollment's owner is among the job's readers now, and no ruling has barred it. It costs the same in a fleet of any size.
 func (j *Job) Admits(e ident.Enrollment) bool {
-	return j.order.Terms.Readers.IsZero() || j.meetsTerms(e)
+	return !j.isBarred(e) && (j.order.Terms.Readers.IsZero() || j.meetsTerms(e))
 }
 
 func (j *Job) meetsTerms(e ident.Enrollment) bool {
@@ -36,22 +36,17 @@ func (k *Kernel) HasTags(e ident.Enrollment, tags job.Tags) bool {
 	return !slices.ContainsFunc(k.roster.Members(e), func(member ident.Enrollment) bool { return !k.tagsOf(member).HasAll(tags) })
 }
 
-func (k *Kernel) tagsOf(e ident.Enrollment) (tags job.Tags) {
-	if int(e) < len(k.tags) {
-		tags = k.tags[e]
-	}
-	return tags
-}
+func (k *Kernel) tagsOf(e ident.Enrollment) job.Tags { return roster.At(k.tags, e) }
 
 // retag takes the directory's word on tags. An owner that loses one had it when it read, so that alone is no finding.
-func (k *Kernel) retag(news []feed.Tagged) {
+func (k *Kernel) retag(news []feed.Tagged, dated bool) {
 	if len(news) == 0 {
 		return
 	}
 	jobs := slices.DeleteFunc(slices.Clone(k.jobs), func(j *Job) bool { return j.Ended() || len(j.terms().Readers.Require) == 0 })
 	for _, alike := range news {
 		for _, e := range alike.IDs {
-			k.setTags(e, alike.Tags, jobs)
+			k.setTags(e, alike.Tags, jobs, dated)
 		}
 	}
 	for _, j := range jobs {
@@ -59,13 +54,17 @@ func (k *Kernel) retag(news []feed.Tagged) {
 	}
 }
 
-func (k *Kernel) setTags(e ident.Enrollment, tags job.Tags, concerned []*Job) {
+func (k *Kernel) setTags(e ident.Enrollment, tags job.Tags, concerned []*Job, dated bool) {
 	k.tags = roster.Grow(k.tags, e)
 	before := k.tags[e]
 	k.tags[e] = tags
 	for _, j := range concerned {
-		if required := j.terms().Readers.Require; j.Exposure(e) > 0 && before.HasAll(required) != tags.HasAll(required) {
+		had, has := before.HasAll(j.terms().Readers.Require), tags.HasAll(j.terms().Readers.Require)
+		if had != has && j.Exposure(e) > 0 {
 			j.recordTags(e)
+		}
+		if had && !has && dated {
+			j.noteLoss(e)
 		}
 	}
 }
@@ -89,7 +88,7 @@ func (j *Job) admitted(enrollments []ident.Enrollment) []ident.Enrollment {
 	return slices.DeleteFunc(enrollments, func(e ident.Enrollment) bool { return !j.Admits(e) })
 }
 
-// checkReaders follows a merge that left these enrollments one owner, with these tags. In a job that has ended it goes by nothing else.
+// checkReaders follows a merge that left these enrollments one owner, with these tags. In a job that has ended it goes by those and its own dates alone.
 func (j *Job) checkReaders(members []ident.Enrollment, tags job.Tags) {
 	readers, owner := &j.terms().Readers, members[0]
 	if readers.IsZero() {
@@ -110,5 +109,5 @@ func (j *Job) judgeReader(members []ident.Enrollment, tags job.Tags, hasRead boo
 	if !hasRead {
 		return job.Overrun{}, false
 	}
-	return j.terms().Readers.Judge(members, tags, j.overruns, func(to []ident.Enrollment) []uint32 { return j.givenTo(to, false) })
+	return j.terms().Readers.Judge(members, j.tagsOfOwner(members, tags), j.overruns, func(to []ident.Enrollment) []uint32 { return j.givenTo(to, false) })
 }

@@ -51,7 +51,7 @@ func (j *Job) appendReaders(readers []ident.Enrollment, group uint32) []ident.En
 func chain(sum ident.Hash, part []byte) ident.Hash { return sha256.Sum256(append(sum[:], part...)) }
 
 // Inherited reports whether the job has the charges of every run before it.
-func (j *Job) Inherited() bool { return j.order.Rerun == nil || j.counts.Stored > 0 }
+func (j *Job) Inherited() bool { return j.order.Rerun == nil || j.counts.Stored == j.terms().Groups }
 
 // inherit takes the next part of the earlier runs' charges. A rerun has nothing stored, and so no card and no room,
 // until the parts add up to the digest in its order. Parts that do not are thrown away.

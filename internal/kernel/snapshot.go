@@ -15,9 +15,9 @@ const (
 	ArchiveHeader  = "capline job "
 )
 
-// snapshotVersion ends the SnapshotHeader. Version 3 lacks the epoch, and version 2 also the verdict on a rollback, and the tags.
-// It has a job's accounts as an array, and so has version 3 of an archive.
-const snapshotVersion, archiveVersion uint8 = 4, 4
+// snapshotVersion ends the SnapshotHeader. Version 5 has no slices. Version 4 also lacks the dates of tags, as does that of an archive. Version 3 also lacks
+// the epoch, and version 2 the verdict on a rollback, and the tags. That has a job's accounts as an array, and so has version 3 of an archive.
+const snapshotVersion, archiveVersion uint8 = 6, 6
 
 // Snapshot captures the shard, and returns the function that writes it while later entries apply.
 func (k *Kernel) Snapshot() func(io.Writer) error { return image.Capture(SnapshotHeader, k.visit) }
@@ -38,7 +38,7 @@ func (j *Job) Snapshot() func(io.Writer) error { return image.Capture(ArchiveHea
 func (j *Job) visitArchive(im *image.Image) {
 	format := archiveVersion
 	image.Version(im, &format, archiveVersion)
-	j.visit(im, im.Check(format >= 3) && format == 3)
+	j.visit(im, im.Check(format >= 3) && format == 3, format >= 5)
 }
 
 // LoadArchive reads an ended job. merges is the directory's whole list, and the job applies those that it has not seen.
@@ -77,11 +77,11 @@ func (k *Kernel) visit(im *image.Image) {
 	jobs := k.jobs
 	image.Slice(im, &jobs, func(im *image.Image, slot **Job) {
 		if !im.Loading() {
-			(*slot).visit(im, false)
+			(*slot).visit(im, false, true)
 			return
 		}
 		j := &Job{shard: k}
-		j.visit(im, format == 2)
+		j.visit(im, format == 2, format >= 5)
 		j.refillDrums()
 		if im.Check(j.number+1 != 0) {
 			k.add(j)
@@ -106,7 +106,7 @@ func visitHeld(im *image.Image, held *Held) {
 	image.Int(im, &held.Task)
 }
 
-func (j *Job) visit(im *image.Image, accountsAsArray bool) {
+func (j *Job) visit(im *image.Image, accountsAsArray, datesTags bool) {
 	if im.Loading() {
 		j.order = new(job.Order)
 	}
@@ -142,6 +142,14 @@ func (j *Job) visit(im *image.Image, accountsAsArray bool) {
 	j.listed.Visit(im)
 	j.named.Visit(im, func(im *image.Image, named *[]ident.Enrollment) { image.Slice(im, named, image.Int) })
 	image.Table(im, &j.rechecks, image.Int)
+	if datesTags {
+		j.dates.visit(im)
+	}
+	if j.isSlice() {
+		image.JSON(im, &j.bars)
+		image.Int(im, &j.nextRuling)
+		image.Ints(im, &j.instalment, &j.settledBefore)
+	}
 	im.Check(int(j.frontier) <= j.groups.Len() && j.groups.Len() <= int(j.terms().Groups) && len(j.inputs) == j.combines.Len())
 	for group := 0; im.Loading() && j.counts.Skipped > 0 && group < min(int(j.frontier), j.groups.Len()); group++ {
 		j.pass(ident.GroupTask(uint32(group)))

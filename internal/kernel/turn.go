@@ -127,10 +127,8 @@ func (k *Kernel) Holdings(id ident.Machine) (ident.Enrollment, []Held) {
 
 // Seq is the highest number that a machine has spent, and whether the machine itself is suspended or revoked.
 func (k *Kernel) Seq(id ident.Machine) (seq uint64, barred bool) {
-	if int(id) >= len(k.machines) {
-		return 0, false
-	}
-	return k.machines[id].seq, k.machines[id].barred
+	m := roster.At(k.machines, id)
+	return m.seq, m.barred
 }
 
 // turn serves one request. Only a new number draws. So a request that is lost, repeated or replayed, through any placer
@@ -229,7 +227,9 @@ func (k *Kernel) deal(id ident.Machine, m *machine, offer Offer, n int) (dealt i
 
 // grant is the only source of a Grant. Each caller has just seen what it asserts.
 func (k *Kernel) grant(id ident.Machine, m *machine, j *Job, task ident.Task, from Deck) {
-	if invariant(j.hears(m.enrollment, task)); !k.out.wanted {
+	invariant[struct{ keyGoesToReader bool }](j.hears(m.enrollment, task))
+	j.noteKey(m.enrollment)
+	if !k.out.wanted {
 		return
 	}
 	grant := Grant{order: j.order, held: Held{j.number, task}, machine: id, enrollment: m.enrollment, from: from}

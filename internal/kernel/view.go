@@ -56,7 +56,7 @@ func (j *Job) Overruns() (overruns []job.Overrun) {
 		overruns = append(overruns, o)
 	}
 	// Those who are over only the share of an upload that broke off hold nothing, so they are not on record.
-	if most := j.capInForce(); most < j.terms().Cap {
+	if most := j.capInForce(); most < j.terms().Cap && !j.isSlice() {
 		for e := range j.Exposures() {
 			if e.Groups > most && !j.overCap(e.Owner) {
 				members := slices.Clone(j.shard.roster.Members(e.Owner))

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"capline/internal/kernel/deck"
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 )
@@ -58,9 +59,7 @@ func (ts trails) priced() (sum uint32) {
 	ts.follow()
 	groups := ts[:0]
 	for _, t := range ts {
-		if named := t.job.named.Get(t.task); len(named) > 0 {
-			sum += uint32(named[0])
-		}
+		sum += uint32(roster.At(t.job.named.Get(t.task), uint32(0)))
 		if t.task.IsCombine() && len(t.job.Inputs(t.task)) > 0 {
 			groups = append(groups, trail{job: t.job, task: ident.GroupTask(t.job.Inputs(t.task)[0])})
 		}
@@ -75,16 +74,12 @@ func (ts trails) priced() (sum uint32) {
 func (k *Kernel) warmTurns(turns []Turn) {
 	var sum uint32
 	for i := range turns {
-		if id := turns[i].Machine; int(id) < len(k.machines) {
-			sum += uint32(len(k.machines[id].held))
-		}
+		sum += uint32(len(roster.At(k.machines, turns[i].Machine).held))
 	}
 	won, reported := k.trails[0][:0], k.trails[1][:0]
 	for i := range turns {
 		t := &turns[i]
-		if int(t.Machine) < len(k.machines) && len(k.machines[t.Machine].held) > 0 {
-			sum += k.machines[t.Machine].held[0].Job
-		}
+		sum += roster.At(roster.At(k.machines, t.Machine).held, uint32(0)).Job
 		for _, offer := range t.Offers {
 			if j := k.numbered(offer.Job); j != nil {
 				if sum += j.accounts.Touch(t.Enrollment); offer.Deck == Won {

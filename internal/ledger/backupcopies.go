@@ -6,10 +6,10 @@ import (
 
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/mesh"
-	"capline/internal/ledger/register"
+	"capline/internal/migrate/register"
 )
 
-// serveCopies leaves out the register's, since the backup's directory has all that those say.
+// serveCopies leaves out those of an earlier release's register, since the backup's directory has all that those say.
 func (n *node) serveCopies(w http.ResponseWriter, r *http.Request) {
 	var had map[string]bool
 	if err := json.NewDecoder(r.Body).Decode(&had); err != nil {

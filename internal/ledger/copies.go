@@ -16,7 +16,7 @@ import (
 // openEscrow gives the copies connections of their own, so that a large one delays no other call between ledgers.
 func (n *node) openEscrow(as layout.NodeID) (*escrow.Store, error) {
 	return escrow.Open(escrow.Config{
-		Store: &n.writes, Folders: archive.Irreplaceable, Bulk: job.SegmentsFolder, Dir: n.config.CopiesDir(), Logger: n.log,
+		Store: &n.writes, Folders: archive.Irreplaceable, Bulk: job.SegmentsFolder, Dir: n.config.CopiesDir(), ReleasesDir: n.config.ReleasesDir(), Logger: n.log,
 		Node: as, Client: n.credential.Client().HTTP(pki.Ledger),
 		Ledgers:     func() []layout.Node { return n.mesh.Layout().Nodes },
 		Replicas:    func() int { return n.mesh.Layout().Replicas },

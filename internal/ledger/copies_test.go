@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"capline/client"
 	"capline/internal/base/must"
@@ -80,9 +81,9 @@ func copiesDir(p *localcluster.Process) string {
 }
 
 // A power cut can keep the names of a store's last blobs, and lose their bytes.
-func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
+func TestTheLedgersGiveBackWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it restores a cluster")
+		t.Skip("it runs jobs on a cluster")
 	}
 	blobs := filepath.Join(t.TempDir(), "blobs")
 	r := newRig(t, localcluster.Options{Blobs: blobs})
@@ -95,7 +96,7 @@ func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 		p.Kill()
 	}
 	check(t, os.RemoveAll(filepath.Join(blobs, "marks")))
-	for _, folder := range []string{"archives", "register"} {
+	for _, folder := range []string{"archives", "logs"} {
 		check(t, filepath.WalkDir(filepath.Join(blobs, folder), func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
 				err = os.Truncate(path, 0)
@@ -103,11 +104,11 @@ func TestASalvageKeepsWhatTheStoreLostTogetherWithItsMarks(t *testing.T) {
 			return err
 		}))
 	}
-	pieces := must.Get(filepath.Glob(filepath.Join(blobs, "register/*/*/v3-f*")))
-	r.salvageAndRestore()
-	r.await("the register's copies to be written back", func() bool {
-		return slices.ContainsFunc(pieces, func(path string) bool { return must.Get(os.Stat(path)).Size() > 0 })
-	})
+	emptied := must.Get(filepath.Glob(filepath.Join(blobs, "archives/sent/*/*/key")))
+	r.whileDown(func() {})
+	r.checkUnproven(job, time.Now(), markHealed)
+	check(t, r.operator.Vouch(t.Context()))
+	r.await("the copies and the logs to be written back", func() bool { return must.Get(os.Stat(emptied[0])).Size() > 0 && r.storeHasEveryLog(blobs) })
 	if results, err := r.results(t.Context(), job); err != nil || !maps.Equal(results, shown) {
 		t.Errorf("%d results are left: %v", len(results), err)
 	}

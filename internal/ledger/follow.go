@@ -3,9 +3,12 @@ package ledger
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/replica"
@@ -76,13 +79,16 @@ func (n *node) reopen(ctx context.Context) error {
 		}
 	}
 	known := n.mesh.Layout()
+	var opening errgroup.Group // Each loads a snapshot, and after a power cut the whole fleet waits for the last.
+	opening.SetLimit(runtime.GOMAXPROCS(0))
 	for _, id := range onDisk {
 		if !replica.HoldsState(n.config.GroupsDir(), id) {
 			continue // Its creation may have failed, and only the layout can tell that from a loss.
 		}
-		if err := n.open(ctx, ident.Shard(id), setup.Members(known, ident.Shard(id))); err != nil {
-			return err
-		}
+		opening.Go(func() error { return n.open(ctx, ident.Shard(id), setup.Members(known, ident.Shard(id))) })
+	}
+	if err := opening.Wait(); err != nil {
+		return err
 	}
 	return n.openAssigned(ctx, known, false)
 }
@@ -124,7 +130,8 @@ func (n *node) lacksMemory(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, layoutTimeout)
 	defer cancel()
 	if reserved, err := n.control.Room.Reserved(ctx); err == nil && n.tooSmall != (reserved > n.control.Memory) {
-		if n.tooSmall = !n.tooSmall; n.tooSmall {
+		n.tooSmall = !n.tooSmall
+		if n.tooSmall {
 			n.log.Warn("this ledger copies no shard until it has the memory for their jobs", "reserved", reserved, "memory", n.control.Memory)
 		}
 	}

@@ -22,11 +22,11 @@ func (n *node) health() layout.NodeHealth {
 		Placers: n.gate.Placers(), Attendance: n.attendance.Present(), Reach: n.attendance.Reach(), UploadError: n.attendance.UploadProblem(), Clock: n.clock.Problem(),
 		Protocol: replica.Protocol, Outdated: n.control.Presence.Outdated(), Troubles: n.troubles(), Unreadable: n.control.Archives.Unreadable(),
 	}
-	health.RolledBack = n.control.RolledBack()
+	health.RolledBack, health.Witness = n.control.RolledBack(), n.witness.Health()
 	health.PlacerStores, health.ZoneOfPlacer = n.attendance.StoreProblems(), n.attendance.ZonesByAddress()
 	health.Copies, health.Stalled = n.escrow.Shortfall(), n.host.Stalled()
 	health.LogLinesLost, health.Unvisited = logqueue.Lost(), n.attendance.Unvisited()
-	health.PlacerZones, health.SignedOff = n.attendance.Zones(), n.attendance.SignedOff()
+	health.PlacerZones, health.SignedOff, health.Replaced = n.attendance.Zones(), n.attendance.SignedOff(), n.attendance.Replaced()
 	if wait := n.host.DiskHung(); wait > 0 {
 		health.Disk = fmt.Sprintf("it has not confirmed a write for %.0f s", wait.Seconds())
 	}
@@ -37,11 +37,12 @@ func (n *node) health() layout.NodeHealth {
 		health.Slow = fmt.Sprintf("it has waited for its processor or disk for %.1f s of the last %.0f", s.Lost.Seconds(), s.Span.Seconds())
 	}
 	for _, h := range n.replicas() {
-		status := h.Status()
+		status := n.witness.Explain(h.Status())
 		r := layout.Replica{
 			Group: h.id, Role: string(status.Role), Leading: status.Role == replica.Leader, Cleared: status.Cleared, HoldsMark: status.HoldsMark, MarkIndex: status.MarkIndex,
-			Waiting: status.Waiting, Halt: layout.Halt(status.Halt), Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
+			Witness: status.Witness, Waiting: status.Waiting, Halt: layout.Halt(status.Halt), Term: status.Term, Applied: status.AppliedIndex, DiskBytes: status.LogBytes + status.SnapshotBytes,
 		}
+		r.Unstored, r.Unchecked = cmp.Or(status.Chain.Hole, status.Chain.Overdue), r.Leading && !status.Chain.Checked
 		for _, member := range status.Members {
 			if member.Lags && !member.Learner {
 				r.Lagging = append(r.Lagging, layout.NodeID(member.Node))
@@ -94,7 +95,9 @@ func (n *node) ready() error {
 
 var blobsUp = prometheus.NewDesc("capline_ledger_blob_store_up", "Whether the last probe of the blob store succeeded.", nil, nil)
 
-var rolledBack = prometheus.NewDesc("capline_ledger_rolled_back", "Whether a machine has proved that ledgers and blob store were rolled back.", nil, nil)
+var rolledBack = prometheus.NewDesc("capline_ledger_rolled_back", "Whether a machine, a mark or the witness shows that the ledgers lack what they once confirmed.", nil, nil)
+
+var awaitsVouch = prometheus.NewDesc("capline_ledger_awaits_vouch", "Whether nothing is dealt until the operator vouches for a recovery.", nil, nil)
 
 var slow = prometheus.NewDesc("capline_ledger_slow", "Whether the node keeps falling behind, and so gives way.", nil, nil)
 
@@ -104,6 +107,7 @@ var replicaGauges = []struct {
 }{
 	{replicaDesc("leading", "Whether this node leads the group."), func(r layout.Replica) float64 { return indicator(r.Leading) }},
 	{replicaDesc("cleared", "Whether the replica has recovered since the node started."), func(r layout.Replica) float64 { return indicator(r.Cleared) }},
+	{replicaDesc("unstored", "Whether the leader has found the blob store's copy of the log to have a hole, or old parts."), func(r layout.Replica) float64 { return indicator(r.Unstored != "") }},
 	{replicaDesc("term", "The Raft term, which rises with each election."), func(r layout.Replica) float64 { return float64(r.Term) }},
 	{replicaDesc("applied_index", "The last entry applied."), func(r layout.Replica) float64 { return float64(r.Applied) }},
 	{replicaDesc("disk_bytes", "The size of the log and the snapshot."), func(r layout.Replica) float64 { return float64(r.DiskBytes) }},
@@ -127,6 +131,7 @@ func (healthCollector) Describe(descs chan<- *prometheus.Desc) {
 	descs <- blobsUp
 	descs <- slow
 	descs <- rolledBack
+	descs <- awaitsVouch
 	for _, gauge := range replicaGauges {
 		descs <- gauge.desc
 	}
@@ -134,9 +139,11 @@ func (healthCollector) Describe(descs chan<- *prometheus.Desc) {
 
 func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	health := c.node.health()
+	wentBack := func(r layout.Replica) bool { return r.Halt == layout.RolledBack }
 	metrics <- prometheus.MustNewConstMetric(blobsUp, prometheus.GaugeValue, indicator(health.BlobError == ""))
 	metrics <- prometheus.MustNewConstMetric(slow, prometheus.GaugeValue, indicator(health.Slow != ""))
-	metrics <- prometheus.MustNewConstMetric(rolledBack, prometheus.GaugeValue, indicator(health.RolledBack))
+	metrics <- prometheus.MustNewConstMetric(rolledBack, prometheus.GaugeValue, indicator(health.RolledBack || slices.ContainsFunc(health.Replicas, wentBack)))
+	metrics <- prometheus.MustNewConstMetric(awaitsVouch, prometheus.GaugeValue, indicator(c.node.control.AwaitsVouch()))
 	for _, r := range health.Replicas {
 		for _, gauge := range replicaGauges {
 			metrics <- prometheus.MustNewConstMetric(gauge.desc, prometheus.GaugeValue, gauge.value(r), strconv.Itoa(int(r.Group)))

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ const handOverTimeout = time.Second
 // A group is what the directory's replica and a shard's have in common.
 type group interface {
 	Status() replica.Status
+	Inspect(func())
 	IsLeader() bool
 	Leader() (replica.Member, <-chan struct{})
 	PreferLeader(replica.NodeID)
@@ -39,6 +41,8 @@ type hosted struct {
 	// Exactly one of these is set.
 	directory *hostedDirectory
 	shard     *gate.Shard
+	// snapshot must be called between applies.
+	snapshot func() func(io.Writer) error
 
 	// goals carries the members that the group should have, as lately read from the directory.
 	goals  chan []replica.Member
@@ -84,7 +88,7 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 		if err != nil {
 			return err
 		}
-		h.group, h.directory = g, &hostedDirectory{g, state}
+		h.group, h.directory, h.snapshot = g, &hostedDirectory{g, state}, state.Snapshot
 		loops = append(loops, func(ctx context.Context) { n.control.RunDirectory(ctx, g, state) })
 	} else {
 		k := new(kernel.Kernel)
@@ -92,7 +96,7 @@ func (n *node) open(ctx context.Context, id ident.Shard, seeds []replica.Member)
 		if err != nil {
 			return err
 		}
-		h.group, h.shard = g, n.gate.Shard(id, g, k)
+		h.group, h.shard, h.snapshot = g, n.gate.Shard(id, g, k), k.Snapshot
 		loops = append(loops, h.shard.Run, func(ctx context.Context) { n.control.RunShard(ctx, h.shard) }, func(ctx context.Context) { n.shedDropped(ctx, g, k) })
 	}
 	ctx, h.cancel = context.WithCancel(ctx)
@@ -127,6 +131,13 @@ func (n *node) replicas() []*hosted {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.SortedFunc(maps.Values(n.hosted), func(a, b *hosted) int { return int(a.id) - int(b.id) })
+}
+
+func (n *node) statuses() (all []replica.Status) {
+	for _, h := range n.replicas() {
+		all = append(all, h.Status())
+	}
+	return all
 }
 
 // spreadNews passes each change of leader to the mesh, and the directory's to placers. The gate announces a shard's.

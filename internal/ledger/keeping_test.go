@@ -123,13 +123,12 @@ func TestADeletionSaysWhatIsPendingAndFinishesByItselfUnderAnotherLeader(t *test
 	check(t, err)
 	r.await("an archive", func() bool { return r.status(finished).Archived })
 	id := finished.ID().String()
-	mendJobs, mendRegister := r.block("jobs"), r.block("register")
+	mendJobs := r.block("jobs")
 
 	err = r.customer.Delete(t.Context(), finished.ID())
-	if pending, ok := errors.AsType[*client.PendingDeletion](err); !ok || !slices.Equal(pending.Pending, []client.Remnant{api.Documents, api.Record}) || pending.Problem == "" {
+	if pending, ok := errors.AsType[*client.PendingDeletion](err); !ok || !slices.Equal(pending.Pending, []client.Remnant{api.Documents}) || pending.Problem == "" {
 		t.Fatalf("Delete = %#v", err)
 	}
-	mendRegister()
 	if out, code := r.try("delete", id, "--yes", "--token", r.CustomerToken); code != 5 || !strings.Contains(out, "has yet to remove its sealed documents") {
 		t.Errorf("exit code %d:\n%s", code, out)
 	}
@@ -137,23 +136,6 @@ func TestADeletionSaysWhatIsPendingAndFinishesByItselfUnderAnotherLeader(t *test
 	mendJobs()
 	r.await("the blobs to go", func() bool { return len(r.stored("jobs", id))+len(r.stored("archives", id)) == 0 })
 	r.capline("delete", id, "--yes", "--token", r.CustomerToken)
-}
-
-func TestNoKeyLeavesBeforeTheRegisterHasTheJob(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	r.startFleet()
-	mend := r.block("register")
-	impatient := connect(t, r.CustomerToken)
-	impatient.Caller().Patience = time.Second
-	waiting, err := client.NewJob(t.TempDir(), documents(rigGroups), client.JobOptions{FreshBudget: true, Cap: client.Percent(25)})
-	check(t, err)
-	if _, err := impatient.Submit(t.Context(), waiting, documents(rigGroups), nil); api.CodeOf(err) != api.Unavailable || r.keysSeen(waiting.ID()) > 0 {
-		t.Fatalf("%d keys left, and the submit gave %v", r.keysSeen(waiting.ID()), err)
-	}
-	mend()
-	_, err = r.customer.Submit(t.Context(), waiting, documents(rigGroups), nil)
-	check(t, err)
-	r.await("the job to finish", func() bool { return r.status(waiting).State == client.Finished })
 }
 
 func TestAQuotaRefusesOneCustomerUntilTheOperatorRaisesIt(t *testing.T) {

@@ -1,13 +1,12 @@
 package ledger_test
 
 import (
-	"context"
 	"fmt"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"capline/client"
+	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/proto/ident"
 )
@@ -24,77 +23,29 @@ func (r *rig) numberOf(invited string) ident.Enrollment {
 	return invitations[0].Enrollment
 }
 
-// inviteInVain makes an account that the blob store does not get.
-func (r *rig) inviteInVain(role client.Role, name string) (token string, account client.Account) {
-	ctx, cancel := context.WithCancel(r.t.Context())
-	defer cancel()
-	answered := make(chan []client.Invitation)
-	go func() {
-		made, err := r.operator.Invite(ctx, role, name)
-		if err == nil {
-			r.t.Errorf("the invitation of %s is confirmed", name)
+// keepLogs returns a function that takes the store's logs back to now, with all that tells how far they came. It kills the ledgers.
+func (r *rig) keepLogs() (putBack func()) {
+	var logsBack func()
+	r.whileDown(func() { logsBack = r.keep(r.inStore("logs"), r.inStore("marks"), r.inStore("clusters")) })
+	return func() {
+		for _, p := range r.Ledgers {
+			p.Kill()
 		}
-		answered <- made
-	}()
-	r.await("the account", func() bool {
-		accounts, _ := r.operator.Accounts(ctx, role)
-		if len(accounts) > 0 {
-			account = accounts[len(accounts)-1]
-		}
-		return account.Name == name
-	})
-	time.Sleep(2 * time.Second) // in which it could be confirmed
-	cancel()
-	made := <-answered
-	if len(made) != 1 {
-		r.t.Fatalf("the token of %s is lost", name)
+		logsBack()
 	}
-	return made[0].Token.Encode(), account
 }
 
-// mergeInVain makes a merge that the shards apply and the register does not get.
-func (r *rig) mergeInVain(names ...string) {
-	ctx, cancel := context.WithCancel(r.t.Context())
-	defer cancel()
-	before, err := r.operator.Merges(ctx)
-	check(r.t, err)
-	go func() { _, _ = r.operator.Merge(ctx, names...) }()
-	r.await("the merge", func() bool {
-		merges, _ := r.operator.Merges(ctx)
-		return len(merges) > len(before)
-	})
-}
-
-func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
+func TestAnArchiveWhoseOwnerTheLogsHaveLostOpensNoSecondBudget(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	backup := r.backUp()
-	earlier, err := r.runJob()
-	check(t, err)
-	r.await("an archive", func() bool { return r.status(earlier).Archived })
 	running, _ := r.halfRun()
-	impatient, err := client.New(r.CustomerToken, client.Options{Patience: 1})
-	check(t, err)
-	defer impatient.Close()
-
-	mend, mendAnnex := r.block("register"), r.block("archives/owners")
-	_, xena := r.inviteInVain(client.Owner, "xena")
-	lost := ident.Enrollment(xena.ID)
-	r.mergeInVain("owner-2", "xena")
+	putBack := r.keepLogs()
+	lost := r.numberOf("xena")
+	must.Get(r.operator.Merge(t.Context(), "owner-2", "xena"))
 	r.holdCombines.Store(false)
-	r.await("the job's end", func() bool { return r.status(running).State.Ended() })
-	if _, err := impatient.Transcript(t.Context(), earlier.ID()); client.CodeOf(err) != client.Unavailable {
-		t.Errorf("asking for a checkpoint over a merge that the register lacks gave: %v", err)
-	}
-	// That has waited for seconds, in which an archive would have been written.
-	if archives := r.stored("archives", running.ID().String()); len(archives) > 0 {
-		t.Errorf("%q has an owner whom the register lacks", archives)
-	}
-	for _, p := range r.Ledgers {
-		p.Kill()
-	}
-	mend()
-	mendAnnex()
+	r.await("an archive", func() bool { return r.status(running).Archived })
+	putBack()
 
 	r.restore(backup)
 	if next := r.numberOf("yuri"); next <= lost {
@@ -104,29 +55,13 @@ func TestNothingThatLastsDependsOnWhatTheRegisterLacks(t *testing.T) {
 	if fleet, _ := r.operator.Fleet(t.Context()); len(owners) != rigOwners+1 || fleet.Owners != rigOwners+1 || fleet.Enrollments != rigOwners+1 {
 		t.Errorf("there are %d owners (%v), in the fleet %+v", len(owners), err, fleet)
 	}
-	if _, err := r.customer.Rerun(t.Context(), running, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
-		t.Errorf("running the lost job's documents again gave: %v", err)
-	}
-	if _, err := r.customer.Rerun(t.Context(), earlier, client.RerunOptions{}); err != nil {
-		t.Errorf("running the archived job's documents again gave: %v", err)
-	}
+	r.await("a rerun to be refused", func() bool {
+		_, err := r.customer.PlanRerun(t.Context(), running, client.RerunOptions{})
+		return client.CodeOf(err) == client.Refused
+	})
 }
 
-func TestAJobIsArchivedOnceTheRegisterHasItsOwners(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	r.startFleet()
-	job, _ := r.halfRun()
-	mend := r.block("register")
-	r.block("archives/owners")
-	r.inviteInVain(client.Owner, "xena")
-	r.mergeInVain("owner-2", "xena")
-	r.holdCombines.Store(false)
-	r.await("the job's end", func() bool { return r.status(job).State.Ended() })
-	mend()
-	r.await("an archive", func() bool { return r.status(job).Archived })
-}
-
-func TestAJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBudget(t *testing.T) {
+func TestAJobWhoseOwnerTheBackupLacksOutlastsRestoresWithHerBudget(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.startMachines(invite(t, r.operator, 3))
 	backup := r.backUp()
@@ -135,7 +70,6 @@ func TestAJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBud
 	_, err = r.customer.Submit(t.Context(), job, documents(rigGroups/10), nil)
 	check(t, err)
 
-	mend := r.block("register")
 	xena, err := r.operator.Invite(t.Context(), client.Owner, "xena") // the fourth, without whom it cannot finish
 	check(t, err)
 	r.startMachines(xena)
@@ -145,7 +79,6 @@ func TestAJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBud
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
-	mend()
 
 	for range 2 {
 		r.restore(backup)
@@ -157,6 +90,7 @@ func TestAJobThatFinishesWhileTheRegisterLacksItsOwnerOutlastsRestoresWithHerBud
 			t.Errorf("inviting her again gave: %v", err)
 		}
 	}
+	check(t, r.operator.Vouch(t.Context()))
 	rerun, err := r.customer.Rerun(t.Context(), job, client.RerunOptions{})
 	check(t, err)
 	// That takes her machine again.
@@ -170,14 +104,11 @@ func TestAnArchiveWithALostMergeOpensWholeAndTakesLaterOnes(t *testing.T) {
 	r.startFleet()
 	backup := r.backUp()
 	job, seen := r.halfRun()
-	mend := r.block("register")
-	r.mergeInVain("owner-2", "owner-3")
+	putBack := r.keepLogs()
+	must.Get(r.operator.Merge(t.Context(), "owner-2", "owner-3"))
 	r.holdCombines.Store(false)
 	r.await("an archive", func() bool { return r.status(job).Archived })
-	for _, p := range r.Ledgers {
-		p.Kill()
-	}
-	mend()
+	putBack()
 
 	r.restore(backup)
 	r.checkEndedWith(job, seen, client.Finished)

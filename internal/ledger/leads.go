@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -13,12 +14,17 @@ const weighLeadsEvery = 10 * time.Second
 
 // weighLeads has leads follow the load, one at a time, whenever this node leads the directory, until ctx ends.
 func (n *node) weighLeads(ctx context.Context) {
+	var named []layout.NodeID
 	for sleep.For(ctx, weighLeadsEvery) {
-		load := n.shardLoads()
+		load, laggards := n.shardLoads(), n.control.Room.Laggards(time.Now())
+		if len(laggards) > 0 && !slices.Equal(laggards, named) {
+			n.log.Info("some ledgers' shards lag far behind the others', so they get no new jobs or leads", "ledgers", laggards)
+		}
+		named = laggards
 		if len(load) < 2 {
 			continue
 		}
-		if next, changed := n.mesh.Survey(ctx).FollowLoad(load); changed {
+		if next, changed := n.mesh.Survey(ctx).FollowLoad(load, laggards...); changed {
 			if err := n.mesh.WriteLayout(ctx, next); err != nil {
 				n.log.Debug("cannot move a lead yet", "error", err)
 			}

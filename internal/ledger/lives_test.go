@@ -23,6 +23,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/childtest"
+	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -95,16 +96,16 @@ func revoking(owner string) api.StandingRequest {
 func TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	backup := r.backUp()
-	rehearsal := r.restoreBeside(backup)
-	stop := rehearsal.start()
-	rehearsal.awaitStatus("are still running")
+	mistaken := r.restoreBeside(backup)
+	stop := mistaken.start()
+	mistaken.awaitStatus("are still running")
 	r.numberOf("xena")
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
 	time.Sleep(25 * time.Second) // in which it could ask again, and get no answer
-	rehearsal.awaitStatus("are still running")
-	rehearsal.awaitRefusal("never open")
+	mistaken.awaitStatus("are still running")
+	mistaken.awaitRefusal("never open")
 	stop()
 
 	r.restoreBeside(backup).start()
@@ -122,35 +123,13 @@ func TestARestoreEndsOnlyLedgersThatHadStoppedAndThoseForGood(t *testing.T) {
 	}
 }
 
-func TestAnInvitationIsConfirmedOnlyOnceARestoreWouldKeepIt(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	backup := r.backUp()
-	mend := r.block("register")
-	kept := must.Get(r.operator.Invite(t.Context(), client.Customer, "firm"))[0].Token
-
-	mendAnnex := r.block("archives/owners")
-	unconfirmed, _ := r.inviteInVain(client.Customer, "other")
-	if _, err := connect(t, unconfirmed).Jobs(t.Context()); err != nil {
-		t.Errorf("its token gives: %v", err)
-	}
-	for _, p := range r.Ledgers {
-		p.Kill()
-	}
-	mend()
-	mendAnnex()
-	r.restore(backup)
-	if _, err := connect(t, kept.Encode()).Jobs(t.Context()); err != nil {
-		t.Errorf("the confirmed token gives: %v", err)
-	}
-}
-
 func TestAClosedClusterReadsNoJobForAScrape(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	restored := r.writeRestored(r.backUp())
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
-	mend := r.block("register")
+	mend := r.block("logs/" + restore.Marks(nil, r.ledgerConfig().Vault()).Name)
 	r.startRestored(restored)
 	counted := func() bool {
 		return slices.ContainsFunc(r.Ledgers, func(p *localcluster.Process) bool {
@@ -159,7 +138,7 @@ func TestAClosedClusterReadsNoJobForAScrape(t *testing.T) {
 			return bytes.Contains(must.Get(io.ReadAll(response.Body)), []byte("capline_ledger_jobs{"))
 		})
 	}
-	r.await("the cluster to wait for the register", func() bool {
+	r.await("the cluster to wait for the earlier log", func() bool {
 		health := r.Health(t.Context())
 		return !slices.ContainsFunc(health.Nodes, func(n layout.NodeHealth) bool { return n.Error != "" }) && strings.Contains(fmt.Sprint(health.Problems()), "takes no call")
 	})
@@ -198,7 +177,6 @@ func TestABackupsResultsAreNotDroppedForAnArchiveThatIsNotThere(t *testing.T) {
 	backup := r.backUp()
 	r.holdCombines.Store(false)
 	r.await("an archive", func() bool { return r.status(job).Archived })
-	r.capline("customers", "quota", "default", "--stored", "3GiB", "--token", r.OperatorToken) // so that the register has it
 	for _, p := range r.Ledgers {
 		p.Kill() // or it would write the archive again from its copy
 	}
@@ -219,14 +197,14 @@ func (r *rig) run(owner string) (machine *agent.Agent, ended func() error) {
 
 func TestAMachineDrainsAfterARestoreThatHasFewerShards(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
-	backup := r.backUp()
+	restored := r.writeRestored(r.backUp())
 	added := r.join("add")
 	check(t, added.Start())
 	r.whole()
 	machine, ended := r.run("xena")
 	added.Kill()
 	r.Ledgers = r.Ledgers[:3]
-	r.restore(backup)
+	r.install(restored)
 	r.await("the machine to come back", func() bool { return must.Get(r.operator.Fleet(t.Context())).MachinesOnline == 1 })
 	time.Sleep(3 * time.Second) // in which it connects again, and writes to each shard that it is told of
 	machine.Drain()
@@ -275,41 +253,25 @@ func TestAMachineWhoseOwnerWasRevokedEndsAfterARestore(t *testing.T) {
 	}
 }
 
-func TestAWaivedRestoreDropsAListThatTheClusterHasServedWithout(t *testing.T) {
-	checkListAfterWaivedRestore(t, false)
-}
-
 func TestAWaivedRestoreKeepsAListOfWhichTheBackupHasACopy(t *testing.T) {
-	checkListAfterWaivedRestore(t, true)
-}
-
-func checkListAfterWaivedRestore(t *testing.T, recent bool) {
 	r := newRig(t, localcluster.Options{})
 	before := r.backUp()
 	job := must.Get(r.submit(t.Context()))
 	must.Get(r.customer.Cancel(t.Context(), job.ID()))
 	r.await("the job's deletion", func() bool { return r.customer.Delete(t.Context(), job.ID()) == nil })
-	abandoned, aside := r.backUp(), r.inStore("aside")
+	abandoned := r.backUp()
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
-	for _, copied := range must.Get(filepath.Glob(filepath.Join(abandoned, "copy-*"))) {
-		if !recent { // as if the list were over ten minutes old
-			check(t, os.Remove(copied))
-		}
-	}
-	// On the way back the lists go, and the earlier release reads none of the later pieces.
-	check(t, errors.Join(os.RemoveAll(r.inStore("archives", "sent")), os.Rename(r.inStore("register"), aside)))
+	check(t, os.RemoveAll(r.inStore("archives", "sent")))
+	r.loseLogs()
 	r.restore(before, "--register-lost")
 	must.Get(r.operator.Fleet(t.Context()))
-	check(t, os.CopyFS(r.inStore("register"), os.DirFS(aside)))
 	r.restore(abandoned, "--register-lost")
-	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) != 1 || uploads[0].Listed != recent {
+	if uploads := must.Get(api.Lists.Call(t.Context(), r.customer.Caller(), api.None{})).Uploads; len(uploads) != 1 || !uploads[0].Listed {
 		t.Errorf("a submit must compare its documents with %+v", uploads)
 	}
-	if recent {
-		r.await("the list to be written back", func() bool {
-			return len(must.Get(filepath.Glob(r.inStore("archives", "sent", "*", "*", "heads", "*", job.ID().String())))) > 0
-		})
-	}
+	r.await("the list to be written back", func() bool {
+		return len(must.Get(filepath.Glob(r.inStore("archives", "sent", "*", "*", "heads", "*", job.ID().String())))) > 0
+	})
 }

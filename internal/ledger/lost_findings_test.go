@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"capline/client"
 	"capline/internal/base/must"
+	"capline/internal/cli/jobtext"
 	"capline/internal/customer/audit"
 	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
@@ -17,8 +19,9 @@ import (
 	"capline/internal/proto/job"
 )
 
-func TestADryRunSaysWhichRecordsARestoreHasCutShort(t *testing.T) {
-	m := newMatter(t)
+// readAfterABackup has some owners read two jobs that exclude another, and stops the ledgers. It returns all their names.
+func readAfterABackup(t *testing.T) (m *matter, cutShort *client.Job, backup string, names []string) {
+	m = newMatter(t)
 	m.holdCombines.Store(true)
 	rival := m.enroll(false)
 	submit := func() *client.Job {
@@ -27,13 +30,34 @@ func TestADryRunSaysWhichRecordsARestoreHasCutShort(t *testing.T) {
 		must.Get(m.customer.Submit(t.Context(), j, documents(30), nil))
 		return j
 	}
-	cutShort, backup := submit(), m.backUp()
+	cutShort, backup = submit(), m.backUp()
 	submit()
-	names := []string{nameOf(rival)}
+	names = []string{nameOf(rival)}
 	for range 6 {
 		names = append(names, nameOf(m.enroll(true)))
 	}
 	m.await("keys", func() bool { return m.keysSeen(cutShort.ID()) > 0 })
+	for _, p := range m.Ledgers {
+		p.Kill()
+	}
+	return m, cutShort, backup, names
+}
+
+func TestAMergeFindsAForbiddenReaderAmongReadsThatCameAfterTheBackup(t *testing.T) {
+	m, cutShort, backup, names := readAfterABackup(t)
+	m.restore(backup)
+	must.Get(m.operator.Merge(t.Context(), names...))
+	if overruns := m.status(cutShort).Overruns; len(overruns) != 1 || !overruns[0].Forbidden {
+		t.Errorf("an excluded owner got %d keys, and the status has %v", m.keysSeen(cutShort.ID()), overruns)
+	}
+}
+
+// With the ledgers and the shards' logs both lost, the restore has the same bytes whether or not anybody read after the backup.
+func TestADryRunSaysWhichRecordsARestoreHasCutShort(t *testing.T) {
+	m, cutShort, backup, names := readAfterABackup(t)
+	for _, log := range must.Get(filepath.Glob(m.inStore("logs", "*", "*", "[1-9]"))) {
+		check(t, os.RemoveAll(log))
+	}
 	m.restore(backup)
 	effects := must.Get(m.operator.PreviewMerge(t.Context(), names...)).Effects
 	if len(effects) != 2 || slices.ContainsFunc(effects, func(e api.JobEffect) bool { return !e.Partial }) {
@@ -63,7 +87,7 @@ func TestExposureIsIncompleteOnceTheRegisterOfRunsIsLost(t *testing.T) {
 	}
 }
 
-func TestARerunThatLeftNoHandoutStillAnswersForGroupsThatItGaveAgain(t *testing.T) {
+func TestTheReportsSayThatARerunWithNoHandoutMayHideAForbiddenReader(t *testing.T) {
 	m := newMatter(t)
 	reader, _, rival := m.enroll(true), m.enroll(true), m.enroll(false)
 	first := m.run(job.Readers{})
@@ -71,8 +95,13 @@ func TestARerunThatLeftNoHandoutStillAnswersForGroupsThatItGaveAgain(t *testing.
 	m.delete(rerun)
 	m.loseHandout(rerun)
 	must.Get(m.operator.Merge(t.Context(), nameOf(reader), nameOf(rival)))
-	overruns := m.status(first.Job).Overruns
-	knownbugs.Expect(t, "old-deleted-rerun-hides-a-forbidden-reader", len(overruns) == 0, fmt.Sprintf("an excluded owner read all of it, and the status has %v", overruns))
+	if said := jobtext.OverRuns(m.status(first.Job)); !strings.Contains(said, "a forbidden reader of it may be missed") {
+		t.Errorf("an excluded owner read all of it, and the status says %q", said)
+	}
+	report, _, err := audit.Job(t.Context(), m.customer, audit.Known{Job: first.ID()})
+	if err != nil || !report.ReadersIncomplete || report.Verdict != audit.Partial {
+		t.Errorf("the audit gives %+v, %v", report, err)
+	}
 }
 
 func TestAnAuditVerifiesNothingOnceChargesAreLost(t *testing.T) {
@@ -89,13 +118,13 @@ func TestAnAuditVerifiesNothingOnceChargesAreLost(t *testing.T) {
 	}
 }
 
-// loseRegister restores a fresh backup without it.
+// loseRegister restores a fresh backup without the logs.
 func (m *matter) loseRegister() {
 	backup := m.backUp()
 	for _, p := range m.Ledgers {
 		p.Kill()
 	}
-	check(m.t, os.RemoveAll(filepath.Join(m.blobs, "register")))
+	m.loseLogs()
 	m.restore(backup, "--register-lost")
 	clear(m.tagged)
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,8 +18,13 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/base/blob"
+	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/clustertest"
+	"capline/internal/ledger/replica"
+	"capline/internal/ledger/restore"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -68,21 +74,6 @@ func (r *rig) groupFolders(group ident.Shard) (folders []string) {
 	return folders
 }
 
-// salvageAndRestore returns what the salvage printed.
-func (r *rig) salvageAndRestore() string {
-	backup, configs := filepath.Join(r.t.TempDir(), "backup"), []string{}
-	for _, p := range r.Ledgers {
-		p.Kill()
-		configs = append(configs, p.Config)
-	}
-	out, code := r.try("backup", backup, "--salvage", strings.Join(configs, ","))
-	if code != 0 {
-		r.t.Fatalf("the salvage exits with %d:\n%s", code, out)
-	}
-	r.restore(backup)
-	return out
-}
-
 // waitingJob submits a job of which no key leaves until the agents resume.
 func (r *rig) waitingJob() *client.Job {
 	r.startFleet()
@@ -125,40 +116,87 @@ func (r *rig) checkHalted(job *client.Job, since time.Time, words string) {
 	}
 }
 
-func TestLedgersThatAreAllRolledBackServeNothingUntilARestore(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	job := r.waitingJob()
-	var rollBack func()
-	r.whileDown(func() { rollBack = r.keep(r.disks()...) })
-	r.finish(job)
-	seen, err := r.results(t.Context(), job)
-	check(t, err)
-	r.await("the job to move to the store", func() bool {
-		status, err := r.customer.Status(t.Context(), job.ID())
-		return err == nil && status.Archived
+// checkUnproven demands that the status asks for the operator's word, and gives the cause, and that no key has left.
+func (r *rig) checkUnproven(job *client.Job, since time.Time, cause string) {
+	r.t.Helper()
+	r.await("the status to ask for the operator's word", func() bool {
+		return slices.ContainsFunc(r.Health(r.t.Context()).Problems(), func(p string) bool { return strings.Contains(p, cause) })
 	})
-	_, err = r.operator.Merge(t.Context(), "owner-0", "owner-1")
-	check(t, err)
-
-	r.whileDown(rollBack)
-	since := time.Now()
-	r.checkHalted(job, since, "was rolled back")
-
-	r.salvageAndRestore()
-	r.checkEndedWith(job, seen, client.Finished)
-	if merges, err := r.operator.Merges(t.Context()); len(merges) != 1 {
-		t.Errorf("the merges are %v, %v", merges, err)
+	for _, a := range r.agents {
+		a.Resume()
 	}
-	if _, err = r.runJob(); err != nil || r.grantedSince(job.ID(), since) {
-		t.Errorf("the next job failed, or the old one dealt again: %v", err)
+	time.Sleep(2 * time.Second) // in which a job that was not held would be dealt
+	if r.grantedSince(job.ID(), since) {
+		r.t.Error("a key left")
 	}
 }
 
-func TestOneDiskThatLaggedServesNothingUntilItIsSalvaged(t *testing.T) {
+func (r *rig) wipe(ledgers ...*localcluster.Process) {
+	for _, p := range ledgers {
+		check(r.t, errors.Join(os.RemoveAll(p.DataDir), os.Mkdir(p.DataDir, 0o700)))
+	}
+}
+
+const caughtUp, markHealed = "caught up from the blob store", "had lost a mark"
+
+// outliveDisks runs a job and a merge after a copy of every disk, and returns what puts those copies back.
+func (r *rig) outliveDisks() (job *client.Job, seen map[ident.Task]string, rollBack func()) {
+	job = r.waitingJob()
+	r.whileDown(func() { rollBack = r.keep(r.disks()...) })
+	r.finish(job)
+	seen, err := r.results(r.t.Context(), job)
+	check(r.t, err)
+	r.await("the job to move to the store", func() bool {
+		status, err := r.customer.Status(r.t.Context(), job.ID())
+		return err == nil && status.Archived
+	})
+	_, err = r.operator.Merge(r.t.Context(), "owner-0", "owner-1")
+	check(r.t, err)
+	return job, seen, rollBack
+}
+
+func (r *rig) checkNothingForgotten(job *client.Job, seen map[ident.Task]string, since time.Time) {
+	r.checkEndedWith(job, seen, client.Finished)
+	if merges, err := r.operator.Merges(r.t.Context()); len(merges) != 1 {
+		r.t.Errorf("the merges are %v, %v", merges, err)
+	}
+	if _, err := r.runJob(); err != nil || r.grantedSince(job.ID(), since) {
+		r.t.Errorf("the next job failed, or the old one dealt again: %v", err)
+	}
+}
+
+func TestLedgersThatAreAllRolledBackCatchUpFromTheStore(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	job, seen, rollBack := r.outliveDisks()
+	r.whileDown(rollBack)
+	since := time.Now()
+	r.checkUnproven(job, since, caughtUp)
+	check(t, r.operator.Vouch(t.Context()))
+	r.checkNothingForgotten(job, seen, since)
+}
+
+func TestLedgersThatAreAllRolledBackServeNothingWhileTheStoreLacksItsLogs(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
+	job, seen, rollBack := r.outliveDisks()
+	logs := filepath.Join(blobs, "logs")
+	r.whileDown(func() {
+		rollBack()
+		check(t, os.Rename(logs, logs+"-away"))
+	})
+	since := time.Now()
+	r.checkHalted(job, since, "was rolled back")
+
+	r.whileDown(func() { check(t, errors.Join(os.RemoveAll(logs), os.Rename(logs+"-away", logs))) })
+	r.checkUnproven(job, since, caughtUp)
+	check(t, r.operator.Vouch(t.Context()))
+	r.checkNothingForgotten(job, seen, since)
+}
+
+func TestOneDiskThatLaggedCatchesUpFromTheStore(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	running, early := r.halfRun()
-	laggard := clustertest.Leader(t, r.Cluster, r.status(running).Shard) // whose disk surely has those results
+	laggard := clustertest.Leader(t, r.Cluster, r.status(running).Shard)
 	laggard.Kill()
 	finished, err := r.submit(t.Context())
 	check(t, err)
@@ -168,28 +206,51 @@ func TestOneDiskThatLaggedServesNothingUntilItIsSalvaged(t *testing.T) {
 	check(t, err)
 
 	r.whileDown(func() {
-		for _, p := range r.Ledgers {
-			if p != laggard {
-				check(t, errors.Join(os.RemoveAll(p.DataDir), os.Mkdir(p.DataDir, 0o700)))
-			}
-		}
+		r.wipe(slices.DeleteFunc(slices.Clone(r.Ledgers), func(p *localcluster.Process) bool { return p == laggard })...)
 	})
 	since := time.Now()
-	r.checkHalted(running, since, "was rolled back")
-
-	for _, p := range r.Ledgers {
-		p.Kill()
-	}
-	backup := filepath.Join(t.TempDir(), "backup")
-	r.capline("backup", backup, "--salvage", laggard.Config)
-	r.restore(backup)
+	r.checkUnproven(running, since, caughtUp)
+	check(t, r.operator.Vouch(t.Context()))
+	r.finish(running)
 	r.checkEndedWith(finished, seen, client.Finished)
-	state := r.status(running).State // It may have been archived too.
-	r.checkEndedWith(running, early, state)
-	if _, err = r.runJob(); err != nil || !state.Ended() || r.grantedSince(running.ID(), since) {
-		t.Errorf("the next job failed, or the old one is %s or dealt again: %v", state, err)
+	r.checkEndedWith(running, early, client.Finished)
+	if _, err = r.runJob(); err != nil || r.grantedSince(finished.ID(), since) {
+		t.Errorf("the next job failed, or the old one dealt again: %v", err)
 	}
 }
+
+func TestWithAWitnessNoCallFailsThoughEveryDiskIsLostAndThenTheStoresLogs(t *testing.T) {
+	blobs := filepath.Join(t.TempDir(), "blobs")
+	r := newRig(t, localcluster.Options{Blobs: blobs, Witness: filepath.Join(t.TempDir(), "witness")})
+	wipeAll := func() {
+		r.whileDown(func() { r.wipe(r.Ledgers...) })
+		r.whole()
+	}
+	r.underLoad(func() {
+		wipeAll()
+		for _, folder := range []string{"logs", "marks"} {
+			check(t, os.Rename(filepath.Join(blobs, folder), filepath.Join(t.TempDir(), folder)))
+		}
+		r.await("the store to be healed", func() bool { return r.storeHasEveryLog(blobs) })
+		wipeAll()
+	})
+}
+
+// storeHasEveryLog reads the store as a restore would.
+func (r *rig) storeHasEveryLog(blobs string) bool {
+	store, marks := must.Get(blob.OpenReader(blobs)), restore.Marks(nil, must.Get(setup.LoadLedger(r.Ledgers[0].Config)).Vault())
+	return !slices.ContainsFunc(r.Health(r.t.Context()).Layout.Groups, func(g layout.Group) bool {
+		found, err := replica.ReadStored(r.t.Context(), store, marks, replica.GroupID(g.ID), forgetful{})
+		return err != nil || !found.Whole()
+	})
+}
+
+// A forgetful machine takes any log.
+type forgetful struct{}
+
+func (forgetful) Apply([]byte, bool) struct{}     { return struct{}{} }
+func (forgetful) Snapshot() func(io.Writer) error { return nil }
+func (forgetful) Restore(io.Reader) error         { return nil }
 
 // Ledgers that are resumed from snapshots run on, with no boot, and meet marks from a future that they never had.
 // Here that future is run first, and its marks are laid under ledgers that are frozen in the past.
@@ -234,8 +295,8 @@ func (r *rig) signalLedgers(signal syscall.Signal) {
 	}
 }
 
-func TestOneRolledBackShardStopsOnlyItsOwnJobs(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
+func TestOneRolledBackShardWhoseStoredLogIsLostStopsOnlyItsOwnJobs(t *testing.T) {
+	r, blobs := newRigWithFolder(t)
 	job := r.waitingJob()
 	status, err := r.customer.Status(t.Context(), job.ID())
 	check(t, err)
@@ -243,42 +304,35 @@ func TestOneRolledBackShardStopsOnlyItsOwnJobs(t *testing.T) {
 	r.whileDown(func() { rollBack = r.keep(r.groupFolders(status.Shard)...) })
 	_, err = r.customer.Status(t.Context(), job.ID())
 	check(t, err)
-	r.whileDown(rollBack)
+	r.whileDown(func() {
+		rollBack()
+		check(t, os.RemoveAll(filepath.Join(blobs, "logs")))
+	})
 	r.checkHalted(job, time.Now(), "was rolled back")
 	_, err = r.operator.Accounts(t.Context(), client.Owner)
 	check(t, err)
 }
 
-func TestADirectoryThatIsOlderThanItsShardsCanBeRestored(t *testing.T) {
+func TestADirectoryThatIsOlderThanItsShardsCatchesUpAndItsJobsGoOn(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	var rollBack func()
 	r.whileDown(func() { rollBack = r.keep(r.groupFolders(layout.Directory)...) })
 	r.startFleet()
-	job, _ := r.halfRun()
+	job, seen := r.halfRun()
 	_, err := r.operator.Merge(t.Context(), "owner-0", "owner-1")
 	check(t, err)
 	r.whileDown(rollBack)
-	if _, err := r.customer.Status(t.Context(), job.ID()); api.CodeOf(err) != api.RolledBack {
-		t.Fatalf("the customer is told %v", err)
-	}
-	if out := r.salvageAndRestore(); !strings.Contains(out, "saved as empty") {
-		t.Errorf("the salvage said:\n%s", out)
-	}
-	since := time.Now()
-	if status, err := r.customer.Status(t.Context(), job.ID()); status.State != client.Cancelled {
-		t.Errorf("the job is %s: %v", status.State, err)
-	}
-	if _, err = r.runJob(); err != nil || r.grantedSince(job.ID(), since) {
-		t.Errorf("the next job failed, or the old one dealt again: %v", err)
-	}
+	r.checkUnproven(job, time.Now(), caughtUp)
+	check(t, r.operator.Vouch(t.Context()))
+	r.holdCombines.Store(false)
+	r.finish(job)
+	r.checkNothingForgotten(job, seen, time.Now())
 }
 
 func TestLostMarksDoNotPassForANewClusterEvenOnDisksThatNeverSawThem(t *testing.T) {
 	r, blobs := newRigWithFolder(t)
 	job := r.waitingJob()
-	var putBack func()
 	r.whileDown(func() {
-		putBack = r.keep(filepath.Join(blobs, "marks"))
 		check(t, os.RemoveAll(filepath.Join(blobs, "marks")))
 		for _, disk := range r.disks() {
 			notes, _ := filepath.Glob(filepath.Join(disk, "groups", "*", "marked"))
@@ -287,9 +341,8 @@ func TestLostMarksDoNotPassForANewClusterEvenOnDisksThatNeverSawThem(t *testing.
 			}
 		}
 	})
-	r.checkHalted(job, time.Time{}, "missing or damaged")
-	r.whileDown(putBack)
-	r.whole()
+	r.checkUnproven(job, time.Time{}, markHealed)
+	check(t, r.operator.Vouch(t.Context()))
 	r.finish(job)
 }
 

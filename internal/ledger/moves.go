@@ -81,7 +81,8 @@ func (n *node) tryMove(ctx context.Context) error {
 	if n.hasMoved() { // It has lost its disk since.
 		return nil
 	}
-	if err := health.CheckMove(n.config.Node, nil); err != nil {
+	// If every disk has been lost since, only the store knows of the move, and the other ledgers wait for this one.
+	if err := health.CheckMove(n.config.Node, nil); err != nil && !n.config.IsMoveMade(ctx, n.store) {
 		return err
 	}
 	holder, err := n.config.MakeMove(ctx, n.store, n.verifyMove)

@@ -27,9 +27,11 @@ import (
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/gate"
 	"capline/internal/ledger/mesh"
+	"capline/internal/ledger/releases"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
+	"capline/internal/ledger/witness"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -55,6 +57,7 @@ type node struct {
 	depot      *depot.Depot
 	mesh       *mesh.Mesh
 	host       *replica.Host
+	witness    *witness.Keeper
 	gate       *gate.Gate
 	control    *control.Server
 	attendance *rollcall.Attendance
@@ -121,7 +124,8 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 		around.Wall = time.Now
 	}
 	n.clock = clock.New(around.Wall)
-	if n.credential, err = n.authority().Credential(pki.Ledger); err != nil {
+	n.credential, err = n.authority().Credential(pki.Ledger)
+	if err != nil {
 		return nil, err
 	}
 	n.credential.DialVia(around.Dial)
@@ -130,10 +134,13 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 	n.mesh = mesh.New(n.credential.Client(), config.LatestLayout())
 	n.mesh.Caller = config.Node
 	n.admission = n.newAdmission()
-	if n.escrow, err = n.openEscrow(config.Node); err != nil {
+	n.escrow, err = n.openEscrow(config.Node)
+	if err != nil {
 		return nil, err
 	}
 	n.control = control.New(control.Config{Node: config.Node, Vault: n.vault, Blobs: n.escrow, Escrow: n.escrow, Mesh: n.mesh, PublishPlacers: n.admission.Publish, Clock: n.clock, Logger: log, Memory: usableMemory()})
+	n.control.OfferUsage()
+	n.control.OfferReleases(releases.New(&n.writes, n.vault.Root()))
 	n.depot, err = depot.Open(n.escrow, config.UploadsDir(), log)
 	if err != nil {
 		return nil, err
@@ -143,17 +150,26 @@ func newNode(config setup.LedgerConfig, around Surroundings, log *slog.Logger, r
 		Layout:  func() layout.Layout { return n.mesh.Layout() },
 		BlobsUp: func() bool { return n.blobs.problem() == "" },
 	})
-	n.attendance = rollcall.NewAttendance(config.KnownPlacers(), func(placers []netip.AddrPort) {
-		if err := config.RememberPlacers(placers); err != nil {
-			log.Warn("cannot save the list of placers", "error", err)
-		}
-	})
+	n.attendance = n.newAttendance()
 	registry.MustRegister(healthCollector{n}, overviewCollector{n}, monitor.Certificate("ledger", n.credential.Expires))
+	marks := restore.Marks(&n.writes, n.vault)
+	n.witness, marks.Witness, err = witness.New(witness.Config{
+		Ledger: config, Store: store, Open: config.OpenWitness, Mesh: n.mesh, Logger: log, Replicas: n.statuses, LogColdStart: n.control.AwaitColdStartLogged,
+		IsProven:    n.control.IsProven,
+		StopCluster: func(ctx context.Context) error { return n.control.ReportSecondHistory(ctx, config.Generation()) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.control.TakeCallsWhile(n.witness.Covered)
 	n.host, err = replica.NewHost(replica.Config{
 		Node: replica.NodeID(config.Node), Dir: config.GroupsDir(), Dial: n.dialPeer, WrapFolder: around.WrapFolder, Logger: log,
+		Leavers:  func() []replica.Member { return setup.Leavers(n.mesh.Layout()) },
 		Handicap: n.handicap, Generation: config.Generation(), CheckUnmoved: func(ctx context.Context) error { return config.CheckUnmoved(ctx, store) },
-		Marks: restore.Marks(&n.writes, n.vault),
+		Marks: marks,
 	})
+	n.witness.Serve(n.host)
+	n.control.Restore.CurrentWitness = func() replica.Witness { return n.host.Marks().Witness }
 	return n, err
 }
 
@@ -184,10 +200,13 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	defer stopServing(nil)
 	tasks.Go(func() { n.credential.KeepFresh(serving, n.log) })
 	tasks.Go(func() { n.blobs.run(serving) })
+	tasks.Go(func() { n.vault.ForgetSilent(serving) })
 	tasks.Go(func() {
 		n.writes.retryThrottled(serving, restore.Marks(&n.writes, n.vault).BurstKey(replica.NodeID(n.config.Node)))
 	})
 	tasks.Go(func() { n.line.run(serving) })
+	tasks.Go(func() { n.witness.Run(serving) })
+	tasks.Go(func() { n.retryFailedUploads(serving) })
 	tasks.Go(func() { n.compareClocks(serving) })
 	tasks.Go(func() { n.compareReach(serving) })
 	tasks.Go(func() { n.seekWarmth(serving) })
@@ -199,6 +218,7 @@ func (n *node) run(ctx context.Context, around Surroundings, registry *prometheu
 	tasks.Go(func() { n.escrow.Run(serving) })
 	tasks.Go(func() { n.depot.Run(serving) })
 	tasks.Go(func() { n.control.Archives.Recheck(serving) })
+	tasks.Go(func() { n.control.Archives.Usage.Run(serving) })
 	tasks.Go(func() { n.gate.Run(serving) })
 	tasks.Go(func() { stopServing(n.server().Serve(serving, listener)) })
 	tasks.Go(func() { stopServing(n.followLayout(serving)) })
@@ -226,6 +246,7 @@ func (n *node) server() *pki.Server {
 	mux := http.NewServeMux()
 	n.control.Mount(mux)
 	n.mountPeerCalls(mux)
+	n.witness.Mount(mux)
 	mux.Handle(escrow.Root, pki.Require(n.escrow.Handler(), pki.Ledger))
 	n.mountAdmission(mux)
 	mux.Handle("POST "+rollcall.Path, pki.Require(rollcall.Handler(), pki.Placer))

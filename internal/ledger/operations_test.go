@@ -2,11 +2,14 @@ package ledger_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
+	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 )
 
@@ -148,11 +151,13 @@ func TestEmptyDataFoldersAreARollbackOnceEveryGroupHasCommitted(t *testing.T) {
 	r.wipeEveryLedger("no leader for the directory and shards 1, 2, 3, 4, 5, 6: the log has no data, and so was rolled back")
 }
 
+// wipeEveryLedger empties the store of its logs too, or the ledgers would catch up from those.
 func (r *rig) wipeEveryLedger(wantStatus string) {
 	t := r.t
 	for _, p := range r.Ledgers {
 		p.Kill()
 	}
+	check(t, os.RemoveAll(filepath.Join(must.Get(setup.LoadLedger(r.Ledgers[0].Config)).Blobs, "logs")))
 	for _, p := range r.Ledgers {
 		check(t, os.RemoveAll(p.DataDir))
 		check(t, p.Start())

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/kernel"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/directory"
@@ -46,7 +47,8 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.CopiesPath, pki.Require(http.HandlerFunc(n.serveCopies), pki.Ledger))
-	mux.Handle("POST "+mesh.SnapshotPath+"{group}", pki.Require(http.HandlerFunc(n.serveSnapshot), pki.Ledger))
+	mux.Handle("POST "+mesh.SnapshotPath+"{group}", n.serveState(takeCurrent))
+	mux.Handle("POST "+mesh.StrandedPath+"{group}", n.serveState(takeStranded))
 }
 
 // askPeers makes a call to all other ledgers at once, and passes on each answer as it comes.
@@ -118,22 +120,44 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 	return json.Marshal(current)
 }
 
-// serveSnapshot streams a group's whole state, with all that was committed before the request.
-func (n *node) serveSnapshot(w http.ResponseWriter, r *http.Request) {
-	id, err := strconv.ParseUint(r.PathValue("group"), 10, 32)
-	var write func(io.Writer) error
-	switch h := n.replica(ident.Shard(id)); {
-	case err != nil:
-	case h == nil:
-		err = mesh.ErrNotHere
-	case h.directory != nil:
-		err = h.directory.do(r.Context(), func(s *directory.State) { write = s.Snapshot() })
-	default:
-		err = h.shard.Do(r.Context(), nil, func(k *kernel.Kernel, _ *policy.Policy) { write = k.Snapshot() })
+// serveState streams the whole state of the group that the path names, once take has captured it.
+func (n *node) serveState(take func(ctx context.Context, h *hosted, capture func()) error) http.Handler {
+	return pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		id, err := strconv.ParseUint(r.PathValue("group"), 10, 32)
+		var write func(io.Writer) error
+		switch h := n.replica(ident.Shard(id)); {
+		case err != nil:
+		case h == nil:
+			err = mesh.ErrNotHere
+		default:
+			err = take(r.Context(), h, func() { write = h.snapshot() })
+		}
+		if err != nil {
+			mesh.WriteError(w, err)
+		} else if write(w) != nil {
+			panic(http.ErrAbortHandler) // so that the caller cannot take a part for the whole
+		}
+	}), pki.Ledger)
+}
+
+// takeCurrent captures all that was committed before the request.
+func takeCurrent(ctx context.Context, h *hosted, capture func()) error {
+	if h.directory != nil {
+		return h.directory.do(ctx, func(*directory.State) { capture() })
 	}
-	if err != nil {
-		mesh.WriteError(w, err)
-	} else if write(w) != nil {
-		panic(http.ErrAbortHandler) // so that the caller cannot take a part for the whole
+	return h.shard.Do(ctx, nil, func(*kernel.Kernel, *policy.Policy) { capture() })
+}
+
+// takeStranded captures what a replica has committed, if a rollback keeps it from ever committing more.
+func takeStranded(ctx context.Context, h *hosted, capture func()) error {
+	if h.Status().Halt != replica.RolledBack {
+		return mesh.ErrNotHere
 	}
+	for s := h.Status(); s.Estranged && s.AppliedIndex < min(s.CommitIndex, s.LastIndex); s = h.Status() {
+		if !sleep.For(ctx, layoutEvery) {
+			return ctx.Err()
+		}
+	}
+	h.Inspect(capture)
+	return nil
 }

@@ -19,7 +19,7 @@ const adoptWithin = time.Minute
 
 func (n *node) newAdmission() *admission.Keeper {
 	return admission.New(admission.Config{
-		Node: n.config.Node, Layout: n.mesh.Layout, Post: n.mesh.PostTo, Replica: n.placerTokens, Seat: n.directorySeat, Derive: n.vault.Derive,
+		Node: n.config.Node, Layout: n.mesh.Layout, Post: n.mesh.PostTo, Replica: n.placerTokens, Seat: n.directorySeat, Derive: n.vault.Derive, Rotations: n.vault.Rotations(),
 		Saved: n.config.AllowedPlacers(), Save: n.config.RememberAllowed,
 	})
 }
@@ -38,12 +38,12 @@ func (n *node) directorySeat() (seat admission.Seat) {
 }
 
 // placerTokens keeps placers waiting while a restored directory reads the register. One that cannot read it goes by the backup,
-// so that callers can be told why. It serves nothing meanwhile, and its list is replaced as it opens.
+// so that callers can be told why. It serves nothing meanwhile, and its list is replaced as it opens. No token of an earlier secret is ever listed.
 func (n *node) placerTokens() (version uint64, tokens []ident.Hash) {
 	if h := n.replica(layout.Directory); h != nil {
 		stuck := n.control.RegisterProblem() != ""
 		h.directory.group.Inspect(func() {
-			if state := h.directory.state; stuck || !state.Closed() {
+			if state := h.directory.state; (stuck || !state.Closed()) && state.Rotations() == n.vault.Rotations() {
 				version, tokens = state.PlacerTokens()
 			}
 		})

@@ -73,7 +73,8 @@ func outreached(own []string, reach reachByNode, directory []layout.NodeID) bool
 	candidates, ledgersWith := [][]string{nil}, map[string]int{}
 	key := func(placers []string) string { return strings.Join(placers, " ") }
 	for node, placers := range reach {
-		if ledgersWith[key(placers)]++; slices.Contains(directory, node) {
+		ledgersWith[key(placers)]++
+		if slices.Contains(directory, node) {
 			candidates = append(candidates, placers)
 		}
 	}

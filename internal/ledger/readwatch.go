@@ -29,7 +29,8 @@ func (w *writeWatch) List(ctx context.Context, prefix string) iter.Seq2[blob.Inf
 	return func(yield func(blob.Info, error) bool) {
 		began := time.Now()
 		for info, err := range w.Store.List(ctx, prefix) {
-			if w.judgeVerb(listing, prefix, began, err); !yield(info, err) {
+			w.judgeVerb(listing, prefix, began, err)
+			if !yield(info, err) {
 				return
 			}
 		}
@@ -46,7 +47,8 @@ func (w *writeWatch) ReadAt(ctx context.Context, key string, p []byte, off int64
 func (w *writeWatch) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 	began := time.Now()
 	body, err := w.Store.Get(ctx, key)
-	if w.judgeRead(key, began, err); err != nil {
+	w.judgeRead(key, began, err)
+	if err != nil {
 		return nil, err
 	}
 	return watchedBody{body, func(err error) { w.judgeRead(key, began, err) }}, nil

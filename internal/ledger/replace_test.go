@@ -43,6 +43,10 @@ func TestLedgersThatAreBeingReplacedComeBackEmptyToFinishTheMove(t *testing.T) {
 	r := newRig(t, localcluster.Options{})
 	successors := []*localcluster.Process{r.join("replace", "1"), r.join("replace", "2"), r.join("replace", "3")}
 	r.commitEverywhere()
+	r.await("the survivor to read the layout, which it does twice a second", func() bool {
+		note, _ := os.ReadFile(filepath.Join(r.Ledgers[0].DataDir, "node.json"))
+		return strings.Contains(string(note), successors[2].Addr)
+	})
 	r.loseDisks(r.Ledgers[1:3]...)
 	r.await("the status to say what to do", func() bool {
 		out, _ := r.try("cluster", "status", "--config", r.Ledgers[0].Config)

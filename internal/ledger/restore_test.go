@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -15,7 +16,6 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/cli/localcluster"
-	"capline/internal/lab/clustertest"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
@@ -65,8 +65,6 @@ func (r *rig) startRestored(restored string) {
 	r.Mesh, err = config.Dial()
 	check(r.t, err)
 }
-
-func (r *rig) resumed() bool { return must.Get(setup.LoadLedger(r.Ledgers[0].Config)).Resumes != nil }
 
 func (r *rig) checkEndedWith(job *client.Job, seen map[ident.Task]string, state client.State) {
 	status, err := r.customer.Status(r.t.Context(), job.ID())
@@ -147,12 +145,12 @@ func (r *rig) checkNoKeysSince(ended time.Time, old ...*client.Job) {
 	}
 }
 
-func TestARestoreWithoutTheRegisterFindsArchivesAndOpensNoSecondBudget(t *testing.T) {
-	t.Run("a later job is lost", func(t *testing.T) { checkRestoreWithoutTheRegister(t, true) })
-	t.Run("a later job is taken back", func(t *testing.T) { checkRestoreWithoutTheRegister(t, false) })
+func TestARestoreWithoutTheLogsFindsArchivesAndOpensNoSecondBudget(t *testing.T) {
+	t.Run("a later job is lost", func(t *testing.T) { checkRestoreWithoutTheLogs(t, true) })
+	t.Run("a later job is taken back", func(t *testing.T) { checkRestoreWithoutTheLogs(t, false) })
 }
 
-func checkRestoreWithoutTheRegister(t *testing.T, laterIsLost bool) {
+func checkRestoreWithoutTheLogs(t *testing.T, laterIsLost bool) {
 	r := newRig(t, localcluster.Options{})
 	r.startFleet()
 	running, seen := r.halfRun()
@@ -166,7 +164,7 @@ func checkRestoreWithoutTheRegister(t *testing.T, laterIsLost bool) {
 		p.Kill()
 	}
 	ended := time.Now()
-	check(t, os.RemoveAll(r.inStore("register")))
+	r.loseLogs()
 	if laterIsLost {
 		check(t, os.RemoveAll(r.inStore("archives", later.ID().String())))
 		check(t, os.RemoveAll(r.inStore("archives", "manifests", later.ID().String()))) // by which it would be taken back too
@@ -183,6 +181,7 @@ func checkRestoreWithoutTheRegister(t *testing.T, laterIsLost bool) {
 	if !laterIsLost && r.status(later).State != client.Finished {
 		t.Errorf("the job that was taken back is %s", r.status(later).State)
 	}
+	_, _ = r.submit(t.Context()) // The customer is stopped once.
 	r.checkNoKeysSince(ended, running, later)
 }
 
@@ -254,12 +253,11 @@ func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
 	check(t, err)
 	check(t, r.operator.SetStanding(t.Context(), api.StandingRequest{Standing: api.Revoked, Role: api.Operator, Names: []string{"dismissed"}}))
 
-	// With the register, the restore would keep the invitation and its revocation. If that was slow, an annex has the invitation too.
+	// With the logs, the restore would keep the invitation and its revocation.
 	for _, p := range r.Ledgers {
-		p.Kill() // a new leader would write the register again
+		p.Kill() // a new leader would write them again
 	}
-	check(t, os.RemoveAll(r.inStore("register")))
-	check(t, os.RemoveAll(r.inStore("archives", "owners")))
+	r.loseLogs()
 	r.restore(backup, "--register-lost")
 	for _, call := range recorded.calls {
 		r.await("a replay to be answered", func() bool {
@@ -273,18 +271,20 @@ func TestAReplayCannotBringBackAnInvitationThatARestoreLost(t *testing.T) {
 	}
 }
 
-func TestOneSurvivingDiskCanBeSalvagedAndRestored(t *testing.T) {
-	t.Run("short of a mark", func(t *testing.T) {
-		salvageOneDisk(t, client.Cancelled, func(r *rig, survivor *localcluster.Process) {
-			survivor.Kill()
-			_, err := r.operator.Invite(t.Context(), client.Owner, "later")
-			check(t, err)
-		})
-	})
-	t.Run("at every mark", func(t *testing.T) {
-		salvageOneDisk(t, client.Finished, func(r *rig, survivor *localcluster.Process) { r.leaveOnly(survivor) })
-	})
+func TestARestoreFromTheStoreAloneKeepsEveryResultThatWasShown(t *testing.T) {
+	r := newRig(t, localcluster.Options{})
+	r.startFleet()
+	running, seen := r.halfRun()
+	r.loseDisks(r.Ledgers...)
+	ended := time.Now()
+	r.capline("verify", r.inStore(), "--config", r.Ledgers[0].Config)
+	r.restore(r.inStore())
+	r.checkEndedWith(running, seen, client.Cancelled)
+	r.checkNoKeysSince(ended, running)
 }
+
+// loseLogs takes every log out of the store, while the ledgers are down.
+func (r *rig) loseLogs() { check(r.t, os.RemoveAll(r.inStore("logs"))) }
 
 // leaveOnly kills two of three ledgers, in such a way that the third has all that is confirmed.
 func (r *rig) leaveOnly(survivor *localcluster.Process) {
@@ -301,39 +301,6 @@ func (r *rig) leaveOnly(survivor *localcluster.Process) {
 		})
 	})
 	others[1].Kill()
-}
-
-func salvageOneDisk(t *testing.T, ends client.State, before func(r *rig, survivor *localcluster.Process)) {
-	r := newRig(t, localcluster.Options{})
-	r.startFleet()
-	running, seen := r.halfRun()
-	status, err := r.customer.Status(t.Context(), running.ID())
-	check(t, err)
-	// A follower may lack the last entries, so keep the disk that has surely applied what the customer saw.
-	survivor := clustertest.Leader(t, r.Cluster, status.Shard)
-	before(r, survivor)
-	for _, p := range r.Ledgers {
-		if p.Kill(); p != survivor {
-			check(t, os.RemoveAll(p.DataDir))
-		}
-	}
-	backup := filepath.Join(t.TempDir(), "backup")
-	r.capline("backup", backup, "--salvage", survivor.Config)
-	r.restore(backup)
-	if ends == client.Finished {
-		_, err = r.customer.Wait(t.Context(), running.ID())
-		check(t, err)
-	}
-	r.checkEndedWith(running, seen, ends)
-	_, err = r.runJob()
-	check(t, err)
-}
-
-func TestTheDiskOfARunningLedgerIsNotSalvaged(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	if out, code := r.try("backup", filepath.Join(t.TempDir(), "backup"), "--salvage", r.Ledgers[0].Config); code == 0 || !strings.Contains(out, "ledger 1 is running") {
-		t.Errorf("the salvage exits with %d:\n%s", code, out)
-	}
 }
 
 func TestADamagedOrMixedBackupIsRefusedAndWritesNothing(t *testing.T) {
@@ -384,6 +351,12 @@ func TestARestoreNamesTheRerunThatAPartialBackupLacksAndAllowsNoOther(t *testing
 	r.Ledger(down[1]).Kill()
 	backup, restored := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
 	r.try("backup", backup, "--config", r.Ledgers[0].Config)
+	for _, p := range r.Ledgers {
+		p.Kill()
+	}
+	for _, log := range must.Get(filepath.Glob(r.inStore("logs", "*", "*", fmt.Sprint(rerun.Status.Shard)))) {
+		check(t, os.RemoveAll(log))
+	}
 	if out, code := r.try("restore", backup, restored, "--config", r.Ledgers[0].Config); code != 0 || !strings.Contains(out, rerun.Job.ID().String()) {
 		t.Errorf("restore exits with %d:\n%s", code, out)
 	}

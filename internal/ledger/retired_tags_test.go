@@ -6,7 +6,7 @@ import (
 	"capline/client"
 	"capline/internal/base/must"
 	"capline/internal/customer/audit"
-	"capline/internal/lab/knownbugs"
+	"capline/internal/proto/api"
 	"capline/internal/proto/job"
 )
 
@@ -55,12 +55,8 @@ func TestTagsThatARestoreTakesMakeNoFinding(t *testing.T) {
 
 // retireAndMerge takes everybody's tag, and then makes them one owner.
 func (m *matter) retireAndMerge() {
-	var names []string
-	for e := range m.owner {
-		names = append(names, nameOf(e))
-	}
-	must.Get(m.operator.SetTags(m.t.Context(), client.TagsRequest{Names: names, Take: []string{"nda"}}))
-	must.Get(m.operator.Merge(m.t.Context(), names...))
+	must.Get(m.operator.SetTags(m.t.Context(), client.TagsRequest{Names: m.everybody(), Take: []string{"nda"}}))
+	must.Get(m.operator.Merge(m.t.Context(), m.everybody()...))
 }
 
 func newHeldMatter(t *testing.T) (*matter, *client.Job) {
@@ -98,22 +94,76 @@ func TestATagThatAllLoseAtOnceDuringAJobMakesNoFinding(t *testing.T) {
 	}
 }
 
-func TestATagThatOneLosesAfterTheLastKeyMakesNoFinding(t *testing.T) {
-	m, j := newHeldMatter(t)
-	var names []string
+func (m *matter) everybody() (names []string) {
 	for e := range m.owner {
 		names = append(names, nameOf(e))
 	}
-	check(t, m.operator.SetStanding(t.Context(), client.StandingRequest{Role: client.Owner, Names: names, Standing: client.Suspended}))
+	return names
+}
+
+func (m *matter) setEverybody(standing api.Standing) {
+	check(m.t, m.operator.SetStanding(m.t.Context(), client.StandingRequest{Role: client.Owner, Names: m.everybody(), Standing: standing}))
+}
+
+// mergeEverybody holds the dry run, the status and the audit to one answer about a forbidden reader.
+func (m *matter) mergeEverybody(j *client.Job, forbidden bool) {
+	m.t.Helper()
+	effects := must.Get(m.operator.PreviewMerge(m.t.Context(), m.everybody()...)).Effects
+	must.Get(m.operator.Merge(m.t.Context(), m.everybody()...))
+	report, _, err := audit.Job(m.t.Context(), m.customer, audit.Known{Job: j.ID()})
+	if err != nil || report.Violation != nil {
+		m.t.Fatalf("the audit gives %+v, %v", report, err)
+	}
+	_, audited := report.Exposure()
+	if found := m.status(j).Overruns; effects[0].Forbidden != forbidden || len(found) > 0 != forbidden || len(audited) > 0 != forbidden {
+		m.t.Errorf("the dry run says %+v, the status %+v, and the audit %+v", effects[0], found, audited)
+	}
+}
+
+func TestATagThatOneLosesAfterTheLastKeyMakesNoFinding(t *testing.T) {
+	m, j := newHeldMatter(t)
+	m.setEverybody(client.Suspended)
 	m.tag(1, false)
-	must.Get(m.operator.Merge(t.Context(), names...))
-	knownbugs.Expect(t, "tag-taken-mid-job-makes-a-forbidden-reader", len(m.status(j).Overruns) > 0, "all had the tag at every key, and the status has a finding")
+	m.mergeEverybody(j, false)
+}
+
+func TestADeletedRerunKnowsWhetherAKeyLeftAfterATagWasLost(t *testing.T) {
+	for name, readsOn := range map[string]bool{"none did": false, "one did": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newMatter(t)
+			for range 6 {
+				m.enroll(true)
+			}
+			laptop := m.enroll(false)
+			m.tag(laptop, true)
+			first := must.Get(client.NewJob(t.TempDir(), documents(30), client.JobOptions{Cap: client.Percent(100)}))
+			must.Get(m.customer.Submit(t.Context(), first, documents(30), nil))
+			m.await("an archive", func() bool { return m.status(first).Archived })
+			m.holdCombines.Store(true)
+			rerun := must.Get(m.customer.Rerun(t.Context(), first, client.RerunOptions{Name: "again", Readers: needsNDA})).Job
+			m.await("keys", func() bool { return m.keysSeen(rerun.ID()) > 0 })
+			m.setEverybody(client.Suspended)
+			m.tag(laptop, false)
+			if before := m.status(rerun).Grants; readsOn {
+				late := m.enroll(true)
+				m.enroll(true)
+				m.await("a later key", func() bool {
+					return m.status(rerun).Grants > before && len(must.Get(m.customer.GivenTo(t.Context(), rerun.ID(), nameOf(late))).Groups) > 0
+				})
+			}
+			must.Get(m.customer.Cancel(t.Context(), rerun.ID()))
+			m.await("an archive", func() bool { return m.status(rerun).Archived })
+			check(t, m.customer.Delete(t.Context(), rerun.ID()))
+			m.mergeEverybody(first, readsOn)
+		})
+	}
 }
 
 func TestARestoreAdmitsThatAnOwnerWhoLostATagBeforeItMayHaveRead(t *testing.T) {
 	for name, takenBefore := range map[string]bool{"taken before": true, "taken after": false} {
 		t.Run(name, func(t *testing.T) {
 			m, j := newHeldMatter(t)
+			m.setEverybody(client.Suspended) // A restore would know of a later key, and rightly make it a finding.
 			backup := m.backUp()
 			m.tag(1, !takenBefore)
 			m.restore(backup)

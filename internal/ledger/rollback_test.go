@@ -25,7 +25,7 @@ func TestLedgersAndStoreThatAreRolledBackTogetherServeNothingUntilARestore(t *te
 	})
 	r.checkHalted(job, since, "a machine has proved")
 
-	r.salvageAndRestore()
+	r.restore(r.backUp())
 	if _, err := r.submit(t.Context()); client.CodeOf(err) != client.Refused {
 		t.Errorf("the first submit after a rollback gives %v", err)
 	}

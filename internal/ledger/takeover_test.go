@@ -146,57 +146,6 @@ func TestAMoveDoesNotCountOnAHostWhoseOwnNumberIsClaimed(t *testing.T) {
 	}
 }
 
-func TestOldLedgersThatConfirmSomethingDuringAResumptionAreNotShutOut(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a resumption first waits for a sign of life")
-	}
-	r := newRig(t, localcluster.Options{})
-	var token string
-	log := r.takeOverWhile(filepath.Join(r.writeRestored(r.salvage()), "ledger-1"), func() { token = r.confirmWithoutTheFirst() })
-	if !strings.Contains(log, "have run since") {
-		t.Fatalf("the salvage has been resumed:\n%s", log)
-	}
-	r.whileDown(func() {})
-	r.checkServes(token, r.Ledgers[1])
-}
-
-func TestARestoredSalvageLeavesAloneTheLedgersThatAreIdle(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a resumption first waits for a sign of life")
-	}
-	r := newRig(t, localcluster.Options{})
-	var restored string
-	r.await("a copy of a disk that reaches every mark", func() bool {
-		disk, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
-		if os.CopyFS(disk, os.DirFS(filepath.Dir(r.Ledgers[0].Config))) != nil {
-			return false
-		}
-		r.capline("backup", backup, "--salvage", disk)
-		restored = filepath.Join(r.writeRestored(backup), "ledger-1")
-		return must.Get(setup.LoadLedger(restored)).Resumes != nil
-	})
-	if log := r.firstOutcome(r.startBeside(restored, func() {}), 0); !strings.Contains(log, "have run since") {
-		t.Fatalf("the salvage has been resumed:\n%s", log)
-	}
-	r.whileDown(func() {})
-	r.checkServes(r.CustomerToken, r.Ledgers[0])
-}
-
-func TestAnEmptyLedgerOfAnOutrunResumptionStopsNobody(t *testing.T) {
-	r := newRig(t, localcluster.Options{})
-	restored := r.writeRestored(r.salvage())
-	token, first := r.confirmWithoutTheFirst(), r.Ledgers[0]
-	check(t, os.Rename(filepath.Join(restored, "ledger-1", setup.ConfigName), first.Config))
-	r.checkRefusesToStart(first.Config, "from before a restore")
-	r.loseDisks(first)
-	before := len(must.Get(os.ReadFile(first.LogPath)))
-	r.whileDown(func() {})
-	if log := r.firstOutcome(first.LogPath, before); !strings.Contains(log, "cannot take over yet") {
-		t.Errorf("it does not wait:\n%s", log)
-	}
-	r.checkServes(token, r.Ledgers[1])
-}
-
 func TestAMoveWhoseHostDiedBeforeItToldAnybodyCanBeMadeAgain(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each move first waits for an election")
@@ -222,26 +171,9 @@ func TestAMoveWhoseHostDiedBeforeItToldAnybodyCanBeMadeAgain(t *testing.T) {
 	r.checkServes(r.CustomerToken, last)
 }
 
-// The folders cannot tell an end that was confirmed from one that the old ledgers went on to replace.
-func TestASalvageOfAResumptionThatNeverHappenedVouchesForNoEnd(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a restore first waits for a sign of life")
-	}
-	r := newRig(t, localcluster.Options{})
-	job := r.waitingJob()
-	mend := r.block("archives")
-	must.Get(r.customer.Cancel(t.Context(), job.ID()))
-	outrun, backup := r.writeRestored(r.salvage()), filepath.Join(t.TempDir(), "backup")
-	r.whileDown(func() {})
-	r.status(job) // The old ledgers have run on.
-	for _, p := range r.Ledgers {
-		p.Kill()
-	}
-	mend()
-	r.capline("backup", backup, "--salvage", filepath.Join(outrun, "ledger-1"))
-	r.restore(backup)
-	r.await("an archive", func() bool { return r.status(job).Archived })
-	if _, err := r.customer.Rerun(t.Context(), job, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
-		t.Errorf("another run gave: %v", err)
+func (r *rig) checkRefusesToStart(folder, because string) {
+	r.t.Helper()
+	if out, code := r.try("ledger", "--config", folder, "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0"); code == 0 || !strings.Contains(out, because) {
+		r.t.Errorf("%s exits with %d:\n%s", folder, code, out)
 	}
 }

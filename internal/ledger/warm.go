@@ -28,7 +28,8 @@ func (n *node) serveWarm(ctx context.Context, _ []byte) ([]byte, error) {
 	applied, unbroken := map[ident.Shard]uint64{}, n.gate.AwaitContinuity(ctx)
 	for _, h := range n.replicas() {
 		if h.shard != nil && h.shard.Muster().Call() == 0 && unbroken {
-			if applied[h.id] = h.Status().AppliedIndex; h.shard.Muster().Roll.MayBeOpen() {
+			applied[h.id] = h.Status().AppliedIndex
+			if h.shard.Muster().Roll.MayBeOpen() {
 				applied[inDoubt] = 1
 			}
 		}

@@ -58,7 +58,8 @@ func (w *writeWatch) watch(key string, size int64, write func() error) error {
 	if top, _, _ := strings.Cut(key, "/"); failed && w.suspectSize != nil {
 		w.suspectSize(top, size)
 	}
-	if w.judge(key, failed); size >= 0 && size <= smallWrite {
+	w.judge(key, failed)
+	if size >= 0 && size <= smallWrite {
 		w.judgePace(began)
 	}
 	return err

@@ -68,5 +68,5 @@ func CanCatchUp(j *kernel.Job) bool {
 			return io.EOF
 		})
 	}
-	return first.Number == transcript.Version
+	return first.Number == transcript.VersionOf(j.Order().Slice)
 }

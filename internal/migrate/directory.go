@@ -1,14 +1,16 @@
 package migrate
 
 import (
+	"encoding/json"
 	"math"
 
+	"capline/internal/base/codec"
 	"capline/internal/base/must"
 	"capline/internal/ledger/directory"
 )
 
-// The versions of the entries of releases 59ac79b and 73d01d6.
-const lastKeepingTies, lastWithoutPlacers = 3, 5
+// The versions of the entries of releases 59ac79b, 73d01d6 and 525c1981.
+const lastKeepingTies, lastWithoutPlacers, lastWithRegister = 3, 5, 7
 
 // A Directory is the directory's replicated state, whichever release began its log. Every log must be replayed through it.
 type Directory struct{ *directory.State }
@@ -18,15 +20,19 @@ func NewDirectory() Directory { return Directory{directory.New()} }
 
 // Apply runs one committed entry. An earlier release's commands are first put so that they do what they did then.
 func (d Directory) Apply(entry []byte, wanted bool) []directory.Outcome {
-	if entry[0] > lastWithoutPlacers {
+	if entry[0] > lastWithRegister {
 		return d.State.Apply(entry, wanted)
 	}
 	commands := must.Get(directory.Decode(entry))
-	outcomes := make([]directory.Outcome, len(commands))
+	outcomes, texts := make([]directory.Outcome, len(commands)), codec.NewReader(entry[1:])
 	for i, c := range commands {
-		switch {
-		case c.Inherit != nil && entry[0] <= lastKeepingTies:
-			d.dropTiedArchives(c.Inherit.Facts)
+		switch text := texts.Bytes(len(entry)); {
+		case c.Inherit != nil:
+			outcomes[i] = d.inherit(entry[0], text)
+			continue
+		case c.Bind != nil && c.Bind.Order.Terms.Groups == 0:
+			c.Bind.Order.Terms.Checks = 0 // A job with no groups was invalid then, as one with no checks is now.
+		case entry[0] > lastWithoutPlacers:
 		case c.Invite != nil:
 			c.Invite.Role = earlierRole(c.Invite.Role)
 		case c.Standing != nil:
@@ -35,6 +41,15 @@ func (d Directory) Apply(entry []byte, wanted bool) []directory.Outcome {
 		outcomes[i] = d.Do(c)
 	}
 	return outcomes
+}
+
+func (d Directory) inherit(version byte, text []byte) directory.Outcome {
+	var command struct{ Inherit inherit }
+	must.Get(0, json.Unmarshal(text, &command))
+	if version <= lastKeepingTies {
+		d.dropTiedArchives(command.Inherit.Facts)
+	}
+	return d.InheritBy(&command.Inherit.Inherit, command.Inherit.steps)
 }
 
 // earlierRole keeps a number that was no role from becoming one.

@@ -126,11 +126,3 @@ func (ls *linkSet) renounce() {
 func (r *relay) askLife(ctx context.Context, address, incarnation string) (uint32, error) {
 	return rollcall.AskLife(ctx, r.client, address, incarnation)
 }
-
-// forgetShards lets the count of shards start again, since a restored cluster may have fewer.
-func (b *switchboard) forgetShards() {
-	b.mu.Lock()
-	defer b.unlock()
-	b.notice.Shards = 0
-	b.broadcast()
-}

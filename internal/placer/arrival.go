@@ -27,7 +27,8 @@ func (s *session) Read(p []byte) (int, error) {
 		if s.noteArriving() < holdLimit && s.mustWait(size) {
 			return 0, errNoRoomYet
 		}
-		if a.admitted = s.placer.inbound.take(&s.inbound, s.party(), size); !a.admitted {
+		a.admitted = s.placer.inbound.take(&s.inbound, s.party(), size)
+		if !a.admitted {
 			return 0, errOverloaded
 		}
 	}

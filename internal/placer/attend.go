@@ -12,7 +12,7 @@ import (
 // attend lets a ledger know this placer by name for as long as their link lasts, so that the operator is told if it dies.
 func (r *relay) attend(l *link) {
 	if own, err := netip.ParseAddrPort(r.placer.config.Listener.Addr().String()); err == nil {
-		rollcall.Attend(l.ctx, r.client, l.address, r.name, r.placer.config.Zone, own.Port(), r.placer.isVisited, r.placer.supply.LastUpload, r.placer.config.StoreProblem, r.placer.hearDate)
+		rollcall.Attend(l.ctx, r.client, l.address, r.name, r.placer.config.Zone, r.placer.config.Kin, own.Port(), r.placer.isVisited, r.placer.supply.LastUpload, r.placer.config.StoreProblem, r.placer.hearDate)
 	}
 }
 

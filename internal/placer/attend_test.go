@@ -23,7 +23,7 @@ func TestAPlacerWhoseClockIsAheadJudgesTicketsByALedgers(t *testing.T) {
 	p := &placer{config: Config{TicketKey: public}}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	rollcall.Attend(ctx, ledger.Client(), ledger.Listener.Addr().String(), "name", "", 1, func() bool { return false }, func() *rollcall.Upload { return nil }, nil, func(date time.Time) {
+	rollcall.Attend(ctx, ledger.Client(), ledger.Listener.Addr().String(), "name", "", "", 1, func() bool { return false }, func() *rollcall.Upload { return nil }, nil, func(date time.Time) {
 		p.hearDate(date)
 		stop()
 	})

@@ -125,7 +125,8 @@ func (c *commons[Party]) forget(own *claim[Party]) {
 	}
 	held := c.parties[own.party]
 	c.used, held.bytes, own.bytes = c.used-own.bytes, held.bytes-own.bytes, 0
-	if delete(held.claims, own); len(held.claims) == 0 {
+	delete(held.claims, own)
+	if len(held.claims) == 0 {
 		delete(c.parties, own.party)
 	}
 }

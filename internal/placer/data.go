@@ -23,66 +23,10 @@ const (
 	crowdedSpanEvery = 50 * time.Millisecond
 	// No span is written while so much waits for slow readers. It is well below where bids would be held.
 	dataBacklog = outboundBytes / 8
-	// needsEvery bounds how often the whole fleet is written to.
-	needsEvery = time.Second
 )
 
 func newDataTurns() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(max(1, processors.Most()/coresPerDataTurn)))
-}
-
-// needs are those of all shards, each file once. The switchboard's lock guards them.
-type needs struct {
-	told   wire.Needs
-	toldAt bids.Moment
-	stale  bool
-}
-
-// noteNeeds keeps a shard's until its next leader has spoken, so that no download stops for an election.
-func (b *switchboard) noteNeeds(r *route, posted wire.Needs) {
-	if !slices.Equal(r.needs, posted) {
-		r.needs, b.needs.stale = posted, true
-	}
-}
-
-// doubtNeeds follows a change in which jobs' copies the store gives.
-func (b *switchboard) doubtNeeds() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.needs.stale = true
-}
-
-func (b *switchboard) spreadNeeds(now bids.Moment) {
-	if !b.needs.stale || now-b.needs.toldAt < needsEvery {
-		return
-	}
-	var all wire.Needs
-	for _, r := range b.routes {
-		for _, need := range r.needs {
-			all = all.With(need)
-			all.Mend(need, b.placer.unserved.has)
-		}
-	}
-	all = all.Ranked(b.needs.told)
-	for i := range all {
-		all[i].Rank, all[i].Turn = 0, 0 // Machines are told only the order.
-	}
-	if b.needs.stale = false; slices.Equal(all, b.needs.told) {
-		return
-	}
-	b.needs.told, b.needs.toldAt = all, now
-	for s := range b.sessions {
-		if s.proven.Load() {
-			b.tell(s, all.For(s.hello.Enrollment))
-		}
-	}
-}
-
-// greetWithNeeds follows the proof of a session. A machine takes a new connection to have none until it is told.
-func (b *switchboard) greetWithNeeds(s *session, now bids.Moment) {
-	if needs := b.needs.told.For(s.hello.Enrollment); len(needs) > 0 {
-		b.tellSoon(s, needs, now)
-	}
 }
 
 func (s *session) wantSpan(body []byte, now bids.Moment) error {
@@ -147,7 +91,8 @@ func (s *session) sendSpan(want *wire.WantSpan, asked bids.Moment) {
 	frame.bytes = span.Append(frame.bytes)
 	s.owedSpan.Store(false)
 	s.send(frame.bytes)
-	if p.counters.dataBytes.Add(uint64(len(span.Data))); p.fitness.crowded(p.now()) {
+	p.counters.dataBytes.Add(uint64(len(span.Data)))
+	if p.fitness.crowded(p.now()) {
 		sleep.For(p.ctx, crowdedSpanEvery*time.Duration(len(span.Data))/wire.MaxSpan)
 	}
 }

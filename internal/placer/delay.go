@@ -5,40 +5,52 @@ import (
 	"time"
 
 	"capline/internal/placer/bids"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 )
 
 // A shard that hears that input waits copies hardly any late attempt. So a ledger is told of the placer's own delay, and of that
 // of the shards which it leads, or one slow shard would hold up the end of every job. See journal/million-on-many-hosts.md.
 
-// noteDelay takes the time that a request to a shard has taken. The machine's other answers may have lingered for it,
-// and a placer that is behind may be the cause itself.
-func (b *switchboard) noteDelay(shard ident.Shard, took time.Duration, now bids.Moment) {
-	if b.routes[shard].delay.note(took); !b.placer.fitness.behind(now) {
-		took = min(took, lingerFor(b.notice))
-	}
-	b.placer.inputDelay.note(took)
+// delays is what the ledgers are told of waits. The switchboard's lock guards changes, and a ping reads it without.
+type delays struct {
+	placer *placer
+	// byLink has the worst of the routes that each link leads. A map is never changed.
+	byLink      atomic.Pointer[map[*link]time.Duration]
+	undelivered undelivered
 }
 
-// fadeDelays first passes each shard's on to its leader's link, so that a ping need not wait for the lock.
-func (b *switchboard) fadeDelays(tick time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+// note takes the time that a request to a shard has taken, and its machine's notice. The machine's other answers may have lingered for it,
+// and a placer that is behind may be the cause itself.
+func (d *delays) note(route *route, took time.Duration, notice wire.Notice, now bids.Moment) {
+	route.delay.note(took)
+	if !d.placer.fitness.behind(now) {
+		took = min(took, lingerFor(notice))
+	}
+	d.placer.inputDelay.note(took)
+}
+
+// fade first passes each shard's on to its leader's link.
+func (d *delays) fade(routes []*route, tick time.Duration) {
 	worst := map[*link]time.Duration{}
-	for _, route := range b.routes {
+	for _, route := range routes {
 		if route.leader != nil {
 			worst[route.leader] = max(worst[route.leader], route.delay.get())
 		}
 		route.delay.fade(tick)
 	}
-	b.linkDelays.Store(&worst)
-	b.placer.inputDelay.fade(tick)
+	d.byLink.Store(&worst)
+	d.placer.inputDelay.fade(tick)
 }
 
-func (b *switchboard) delayFor(l *link) time.Duration {
-	delay := b.placer.inputDelay.get()
-	if worst := b.linkDelays.Load(); worst != nil {
+func (b *switchboard) fadeDelays(tick time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.delays.fade(b.router.routes, tick)
+}
+
+func (d *delays) forLink(l *link) time.Duration {
+	delay := d.placer.inputDelay.get()
+	if worst := d.byLink.Load(); worst != nil {
 		delay = max(delay, (*worst)[l])
 	}
 	return delay

@@ -20,7 +20,7 @@ func TestOneShardsDelayIsToldToOtherLedgersOnlyIfThePlacerMayBeItsCause(t *testi
 		l.answer(sent, wire.Answered)
 		expect := func(who string, to *link, want time.Duration) {
 			l.board.fadeDelays(bids.TickEvery)
-			if told := l.board.delayFor(to); told > want || told < want*9/10 {
+			if told := l.board.delays.forLink(to); told > want || told < want*9/10 {
 				t.Errorf("behind %v: %s is told of %v, want nearly %v", behind, who, told, want)
 			}
 		}

@@ -57,7 +57,8 @@ func (e *errand) arrive(job supply.Job, group uint32, records []byte) {
 	defer e.leave()
 	t, frames := e.newTransfer(job), newBuffer()
 	defer frames.release()
-	if t.records.bytes = append(t.records.bytes, records...); t.appendInline(frames, []uint32{group}) {
+	t.records.bytes = append(t.records.bytes, records...)
+	if t.appendInline(frames, []uint32{group}) {
 		t.records.release()
 		e.bring(frames.bytes)
 		return

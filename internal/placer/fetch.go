@@ -56,7 +56,8 @@ func (s *session) fetch(body []byte) error {
 				groups, t.offsets[rest.Group] = append(groups, rest.Group), rest.Offset
 			}
 		}
-		if unlisted -= len(groups); len(groups) > 0 {
+		unlisted -= len(groups)
+		if len(groups) > 0 {
 			s.startTransfer(t.prepare(groups, bids.Offer{}))
 		}
 	}

@@ -24,14 +24,14 @@ const (
 	// A placer is behind for behindFor after its clock, or its reading of machines, has been as late as behindAfter.
 	// That is well before any machine would doubt it, so in a shortage that all placers share, no machine finds one to move to.
 	behindAfter, behindFor = 500 * time.Millisecond, 5 * time.Second
-	// It is crowded then too, and for crowdedFor after an answer has taken lateAnswer.
-	lateAnswer, crowdedFor = time.Second, 2 * time.Second
 )
 
 // fitness says whether a machine would lose nothing by moving to this placer.
 type fitness struct {
 	// All are a bids.Moment. fitUntil runs out by itself, since a placer that is short of processor time cannot say so.
-	fitUntil, behindUntil, crowdedUntil atomic.Int64
+	fitUntil, behindUntil atomic.Int64
+	// overloaded is set while the ledgers or the store keep all machines waiting.
+	overloaded atomic.Bool
 	// readingSince is about when the messages of the present round of reading came, or zero.
 	readingSince atomic.Int64
 	// The placer's clock owns this.
@@ -43,20 +43,11 @@ func (f *fitness) judge(supplied bool, now bids.Moment) {
 	if reading := bids.Moment(f.readingSince.Load()); now-f.judgedAt >= behindAfter || reading != 0 && now-reading >= behindAfter {
 		f.behindUntil.Store(int64(now + behindFor))
 	}
-	if f.judgedAt = now; supplied {
+	f.judgedAt = now
+	if supplied {
 		now += behindAfter / 2
 	}
 	f.fitUntil.Store(int64(now))
-}
-
-func (f *fitness) noteAnswer(delay time.Duration, now bids.Moment) {
-	f.noteCrowding(delay >= lateAnswer, now)
-}
-
-func (f *fitness) noteCrowding(crowded bool, now bids.Moment) {
-	if crowded {
-		f.crowdedUntil.Store(int64(now + crowdedFor))
-	}
 }
 
 func (f *fitness) behind(now bids.Moment) bool { return int64(now) < f.behindUntil.Load() }
@@ -66,7 +57,7 @@ func (f *fitness) holds(now bids.Moment) bool {
 }
 
 func (f *fitness) crowded(now bids.Moment) bool {
-	return int64(now) < f.crowdedUntil.Load() || f.behind(now)
+	return f.overloaded.Load() || f.behind(now)
 }
 
 // A watchedSupply can tell whether the blob store is keeping this placer's machines waiting.

@@ -7,7 +7,7 @@ import (
 	"capline/internal/placer/bids"
 )
 
-func TestAPlacerIsUnfitWhileItsClockIsLateAndCrowdedWhileItsAnswersAre(t *testing.T) {
+func TestAPlacerIsUnfitWhileItsClockIsLateAndOnlyCrowdedInAnOverload(t *testing.T) {
 	var f fitness
 	var now bids.Moment
 	run := func(d time.Duration) {
@@ -35,9 +35,9 @@ func TestAPlacerIsUnfitWhileItsClockIsLateAndCrowdedWhileItsAnswersAre(t *testin
 	f.readingSince.Store(0)
 	run(behindFor)
 	before := f.crowded(now)
-	f.noteAnswer(lateAnswer, now)
-	if expect(true, "after a late answer"); before || !f.crowded(now) || f.crowded(now+crowdedFor) {
-		t.Error("it is crowded other than for a while after a late answer")
+	f.overloaded.Store(true)
+	if expect(true, "in an overload"); before || !f.crowded(now) {
+		t.Error("it is crowded other than in an overload")
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"capline/internal/placer/bids"
+	"capline/internal/proto/ident"
+	"capline/internal/proto/wire"
 )
 
 const (
@@ -13,16 +15,39 @@ const (
 	sweepsPerQuiet = 5
 )
 
-// lapseBids ends the bids of machines that seem frozen or unplugged, since whatever is dealt to them is charged for good.
-// One that is there after all loses only a round trip. Silence shows nothing while the placer itself was not listening.
-func (b *switchboard) lapseBids(now bids.Moment) {
-	if now-b.sweptAt < b.notice.Quiet/sweepsPerQuiet {
+// A sweeper finds the machines that seem frozen or unplugged. The switchboard's lock guards it.
+type sweeper struct {
+	// stalledAt is when the placer last found that it had not been running. Silence until then shows nothing.
+	stalledAt, sweptAt bids.Moment
+}
+
+func (s *session) noteHeard(now bids.Moment) { s.heardAt, s.quietWhenHeard = now, s.notice.Quiet }
+
+// sweep ends the bids of silent machines, since whatever is dealt to them is charged for good. One that is there after all loses only a round trip.
+func (w *sweeper) sweep(sessions *sessionSet, routes *router, now bids.Moment) {
+	if now-w.sweptAt < sessions.notice.Quiet/sweepsPerQuiet {
 		return
 	}
-	b.sweptAt = now
-	for s := range b.sessions {
-		if now-max(s.heardAt, b.stalledAt) > lapseAfter(max(s.notice.Quiet, b.notice.Quiet)) {
-			s.bidder.Lapse()
+	w.sweptAt = now
+	for s := range sessions.all {
+		if now-max(s.heardAt, w.stalledAt) <= lapseAfter(max(s.quietWhenHeard, s.notice.Quiet, sessions.noticeFor(s).Quiet)) {
+			continue
+		}
+		s.bidder.Lapse()
+		if s.missedAt <= s.heardAt && !s.elsewhere {
+			s.missedAt = now
+			reportSilence(s, sessions, routes, now)
+		}
+	}
+}
+
+// reportSilence tells the shards for which a machine works, since they may have given it quiet. If it wakes, it finds that it must write to them.
+func reportSilence(s *session, sessions *sessionSet, routes *router, now bids.Moment) {
+	for shard := ident.Shard(1); int(shard) < len(routes.routes) && s.proven.Load(); shard++ {
+		if s.bidder.DealsWith(shard) {
+			s.placer.counters.missed.Add(1)
+			routes.tell(shard, &wire.Gone{Shard: shard, Machine: s.hello.Machine, Enrollment: s.hello.Enrollment, SilentFor: now - s.heardAt})
+			sessions.tell(s, &wire.Speak{Shard: shard, Now: true})
 		}
 	}
 }

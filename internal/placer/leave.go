@@ -16,7 +16,8 @@ func (r *relay) askLeave(ctx context.Context, upload ticket.Upload) error {
 		stop := context.AfterFunc(ledger.ctx, cancel)
 		err = ticket.AskLeave(asking, r.client, ledger.address, upload)
 		stop()
-		if cancel(); err == nil || errors.Is(err, ticket.ErrClosed) {
+		cancel()
+		if err == nil || errors.Is(err, ticket.ErrClosed) {
 			return err
 		}
 	}

@@ -135,7 +135,8 @@ func (ls *linkSet) anyHeard(now bids.Moment) bool { return len(ls.lively(now)) >
 func (ls *linkSet) setOpen(address string, l *link) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if ls.open[address] = l; l == nil {
+	ls.open[address] = l
+	if l == nil {
 		delete(ls.open, address)
 	}
 }
@@ -257,6 +258,12 @@ func (ls *linkSet) receive(l *link, batch wire.Batch) error {
 				return err
 			}
 			p.board.post(l, &bulletin, now)
+		case wire.KindSummons:
+			var summons wire.Summons
+			if err := summons.Decode(body); err != nil {
+				return err
+			}
+			p.board.summon(&summons, now)
 		case wire.KindPulse:
 			var pulse wire.Pulse
 			if err := pulse.Decode(body); err != nil {

@@ -53,7 +53,8 @@ func (g *loading) end(l *load) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if l.hasRoom() {
-		if g.used, g.byJob[l.job] = g.used-l.bytes, g.byJob[l.job]-l.bytes; g.byJob[l.job] == 0 {
+		g.used, g.byJob[l.job] = g.used-l.bytes, g.byJob[l.job]-l.bytes
+		if g.byJob[l.job] == 0 {
 			delete(g.byJob, l.job)
 		}
 	}

@@ -15,7 +15,7 @@ func writesAfter(t *testing.T, crowded bool, steps string) (written []string) {
 	p := new(placer)
 	p.board = newSwitchboard(p)
 	b, s := p.board, &session{placer: p}
-	b.notice.Crowded, s.bidder.Holder = crowded, s
+	b.sessions.notice.Crowded, s.bidder.Holder = crowded, s
 	s.proven.Store(true)
 	b.book.Join(&s.bidder, 1)
 	b.book.Post(1, wire.Offer{Cards: 100, Weight: 1}, 0)

@@ -36,7 +36,8 @@ func (o *outdated) screen(hello *tls.ClientHelloInfo) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.handshakes++; o.handshakes > outdatedAtMost {
+	o.handshakes++
+	if o.handshakes > outdatedAtMost {
 		return errOutdated
 	}
 	return nil

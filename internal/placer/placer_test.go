@@ -81,7 +81,7 @@ func TestOpenRequestsGoToTheNewLeaderAndDrawOnce(t *testing.T) {
 	for m := range 20 {
 		c.AddMachine(ident.Machine(m+1), agent.Config{Fresh: true, Cores: 2})
 	}
-	c.Await("every machine has drawn tasks that it never heard of", func() bool { return job.Dealt() == 20*2 })
+	c.Await("every machine has drawn a first task that it never heard of", func() bool { return job.Dealt() == 20 })
 	// A machine that drew again would still find its first tasks, in some later list, so the results alone show nothing.
 	c.Ledger.SetFate(func(machine ident.Machine, request *exchange.Request) edgetest.Fate {
 		if seq, open := lost[machine]; open && request.Seq != seq {

@@ -11,7 +11,8 @@ const seekEvery = time.Second
 // seekLedgers looks for other ledgers while none that the placer knows of answers. They may all have been replaced.
 func (p *placer) seekLedgers() {
 	for p.config.FindLedgers != nil && sleep.For(p.ctx, seekEvery) {
-		if p.links.confirm(); !p.links.anyHeard(p.now()) {
+		p.links.confirm()
+		if !p.links.anyHeard(p.now()) {
 			p.links.follow(p.config.FindLedgers(p.ctx))
 		}
 	}

@@ -145,7 +145,8 @@ func (s *socket) drain() {
 	for batch := s.nextBatch(nil, 0); len(batch) > 0; {
 		_ = s.SetWriteDeadline(time.Now().Add(time.Second)) // the write reports a closed connection
 		n, err := batch.WriteTo(s.Conn)
-		if stalled += time.Second; err == nil || n >= leastProgress || n > 0 && !s.backlogs.tight() {
+		stalled += time.Second
+		if err == nil || n >= leastProgress || n > 0 && !s.backlogs.tight() {
 			stalled = 0
 		}
 		tooSlow := stalled >= stallLimit || stalled >= stallLimitWhenTight && s.backlogs.tight()
@@ -164,7 +165,8 @@ func (s *socket) nextBatch(unwritten net.Buffers, written int) net.Buffers {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	batch := append(unwritten, s.backlog...)
-	if s.backlog = nil; s.failed {
+	s.backlog = nil
+	if s.failed {
 		batch, written = nil, s.held
 	}
 	s.held -= written

@@ -35,7 +35,7 @@ func (v *visitors) note(calls int) {
 // isVisited reports whether the placer has a customer or a machine, or lately had.
 func (p *placer) isVisited() bool {
 	p.board.mu.Lock()
-	machines := len(p.board.sessions)
+	machines := len(p.board.sessions.all)
 	p.board.mu.Unlock()
 	v := &p.visitors
 	if machines > 0 {

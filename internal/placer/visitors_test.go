@@ -13,7 +13,7 @@ import (
 
 func TestAVisitLapsesOnceNoMachineOrCallerIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &placer{board: &switchboard{sessions: map[*session]struct{}{}}}
+		p := &placer{board: &switchboard{sessions: newSessionSet()}}
 		expect := func(when string, want bool) {
 			if p.isVisited() != want {
 				t.Errorf("%s, visited is not %t", when, want)
@@ -33,9 +33,9 @@ func TestAVisitLapsesOnceNoMachineOrCallerIsLeft(t *testing.T) {
 			time.Sleep(visitLasts)
 			expect("long after a call", false)
 		}
-		p.board.sessions[new(session)] = struct{}{}
+		p.board.sessions.all[new(session)] = struct{}{}
 		expect("with a machine", true)
-		p.board.sessions = nil
+		p.board.sessions.all = nil
 		expect("just after it has left", true)
 		time.Sleep(visitLasts)
 		expect("long after it has left", false)

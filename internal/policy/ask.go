@@ -10,7 +10,7 @@ import (
 	"capline/internal/proto/wire"
 )
 
-// An Ask is a machine's request, authenticated and with its witnesses checked, and what becomes of it.
+// An Ask is a machine's request, authenticated and with its input echoes checked, and what becomes of it.
 type Ask struct {
 	Machine    ident.Machine
 	Enrollment ident.Enrollment
@@ -38,6 +38,8 @@ type Ask struct {
 	Dry  wire.Dry
 	Rest time.Duration
 	exchange.Advice
+	// CalledOff counts the tasks that the machine still holds and should drop. The reply leaves them out of its count, so any worker asks for its list.
+	CalledOff int
 
 	// calls has those that the turn answers.
 	calls []*call

@@ -134,10 +134,12 @@ func (b *budget) outlook() job.Outlook {
 		Known: b.headroomOf(j.pool().known, b.mayBeLargeEnough).With(j.lapsed()), Outage: j.hasOutage(),
 	}
 	o.Outage = o.Outage || o.Started && f.areMostUnheardOf(j.pool())
-	if o.Active = o.Known; len(j.pool().suspended) > 0 {
+	o.Active = o.Known
+	if len(j.pool().suspended) > 0 {
 		o.Active = b.headroomOf(j.pool().known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.mayBeLargeEnough(e) })
 	}
-	if o.Proven = o.Active; !j.fitsAny() {
+	o.Proven = o.Active
+	if !j.fitsAny() {
 		o.Proven = b.headroomOf(j.pool().known, func(e ident.Enrollment) bool { return !f.isSuspended(e) && b.isLargeEnough(e) })
 	}
 	return o
@@ -157,14 +159,16 @@ func (b *budget) surelyFit() int64 {
 	}
 	looked, found := 0, 0
 	for e := range b.someReachable(max(ownersPerSurvey, there/8)) {
-		if looked++; b.isLargeEnough(e) && b.isUseful(e) {
+		looked++
+		if b.isLargeEnough(e) && b.isUseful(e) {
 			found++
 		}
 		if found == enough {
 			break
 		}
 	}
-	if b.fit = 0; found == enough {
+	b.fit = 0
+	if found == enough {
 		b.fit = int64(there * (enough - doubt) / looked)
 	}
 	b.sampleAt, b.sampledFor, b.sampledHolders = b.fleet.now+slack*Moment(1+looked/ownersPerSurvey), j.memoryMiB, j.holdersSuffice
@@ -172,13 +176,13 @@ func (b *budget) surelyFit() int64 {
 }
 
 // weigh holds the job's needs against the fleet.
-func (b *budget) weigh(stalled bool) {
+func (b *budget) weigh(stalled, untakeable bool) {
 	j, f, limit := b.job, b.fleet, b.job.Limit()
 	reads, certain := b.needs(), b.certain()
 	// Where half of the owners would be twice enough a bound will do, which spares each job a pass over them.
 	first, there := min(max(1, j.terms.FirstLimit()), j.terms.HighestLimit()), b.surelyFit()
 	all, read := there*int64(first), int64(j.Counts().Reads)
-	if spare := all/2 - read - j.terms.KeptBack(first) - reads; cmp.Or(limit, first) == first && spare > reads && !stalled {
+	if spare := all/2 - read - j.terms.KeptBack(first) - reads; cmp.Or(limit, first) == first && spare > max(reads, 2*int64(j.terms.Groups)) && !stalled {
 		b.setLimit(first)
 		b.readers, b.room, b.spare, b.hopeless, b.lacking = there, all-read, spare, false, false
 		b.roomAt, b.unproven = j.Counts().Reads, false
@@ -198,7 +202,8 @@ func (b *budget) weigh(stalled bool) {
 		b.provenAt = f.now
 	}
 	b.hopeless, b.lacking, b.proven = outlook.Hopeless(), outlook.Lacks(), outlook.Proven.Owners()
-	if b.unproven = !b.hopeless && outlook.Unproven(); b.hopeless {
+	b.unproven = !b.hopeless && outlook.Unproven()
+	if b.hopeless {
 		return
 	}
 	reachable, next := b.headroomOf(j.pool().reachable, b.isUseful), outlook.NextLimit()
@@ -209,6 +214,8 @@ func (b *budget) weigh(stalled bool) {
 		// Machines that die together are given up seconds apart. A rise for the first would give their owners room, on which the job would then count for the rest.
 	case next > limit && j.note.Lean && outlook.Known.Under(limit) >= reads:
 		// The job lacks only the room that it chose to use.
+	case next > limit && limit == first && j.FreshLeft() == 0 && j.unfinishedGroups() < firstHold && !untakeable && !stalled && !j.starved && reachable.Under(limit) >= reads:
+		// It lacks only the room that is kept back, and has so little left that it can wait and see before it gives up its margin.
 	case j.note.Impatient && !b.lacking:
 		limit = min(limit, max(next, j.terms.LimitFor(reachable, b.mostNeeds()), j.terms.Plan(reachable.Owners()).Limit, j.note.LeastLimit))
 	default:

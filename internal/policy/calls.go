@@ -65,7 +65,8 @@ func (s *switchboard) place(c *call) *call {
 	c.placedAt = s.fleet.now
 	s.fleet.anyEnrollment(c.owner, func(e ident.Enrollment) bool {
 		l := s.lineOf(e)
-		if l.calls = append(l.calls, c); !l.listed {
+		l.calls = append(l.calls, c)
+		if !l.listed {
 			l.listed, s.ringing = true, append(s.ringing, e)
 		}
 		return false
@@ -78,7 +79,7 @@ func (s *switchboard) pickUp(e ident.Enrollment, takes func(*call) bool) {
 	l, now := s.lineOf(e), s.fleet.now
 	l.calls = slices.DeleteFunc(l.calls, func(c *call) bool {
 		if c.isOpen(now) && takes(c) {
-			c.answered, c.until, l.busyUntil = true, never, now+slack+c.job.long
+			c.answered, c.until, l.busyUntil = true, never, now+slack+2*c.job.meanSize(c.task)
 		}
 		return !c.isOpen(now)
 	})
@@ -97,7 +98,7 @@ func (s *switchboard) hopesForBetter(c *call, m *machine, idle bool) bool {
 
 // isAnswering reports whether an owner is taking up its calls, so that one which waits is only queued behind others.
 func (s *switchboard) isAnswering(owner ident.Enrollment) bool {
-	return s.fleet.anyEnrollment(owner, func(e ident.Enrollment) bool { return s.fleet.now < s.lineOf(e).busyUntil })
+	return s.fleet.anyEnrollment(owner, func(e ident.Enrollment) bool { return s.fleet.now < s.lineOf(e).busyUntil && !s.fleet.hasLeft(e) })
 }
 
 // listCalled returns the enrollments that the placers should call.

@@ -65,7 +65,8 @@ func (w *dataWait) count(r *run) (ended bool) {
 		case s.isHindered(owner):
 			w.hindered++
 		}
-		if withRoom++; lacking <= 0 && w.ready >= j.leastReaders() {
+		withRoom++
+		if lacking <= 0 && w.ready >= j.leastReaders() {
 			j.holdersSuffice = !w.letDown
 			break
 		}

@@ -1,31 +1,29 @@
 package policy_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"capline/internal/kernel/roster"
-	"capline/internal/lab/knownbugs"
-	"capline/internal/proto/job"
 )
 
-// With a new leader every minute the same job ends within five.
-func TestKnownFrequentElectionsStallATightJob(t *testing.T) {
+func TestFrequentElectionsStallNoTightJob(t *testing.T) {
 	t.Parallel()
-	f, j := handsFull(t, 1)
-	f.eachStep = nil
-	cutOff(f.machines[:4])
-	for f.now < 15*time.Minute && !f.runUntil(40*time.Second, j.Ended) {
-		f.failOver()
+	for _, tenure := range []time.Duration{30 * time.Second, 40 * time.Second, 52 * time.Second, 80 * time.Second} {
+		f, j := handsFull(t, 1)
+		f.eachStep = nil
+		cutOff(f.machines[:4])
+		for f.now < 15*time.Minute && !f.runUntil(tenure, j.Ended) {
+			f.failOver()
+		}
+		if !j.Ended() {
+			t.Errorf("with a new leader every %v it has %d groups of 100 at %v", tenure, j.Counts().Accepted, f.now)
+		}
 	}
-	stalled, evidence := !j.Ended(), fmt.Sprint("at ", f.now, " it has ", j.Counts().Accepted, " groups of 100")
-	f.ends(j, 2*time.Minute) // once the elections stop
-	knownbugs.Expect(t, "frequent-elections-stall-a-tight-job", stalled, evidence)
 }
 
 // The machines that are left could finish each of these jobs under its cap.
-func TestKnownOwnersOfDeadMachinesKeepATightJobsLastRoom(t *testing.T) {
+func TestOwnersOfDeadMachinesDoNotKeepATightJobsLastRoom(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		dead  int
@@ -49,13 +47,7 @@ func TestKnownOwnersOfDeadMachinesKeepATightJobsLastRoom(t *testing.T) {
 			f.runFor(c.apart)
 			cutOff(later)
 			f.setPresence(later, roster.Seen)
-			held, reason := !f.runUntil(10*time.Minute, j.Ended), ""
-			if held {
-				reason = f.held(j, job.HoldOwners, time.Minute).Reason
-				f.resume(j, false)
-				f.finish(j, time.Minute)
-			}
-			knownbugs.Expect(t, "dead-machines-keep-the-last-room", held, reason)
+			f.ends(j, 10*time.Minute)
 		})
 	}
 }

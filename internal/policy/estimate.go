@@ -30,16 +30,21 @@ type estimate struct {
 func (f *fleet) estimate(r *run, m *machine, h *holding) estimate {
 	left, size, pace := h.saidDueAt-f.now, r.meanSize(h.task), r.paceFor(m, h.task)
 	if v := &r.tasks.state(h.task).firstVote; v.isBelieved(f) {
-		size = min(v.size(f), scale(v.worked(), farOff/r.quickPace)) // or a boast would make any copy seem too long
+		// A boast would make any copy seem too long, and a false claim of slowness too short.
+		size = max(min(v.size(f), scale(v.worked(), farOff/r.quickPace)), min(size, scale(h.spent+max(0, left), 1/m.pace)))
 		if h.arrived {
 			left = max(left, m.heardAt-f.now+scale(size-scale(h.spent, 1/m.pace), pace))
 		}
 	} else {
 		size = max(size, scale(h.spent+max(0, left), 1/m.pace))
 	}
+	if m.saidPace == 0 && m.leastPace > farOff && h.saidDueAt == 0 { // Nothing shows how slow it is, only how slow at least.
+		left = max(left, f.now-h.startedAt())
+	}
 	dueAt := h.awayFor + h.seenWait + cmp.Or(h.promisedAt, h.startedAt()+h.inputDelay+h.queuedFor+scale(size, pace))
 	late := f.now - dueAt - f.graceFor(m, r.liveJob)
 	if h.saidDueAt > 0 {
+		late = max(late, f.now-h.saidDueAt-f.graceFor(m, r.liveJob))
 		return estimate{max(left, late/2), size, late > 0}
 	}
 	return estimate{max(left, late, dueAt-f.now), size, late > 0}

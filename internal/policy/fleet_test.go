@@ -551,7 +551,7 @@ func (f *fleet) answer(a *policy.Ask, reply *kernel.Reply) {
 		}
 		switch {
 		case m.restarted:
-		case t.id.IsCombine():
+		case t.id.IsCombine(), a.IsFirst(t.job):
 			m.queue = slices.Insert(m.queue, 0, t)
 		default:
 			m.queue = append(m.queue, t)

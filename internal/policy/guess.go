@@ -32,7 +32,7 @@ func (g *guess) hear(owner ident.Enrollment, v vote) {
 func (g *guess) review(f *fleet) {
 	g.times = g.times[:0]
 	for _, v := range g.reports {
-		if f.machines[v.machine].confirmed > 0 {
+		if f.at(v.machine).confirmed > 0 {
 			g.times = append(g.times, max(v.worked(), time.Millisecond))
 		}
 	}

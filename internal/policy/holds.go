@@ -163,3 +163,21 @@ func (r *run) answer(hold job.Hold, giveUp bool) {
 	r.note.HoldRecord = job.HoldRecord{Holds: r.note.Holds}
 	r.saveNote()
 }
+
+// Consent gives a slice the customer's answer to a hold that another slice of its job had, so that the customer is not asked again.
+func (p *Policy) Consent(id ident.Job, hold job.Hold) {
+	if hold != job.HoldFailing && hold != job.HoldOwners {
+		return
+	}
+	if r := p.runOf(id); r != nil && !r.Ended() {
+		r.note.Tolerated = r.note.Tolerated || hold == job.HoldFailing
+		switch {
+		case hold != job.HoldOwners || !r.surveyed:
+		case r.stall.stands:
+			r.stall.raiseLimit()
+		default:
+			r.stall.raiseForReachable()
+		}
+		r.saveNote()
+	}
+}

@@ -19,10 +19,10 @@ type earlier struct{ silentFor, keptFor time.Duration }
 func (p *Policy) inheritClocks(r *run) {
 	r.stall.idleFor = max(r.stall.idleFor, time.Duration(r.note.IdleSeconds)*time.Second)
 	for _, noted := range r.note.Attempts {
-		if int(noted.Machine) >= len(p.fleet.machines) {
+		if !p.fleet.hasMet(noted.Machine) {
 			continue
 		}
-		if h := p.fleet.machines[noted.Machine].find(r.liveJob, noted.Task); h != nil {
+		if h := p.fleet.at(noted.Machine).find(r.liveJob, noted.Task); h != nil {
 			h.earlier = earlier{time.Duration(noted.SilentSeconds) * time.Second, time.Duration(noted.KeptSeconds) * time.Second}
 			h.saidWait = time.Duration(noted.WaitSeconds) * time.Second
 		}
@@ -52,7 +52,7 @@ func (w *watch) gatherClocks(r *run, id ident.Machine, m *machine, h *holding) {
 	}
 	whole := func(d time.Duration) uint32 { return uint32(max(0, d) / time.Second) }
 	r.clocks = append(r.clocks, job.AttemptClocks{
-		Machine: id, Task: h.task, SilentSeconds: whole(min(m.silentBefore()+w.fleet.now-m.heardAt, LostAfter)),
+		Machine: id, Task: h.task, SilentSeconds: whole(min(m.silentBefore()+w.fleet.now-m.silentFrom(), LostAfter+silentAfter)),
 		KeptSeconds: whole(h.keptUntil(m.heardAt)), WaitSeconds: whole(h.saidWait),
 	})
 }

@@ -46,6 +46,8 @@ type liveJob struct {
 	hasFaults  bool
 	usualScore float32
 	usualAt    Moment
+	// first is set while it is dealt ahead of others, and jumpsQueues while machines are to put its tasks before others.
+	first, jumpsQueues bool
 	// over is set once the policy has seen the job end.
 	over bool
 }

@@ -8,7 +8,8 @@ import (
 
 // KnownOwners counts the owners who were seen in the last day, under an enrollment that is not among the newcomers.
 func (p *Policy) KnownOwners(newcomers feed.Enrollments) (count int) {
-	if p.fleet.recount(); len(newcomers) == 0 {
+	p.fleet.recount()
+	if len(newcomers) == 0 {
 		return len(p.fleet.known)
 	}
 	for _, owner := range p.fleet.known {

@@ -86,19 +86,6 @@ func TestKnownATranscriptIsTheSameWhateverTheResults(t *testing.T) {
 	knownbugs.Expect(t, "k21-transcript-lacks-results", bytes.Equal(transcriptWith("yes"), transcriptWith("nay")), "two runs with other results")
 }
 
-func TestKnownAJobIsHeldWhereMostOwnersNeverBid(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.step = time.Second
-	f.enroll(14, 1)
-	for _, m := range f.enroll(16, 1) {
-		m.awayUntil = 100 * time.Hour
-	}
-	j := f.submit(terms(400, 200))
-	f.runUntil(3*time.Hour, j.Ended)
-	knownbugs.Expect(t, "k27-owners-who-never-bid-hold-job", !j.Ended(), f.status(j).Reason)
-}
-
 func TestKnownAPlacerThatDropsChosenBidsHoldsAJob(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
@@ -128,7 +115,7 @@ func TestKnownEachDrawOfALotIsAFurtherChance(t *testing.T) {
 }
 
 // One placer among many hardly moves their mean lag, and its own word comes only with its machines' requests. So for the first seconds the shard has none.
-func TestKnownASuddenOverloadIsTakenForAbandonment(t *testing.T) {
+func TestASuddenOverloadIsNotTakenForAbandonment(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 1)
 	f.takes(50*time.Millisecond, 100*time.Millisecond)
@@ -146,7 +133,9 @@ func TestKnownASuddenOverloadIsTakenForAbandonment(t *testing.T) {
 	f.runFor(5 * time.Second)
 	f.coy = false
 	f.ends(j, 5*time.Minute)
-	knownbugs.Expect(t, "sudden-overload-makes-copies", j.Counts().Reads > 121, fmt.Sprint(j.Counts().Reads, " reads, where 120 and one copy would do"))
+	if j.Counts().Reads > 121 {
+		t.Error(j.Counts().Reads, "reads, where 120 and one copy would do")
+	}
 }
 
 func TestAKeyThatIsLongMissingSpendsNoReads(t *testing.T) {
@@ -208,12 +197,4 @@ func TestKnownSoundGroupsAreParkedWhereNearlyAllMachinesFail(t *testing.T) {
 	t.Parallel()
 	s := amongFailers(t, 1, 30_000)
 	knownbugs.Expect(t, "k29-most-machines-fail", s.Parked > 0, s.Reason)
-}
-
-func TestKnownSeveralMachinesThatFalselySayTheyWaitStallATightJob(t *testing.T) {
-	t.Parallel()
-	asked := terms(60, 38)
-	asked.Combine = false
-	f, j := jobBesideFalseWaits(t, 2, 8, asked)
-	knownbugs.Expect(t, "false-waits-stall-a-tight-job", !f.runUntil(30*time.Minute, j.Ended), f.status(j).Reason)
 }

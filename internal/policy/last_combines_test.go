@@ -79,3 +79,34 @@ func TestALargeJobLeavesRoomToCutUpTheCombinesThatItCopies(t *testing.T) {
 		t.Errorf("copies took %v reads, %d of them in combines", spent, inCombines)
 	}
 }
+
+// Those whom the last lot names have each just taken another card, so they seemed to be working through their calls for a long task's time.
+func TestALotDoesNotWaitForOwnersWhoLeftJustAfterTheyAnsweredAnother(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	f.step = 100 * ms
+	f.work = func(_ ident.Job, task ident.Task) time.Duration {
+		if task.IsCombine() {
+			return 100 * ms
+		}
+		return 100*time.Second + time.Duration(task.Index())*50*ms
+	}
+	f.vary(f.enroll(120, 1), [2]int{8, 8}, [2]float64{1, 1})
+	j, leavers := f.submit(withLimit(terms(400, 400), 3600)), 0
+	var answered []*machine
+	f.granted = func(m *machine, g *kernel.Grant) {
+		if g.From() == kernel.Won && leavers < 70 {
+			answered, leavers = append(answered, m), leavers+1
+		}
+	}
+	f.eachStep = func() {
+		for _, m := range answered {
+			if m.awayUntil == 0 && len(m.queue)+len(m.running)+len(m.reports) == 0 && !m.asking {
+				f.drop(m, time.Hour)
+				f.p.Left(m.enrollment)
+			}
+		}
+	}
+	f.runUntil(time.Hour, func() bool { return j.Counts().Accepted == 400 })
+	f.finish(j, 10*time.Second)
+}

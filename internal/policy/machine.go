@@ -19,6 +19,7 @@ const (
 
 // A machine is what one has said of itself, what it holds, and its record. What it says bears on what it gets, and on nothing else.
 type machine struct {
+	id         ident.Machine
 	enrollment ident.Enrollment
 	cores      int
 	memoryMiB  uint32
@@ -29,10 +30,17 @@ type machine struct {
 	// pace is its core time for a task over the task's size, and saidPace its bare word on that, if any.
 	// timedPace is the least that paceAt can be, by the shard's own clock.
 	pace, saidPace, timedPace float32
+	// leastPace is what its unfinished tasks have shown. It counts only while its pace rests on few tasks.
+	// ownPace is its pace without that, so that to keep a task earns it no more time.
+	leastPace, ownPace float32
 
 	// heardAt is when it last sent a request, and reportedAt a report. It is gone if its connection has closed since.
 	heardAt, reportedAt Moment
 	gone, inFlight      bool
+	// It has left so many times, last at leftAt, and been gone for so long in all.
+	departures      int
+	leftAt, goneFor Moment
+	contact
 	// cameBack is set from its return after a long silence until it delivers a result.
 	cameBack bool
 	// metAt is when anything of its last came.
@@ -127,9 +135,31 @@ func (h *holding) moveTo(to stage) {
 	if h.stage == overdue {
 		h.job.late--
 	}
-	if h.stage = to; h.stage == overdue {
+	h.stage = to
+	if h.stage == overdue {
 		h.job.late++
 	}
+}
+
+func (m *machine) leave(now Moment) {
+	if !m.gone {
+		m.gone, m.leftAt, m.departures = true, now, m.departures+1
+	}
+}
+
+func (m *machine) arrive(now Moment) {
+	if m.gone {
+		m.goneFor += now - m.leftAt
+	}
+	m.heardAt, m.gone = now, false
+}
+
+// restarts is how many times longer some work takes a machine for its leaving, since it then loses the pieces that it is on.
+func (m *machine) restarts(work time.Duration, now Moment) float32 {
+	if m.departures == 0 {
+		return 1
+	}
+	return min(2*farOff, 1+2*float32(m.departures)*float32(work)/float32(now-m.goneFor+LostAfter/2))
 }
 
 // declare takes a machine's word on what it lends.
@@ -141,11 +171,25 @@ func (m *machine) declare(q *exchange.Request) {
 // believe takes a machine's word on its pace.
 func (m *machine) believe(pace exchange.Pace, usual float32) {
 	said, doubt := float32(max(1, pace.Time))/exchange.EvenPace, 1+paceDoubt/float32(pace.Tasks)
-	if m.saidPace = 0; pace.Tasks > 0 {
+	m.saidPace = 0
+	if pace.Tasks > 0 {
 		m.saidPace = said
 	}
-	if m.pace = min(max(usual, said/doubt), said*doubt); m.confirmed == 0 && m.score.faults > 0 {
+	m.pace = min(max(usual, said/doubt), said*doubt)
+	if m.confirmed == 0 && m.score.faults > 0 {
 		m.pace = max(m.pace, usual) // a lie takes no time
+	}
+	m.ownPace = m.pace
+	if pace.Tasks < leastBurst {
+		m.pace = max(m.pace, m.leastPace)
+	}
+}
+
+// noteSlowness takes a machine's word that a group is unfinished, which is as if it were a long one and had just ended.
+// The slowest machines may never finish a task, since theirs are called off.
+func (m *machine) noteSlowness(h *holding, worked time.Duration) {
+	if j := h.job; j.groupTime.Samples >= enoughTasks && !h.task.IsCombine() && h.dealtAt != 0 {
+		m.leastPace = max(m.leastPace, float32(worked)/float32(j.long))
 	}
 }
 

@@ -22,7 +22,7 @@ func BenchmarkANewLeaderOfAMillionMachines(b *testing.B) {
 	k.Apply(entry, false)
 	b.ReportAllocs()
 	for b.Loop() {
-		if p := New(k.View(), rand.New(rand.NewPCG(1, 2))); len(p.fleet.machines[machines].held) != 1 {
+		if p := New(k.View(), rand.New(rand.NewPCG(1, 2))); len(p.fleet.at(machines).held) != 1 {
 			b.Fatal("the last machine holds nothing")
 		}
 	}

@@ -37,7 +37,7 @@ func (p *Policy) Observe(outcome kernel.Outcome, asks []*Ask) {
 }
 
 func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
-	m := &p.fleet.machines[a.Machine]
+	m := p.fleet.at(a.Machine)
 	m.inFlight = false
 	for i := range reply.Closed {
 		p.observeClosed(a.Machine, &reply.Closed[i])
@@ -65,12 +65,16 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 		m.inVain = 0
 	}
 	for _, c := range a.calls {
-		if c.until = 0; !c.job.over {
+		c.until = 0
+		if !c.job.over {
 			p.touched = append(p.touched, kernel.Held{Job: c.job.Number(), Task: c.task})
 		}
 	}
 	a.Prompt, a.Unhurried = p.wantsPrompt(m)
 	m.prompt = a.Prompt
+	a.First = p.firstJobs(a.First, m)
+	a.CalledOff = m.count(func(h *holding) bool { return !h.job.Verdict(h.task).NeedsWork() })
+	p.fleet.grantQuiet(a, m, p.numbered)
 	if len(reply.Grants) == 0 && len(a.Offers) > 0 {
 		a.Dry, a.Rest = wire.Resting, surveyEvery
 	}
@@ -78,7 +82,7 @@ func (p *Policy) observeTurn(a *Ask, reply *kernel.Reply) {
 
 // observeClosed follows a report, or the kernel's taking a task back.
 func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
-	m, r := &p.fleet.machines[id], p.numbered[closed.Job]
+	m, r := p.fleet.at(id), p.numbered[closed.Job]
 	if r == nil {
 		return
 	}
@@ -87,7 +91,8 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 		return
 	}
 	h, awaited := m.held[at], m.held[at].stage != writtenOff
-	if m.held = slices.Delete(m.held, at, at+1); awaited {
+	m.held = slices.Delete(m.held, at, at+1)
+	if awaited {
 		r.writeOff(&h)
 	}
 	switch {
@@ -101,18 +106,22 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 		if closed.Failure == exchange.NoRoom && r.Verdict(h.task).NeedsWork() {
 			r.retries.noteNoRoom(h.task, m)
 		}
-		if r.tasks.keepFailure(h.task, closed.Failure); awaited {
+		r.tasks.keepFailure(h.task, closed.Failure)
+		if awaited {
 			r.retries.noteFailure(h.task, m.enrollment)
 		}
 	default:
 		m.delivered, m.cameBack = m.delivered+1, false
+		if !h.task.IsCombine() {
+			m.leastPace = 0
+		}
 		m.time(&h, p.fleet.now)
 		p.observeResult(r, closed, vote{id, float32(h.spent.Seconds()), h.serial, closed.Answer})
 		s := r.tasks.state(h.task)
 		if !awaited {
 			s.farCopies = 0 // it was only slow, so a copy has shown nothing
 		} else if closed.Accepted {
-			r.copies.spent[abandoned] -= 2 * int(s.farCopies) * r.FanIn(h.task)
+			r.account.spent[abandoned] -= 2 * int(s.farCopies) * r.FanIn(h.task)
 		}
 		// Most tasks go as planned, and need no review while another attempt is awaited.
 		if !s.tracked && !s.troubled && (closed.Accepted || s.awaited > 0 && !closed.Answer.Faulty()) {
@@ -123,7 +132,8 @@ func (p *Policy) observeClosed(id ident.Machine, closed *kernel.Closed) {
 }
 
 func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
-	if r.flowingUntil = p.fleet.now + slack; closed.Task.IsCombine() {
+	r.flowingUntil = p.fleet.now + slack
+	if closed.Task.IsCombine() {
 		r.combineResults.Total++
 	} else {
 		r.results.Total++
@@ -132,12 +142,13 @@ func (p *Policy) observeResult(r *run, closed *kernel.Closed, v vote) {
 	case closed.Answer == 0:
 	case !closed.Accepted:
 		if r.groupTime.Samples == 0 && !closed.Task.IsCombine() {
-			r.guess.hear(p.kernel.Owner(p.fleet.machines[v.machine].enrollment), v)
+			r.guess.hear(p.kernel.Owner(p.fleet.at(v.machine).enrollment), v)
 		}
 		r.tasks.keepVote(closed.Task, v)
 	default:
 		r.stall.idleFor, r.stall.stands = 0, false
-		if r.tasks.judgeVotes(&p.fleet, closed.Task, v); !closed.Task.IsCombine() {
+		r.tasks.judgeVotes(&p.fleet, closed.Task, v)
+		if !closed.Task.IsCombine() {
 			r.combiner.collect(closed.Task.Index())
 			r.retries.noteAccepted(closed.Task)
 			r.noteLongTask()
@@ -166,7 +177,8 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 			continue
 		}
 		var firstRelayAt Moment
-		switch r.grantedAt, r.holds.inherited = now, ""; grants[i].From() {
+		r.grantedAt, r.holds.inherited = now, ""
+		switch grants[i].From() {
 		case kernel.Fresh:
 			r.drawnAt = now
 		case kernel.Won:
@@ -185,8 +197,8 @@ func (p *Policy) observeGrants(a *Ask, m *machine, grants []kernel.Grant) {
 		work = max(work, r.workInHand(m, idle))
 		h.inputDelay, h.firstRelayAt = min(a.InputDelay, LostAfter), firstRelayAt
 		h.queuedFor = scale(m.waitForCore(idle, work), min(1, farOff*p.fleet.stranger.pace/m.pace)) // its pace is only a claim
-		if grants[i].From() == kernel.Won {
-			r.lotWait += (h.queuedFor - r.lotWait) / enoughTasks
+		if m.summonable && (r.jumpsQueues || held.Task.IsCombine()) {                               // A worker that is so new runs these ahead of its queue.
+			h.queuedFor = min(h.queuedFor, r.usualTask(m.pace))
 		}
 		if idle, work = idle-1, work+r.usualTask(m.pace); r.tasks.state(held.Task).tracked {
 			p.touched = append(p.touched, held)

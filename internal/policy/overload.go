@@ -19,7 +19,8 @@ func (f *fleet) noteDelay(delay Moment) {
 	if f.now >= f.saidUntil {
 		f.said, f.saidBefore, f.saidUntil = 0, f.said, f.now+missedAfter
 	}
-	if f.said = max(f.said, delay); delay > slack {
+	f.said = max(f.said, delay)
+	if delay > slack {
 		f.crowdedUntil = f.now + silentAfter
 	}
 }

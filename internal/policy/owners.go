@@ -115,7 +115,8 @@ func (c *census) recount() {
 			continue
 		}
 		if presence := c.presenceOf(e); presence != roster.Absent {
-			if c.known = append(c.known, e); presence == roster.Reachable {
+			c.known = append(c.known, e)
+			if presence == roster.Reachable {
 				c.reachable = append(c.reachable, e)
 			} else if c.isSuspended(e) {
 				c.suspended = append(c.suspended, e)

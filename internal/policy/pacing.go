@@ -17,6 +17,8 @@ const (
 	longDeviations = 2.5
 	// A time that is farOff times what was expected has some other cause.
 	farOff = 4
+	// A job that awaits more than manyAttempts is on a large fleet.
+	manyAttempts = 4000
 )
 
 // pacing is how long a job's tasks take, by its machines' word, and how soon it will end.
@@ -24,16 +26,16 @@ type pacing struct {
 	groupTime, combineTime timing
 	// long is the core time of a long task at an even pace.
 	long time.Duration
-	// quickPace is that of the usual winner of a lot among the quickest owners. It stands until quickUntil.
-	quickPace  float32
-	quickUntil Moment
+	// quickPace is that of the usual winner of a lot among the quickest owners, and luckyPace that of one in luckyOneIn. They stand until quickUntil.
+	quickPace, luckyPace float32
+	quickUntil           Moment
+	// hasteFrom is the size of a task at which a slow machine would take long over it.
+	hasteFrom time.Duration
 	// turnaround is how long the latest tasks were out, from the deal to the report. All that a machine holds ahead,
 	// its link and any overload add to that.
 	turnaround time.Duration
 	// timeOut is the same for all of its tasks, in seconds, less what the ledger kept them waiting.
 	timeOut running.Mean
-	// lotWait is how long the latest cards of lots were to wait for a core.
-	lotWait time.Duration
 
 	// awaited counts the attempts that are waited for, and late those of them that are overdue.
 	awaited, late int
@@ -42,15 +44,13 @@ type pacing struct {
 
 	// These count the reports that had a result.
 	results, combineResults running.Rate
-	measuredAt, foreseenAt  Moment
+	measuredAt              Moment
 	// A fresh card was last drawn at drawnAt, and they will last for freshFor.
 	drawnAt  Moment
 	freshFor time.Duration
-	// slipped is how far their end has moved off while machines were refused as too slow, which one last was at refusedAt.
-	slipped   time.Duration
-	refusedAt Moment
-	// leeway is how many times longer than the job lasts a machine may take for a fresh card.
-	leeway float32
+	// The owners of up to neededPace have the room for them, so the job can do without slower ones. Until openUntil it refuses none.
+	neededPace float32
+	openUntil  Moment
 }
 
 func (p *pacing) measure(now Moment) {
@@ -58,17 +58,6 @@ func (p *pacing) measure(now Moment) {
 	p.measuredAt = now
 	p.results.Advance(elapsed, span)
 	p.combineResults.Advance(elapsed, max(slack, seconds(p.combineTime.Value)))
-}
-
-// foresee takes the latest word on how long the fresh cards will last. If their end keeps moving off, the quick machines lack
-// the cores or the allowance for them, and to refuse the others would never end. So the leeway grows, slowly at first.
-func (p *pacing) foresee(freshFor time.Duration, now Moment) {
-	if now-p.refusedAt < silentAfter && p.refusedAt > 0 && max(freshFor, p.freshFor) < never {
-		p.slipped = max(0, p.slipped+now-p.foreseenAt+freshFor-p.freshFor)
-	}
-	p.freshFor, p.foreseenAt = freshFor, now
-	off := min(8, float64(p.slipped)/float64(p.longTask(p.quickPace)+beat))
-	p.leeway = float32(math.Exp2(off * off / 2))
 }
 
 // time takes a machine's word on an accepted result.
@@ -140,14 +129,14 @@ func (p *pacing) isClosing() bool { return p.freshFor <= p.usualTask(p.quickPace
 func (p *pacing) isOftenLeft() bool { return p.departures > firstHold+p.results.Total/64 }
 
 // isWorthHaste reports whether the job's end depends on how quick a machine gets a further card of a task.
-// The many retries of a job whose machines often leave would only queue on the quickest.
+// For a combine that uses up the quickest owners' room, which only a large fleet can afford while there are fresh cards.
 func (p *pacing) isWorthHaste(id ident.Task) bool {
-	early := !p.isOftenLeft()
-	if id.IsCombine() { // Haste uses up the quickest owners' room, which only a large fleet can afford.
-		early = p.awaited > smallJob
-	}
-	return p.ending() && (early || p.freshFor == 0) && p.meanSize(id) > beat && p.meanSize(id) > p.size()/farOff
+	affordable := !id.IsCombine() || p.awaited > manyAttempts || p.freshFor == 0
+	return p.ending() && affordable && p.meanSize(id) > p.hasteFrom && p.meanSize(id) > p.size()/farOff
 }
+
+// cores counts those that work for the job, as if all were of even pace.
+func (p *pacing) cores() float64 { return p.results.PerSecond * p.size().Seconds() }
 
 func (p *pacing) meanTask() time.Duration { return seconds(p.groupTime.Value) }
 
@@ -172,5 +161,18 @@ func (p *pacing) lastsFor(now Moment) time.Duration {
 
 // holdsUp is how much later than that a machine of some pace would finish a long task.
 func (p *pacing) holdsUp(pace float32, now Moment) time.Duration {
-	return p.longTask(pace) - scale(p.lastsFor(now)+beat, p.leeway)
+	return p.longTask(pace) - p.lastsFor(now) - beat
 }
+
+// isTooSlow reports whether a machine would hold the job up, and far quicker ones have the room for its cards.
+// Those of nearly its own pace may have the room and lack the cores, which matters less as the cards end.
+func (p *pacing) isTooSlow(pace float32, now Moment) bool {
+	margin := float32(farOff)
+	if p.ending() && !p.isOftenLeft() {
+		margin = 1.5
+	}
+	return pace/margin > p.neededPace && now >= p.openUntil && p.holdsUp(pace, now) > 0
+}
+
+// isLeftUndrawn reports whether no fresh card has been drawn though every quick machine has had time to come back for one.
+func (p *pacing) isLeftUndrawn(now Moment) bool { return now-p.drawnAt > slack+p.longTask(p.quickPace) }

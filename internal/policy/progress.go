@@ -35,11 +35,13 @@ func (p *Policy) Progress(j kernel.JobView) (_ job.Progress, live bool) {
 		},
 	}
 	g.Note.OpenedMs, g.Flow.Timed = cmp.Or(g.Note.OpenedMs, p.wallMs), g.Flow.Timed && g.SinceGrant < LostAfter+r.long && g.Flow.FreshFor != never
-	if g.Note.HoldRecord = r.holds.logged; g.Hold != "" {
+	g.Note.HoldRecord = r.holds.logged
+	if g.Hold != "" {
 		g.Parked = max(g.Parked, g.Note.Parked)
 	}
 	g.Busy, g.Shunned = r.stall.waitsItsTurn, now < r.shunnedUntil && now >= r.flowingUntil
-	if g.Unproven = r.budget.unproven; r.dataWait.lasts {
+	g.Unproven = r.budget.unproven
+	if r.dataWait.lasts {
 		g.HaveData, g.NeedData = r.dataWait.ready, r.dataWait.needed
 	}
 	if g.Hold == job.HoldOwners {

@@ -13,7 +13,10 @@ import (
 // usualSerial is the longest document's share of a group of a few.
 const usualSerial = 0.4
 
-// A ranking has each owner's quickest machine of those whose pace the shard has heard, the quickest first. All of its jobs share two.
+// About one lot in luckyOneIn names one of the very quickest owners.
+const luckyOneIn = 8
+
+// A ranking has each owner's quickest machine of those whose pace the shard has heard, the quickest first. All of its jobs share four.
 type ranking struct {
 	machines []ranked
 	until    Moment
@@ -27,9 +30,13 @@ type ranked struct {
 
 // quickest ranks the machines for tasks that are one piece, or for those that spread over cores.
 func (f *fleet) quickest(j *liveJob) []ranked {
-	r, serial := &f.rankings[0], float32(1)
+	rankings, serial := &f.rankings[0], float32(1)
 	if j.serialShare() < 2*usualSerial {
-		r, serial = &f.rankings[1], usualSerial
+		rankings, serial = &f.rankings[1], usualSerial
+	}
+	r := &rankings[0]
+	if j.isOftenLeft() {
+		r = &rankings[1]
 	}
 	if f.now < r.until {
 		return r.machines
@@ -37,9 +44,8 @@ func (f *fleet) quickest(j *liveJob) []ranked {
 	r.machines, r.until = r.machines[:0], f.now+min(max(beat, 4*f.passEvery()), exchange.ResultsWait)
 	first := f.random.IntN(len(f.machines) + 1)
 	for i := range min(len(f.machines), mostEffort/2) {
-		id := ident.Machine((first + i) % len(f.machines))
-		if m := &f.machines[id]; m.saidPace > 0 && !m.gone && !f.isMissed(m) {
-			r.machines = append(r.machines, ranked{id, f.kernel.Owner(m.enrollment), max(m.paceAt(serial), f.provenPace(m, serial))})
+		if m := &f.machines[(first+i)%len(f.machines)]; m.saidPace > 0 && !m.gone && !f.isMissed(m) {
+			r.machines = append(r.machines, ranked{m.id, f.kernel.Owner(m.enrollment), max(m.paceAt(serial), f.provenPace(m, serial)) * m.restarts(j.longTask(m.paceAt(serial)), f.now)})
 		}
 	}
 	slices.SortFunc(r.machines, func(a, b ranked) int { return cmp.Compare(a.pace, b.pace) })
@@ -77,22 +83,35 @@ func (f *fleet) fewSound() []ident.Enrollment {
 	return f.sound
 }
 
-// usualWinner is the pace of the quickest of those whom a lot names. Quick owners are the first to run out of room.
-func (ls *lots) usualWinner() float32 {
+// winners returns the usual pace of the quickest of those whom a lot names, and the pace that one lot in luckyOneIn gives.
+// Quick owners are the first to run out of room. Their last reads count only for the lucky pace, and so go to the worst attempts.
+func (ls *lots) winners() (usual, lucky float32) {
 	j, f := ls.job, ls.fleet
+	usual, lucky = f.stranger.pace, f.stranger.pace
 	if j.awaited == 0 {
-		return f.stranger.pace
+		return usual, lucky
 	}
 	ahead := min(ls.leastShort(1, true), int(ls.budget.readers)) / ls.quickNames()
-	for _, m := range f.quickest(j) {
-		if ls.hasRoom(m.owner) {
+	luckier := ahead / luckyOneIn
+	for _, ranked := range f.quickest(j) {
+		if !ls.hasRoom(ranked.owner) {
+			continue
+		}
+		m := f.at(ranked.id)
+		pace := j.paceOf(m) * m.restarts(j.longTask(j.paceOf(m)), f.now)
+		luckier--
+		if luckier == -1 {
+			lucky = pace
+		}
+		if int(j.Room(ranked.owner)) > j.keptRoom()/3 {
 			ahead--
 		}
 		if ahead < 0 {
-			return j.paceOf(&f.machines[m.id])
+			usual = pace
+			break
 		}
 	}
-	return f.stranger.pace
+	return usual, min(lucky, usual)
 }
 
 // provenPace is the least that a machine's paceAt can be, by the shard's own clock.
@@ -104,6 +123,9 @@ func (f *fleet) provenPace(m *machine, serial float32) float32 {
 // timeOn is how long a further card would take on a machine, if it is one of the long ones on which a job ends.
 func (f *fleet) timeOn(m *machine, j *liveJob, id ident.Task, idle bool) time.Duration {
 	takes := scale(2*j.meanSize(id), max(j.paceFor(m, id), f.provenPace(m, j.serialShare())))
+	if takes = scale(takes, m.restarts(takes, f.now)); m.saidPace == 0 && f.briskPace > 0 {
+		takes *= farOff // Quick machines are the first to have a pace.
+	}
 	if idle {
 		return takes
 	}

@@ -1,14 +1,9 @@
 package policy
 
 import (
-	"math"
-
 	"capline/internal/kernel"
 	"capline/internal/proto/job"
 )
-
-// An attempt is copied if it has copyGain times as long left as its copy would take, since both are rough.
-const copyGain = 2
 
 // relieve is for a job that is near its end. It has an attempt done by another machine if that would end the job sooner.
 // If its machine is away it goes first to another of its owner's, which is free, and otherwise it is copied, which spends budget for good.
@@ -20,83 +15,73 @@ func (w *watch) relieve(r *run, m *machine, h *holding) {
 		h.moveTo(onTime)
 	}
 	if h.copied && !h.task.IsCombine() && r.paceOf(m) < 2*r.quickPace {
-		r.copies.next.running++
+		r.account.next.running++
 	}
-	if task := r.tasks.state(h.task); !task.doubled && r.admitted && r.copies.isWorthDoubling(h.task) && r.retries.canSpareReader(h.task) && r.copies.pay(slow, h.task) {
+	if task := r.tasks.state(h.task); !task.doubled && r.admitted && r.account.isWorthDoubling(h.task) && r.retries.canSpareReader(h.task) && r.account.pay(told, h.task) {
 		task.doubled = true
 		r.retries.review(h.task)
 	}
 	e := w.fleet.estimate(r, m, h)
-	r.copies.next.soonest = max(r.copies.next.soonest, min(e.left, scale(min(e.size, r.long), r.quickPace)+slack))
+	r.account.next.soonest = max(r.account.next.soonest, min(e.left, scale(min(e.size, r.long), r.quickPace)+slack))
+	if e.overdue && !away {
+		w.probe(m, h)
+	}
 	kind := w.evidence(r, m, h, late, e)
-	switch away = away && kind != delayed; {
+	switch away = kind == lost; {
 	case !r.admitted: // no copy could be dealt, and its machine may well come back to it with the key
 	case r.resultsWait != job.ResultsMove: // so would a copy's
 	case w.fleet.now < h.relayedUntil:
-	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked) && !r.copies.isLast(h.task): // it holds nothing up yet
+	case !away && h.task.IsCombine() && r.unfinishedGroups() > len(r.retries.parked) && int(r.Counts().Unsettled)*r.FanIn(h.task) > r.account.worth(2): // it holds nothing up yet
 	case away && (w.callBack(r, m, h) || h.calledUntil == 0 && w.relay(r, m, h)):
-	case r.copies.shareLeft(kind) > 0 && w.isWorthCopy(r, m, h, kind, e) && r.retries.canSpareReader(h.task) && r.copies.pay(kind, h.task):
+	case r.account.balance(kind) > 0 && w.isWorthCopy(r, m, h, kind, e) && r.retries.canSpareReader(h.task) && r.account.pay(kind, h.task):
 		w.copy(r, m, h, kind)
 	case !away && w.aloneHoldsUp(r, m, h) && r.retries.canSpareReader(h.task) && r.budget.spendLast(h.task, m.enrollment):
-		w.copy(r, m, h, slow)
+		w.copy(r, m, h, told)
 	case away: // a call back can make a stuck sibling seem ready, so after one a copy comes first
 		w.relay(r, m, h)
 	}
 }
 
+// probe asks a machine for its word on an overdue attempt, less often the longer that has been out.
+func (w *watch) probe(m *machine, h *holding) {
+	if f := w.fleet; m.summonable && f.now-m.heardAt > max(slack, (f.now-h.dealtAt)/2) {
+		f.summon(m, summonedNow)
+	}
+}
+
+// evidence goes by what an overload can do. Input that waits makes attempts overdue, but makes no machine silent, and none seem slow beforehand.
 func (w *watch) evidence(r *run, m *machine, h *holding, late int, e estimate) evidence {
 	f, task, away := w.fleet, r.tasks.state(h.task), w.isAway(m, h)
 	for i := uint8(0); i < task.copies && !task.firstVote.isBelieved(f); i++ {
 		late /= farOff // until somebody has done the task, each slow machine makes it the likelier cause
 	}
-	// A large job gains only seconds from copies of usual tasks on usual machines, so those have the share for guesses.
-	last, unusual := r.copies.isLast(h.task), r.isUnusual(m, e)
-	told := h.arrived && (last || away || unusual || r.terms.Groups <= smallJob || r.isOftenLeft())
-	// Input that waits, with no word from its placer, makes attempts overdue. It makes no machine silent, and none seem slow beforehand.
-	// A large job's last combines are thousands of reads between them, so a guess at those has only the share for guesses.
-	known := told || last && (away || !e.overdue && (!h.task.IsCombine() || r.terms.Groups <= smallJob))
+	hasWord, isSlow := h.arrived && !h.task.IsCombine() || h.saidDueAt > 0, r.paceFor(m, h.task) > farOff*r.quickPace
+	// A machine that answers no probe, or leaves the task out of its answer, says as much as any word.
+	ignoresProbe := m.summoned == summonedNow && f.now-m.summonedAt >= slack || m.summonable && m.heardAt > max(h.toldAt, h.dealtAt+h.inputDelay+2*slack)
 	switch {
 	case w.isExcused(m, h), !away && h.isUploading(f.now):
-		return delayed
-	case away && (m.gone || h.neglected):
-		return disowned
-	case known && r.copies.shareLeft(slow) > 0 && (away || late < farOff):
-		return slow
+		return guessed
 	case away:
-		return abandoned
-	// One that is far later waits for the estimate only if another has sized its task, and its turn can come.
-	case told && task.firstVote.isBelieved(f) && r.copies.coversTheWorst(slow):
-		return slow
+		return lost
+	case (ignoresProbe || isSlow && (hasWord || !e.overdue) || hasWord && (late < farOff || task.firstVote.isBelieved(f))) && r.account.balance(told) > 0:
+		return told
+	case f.now-h.dealtAt <= missedAfter:
 	case late >= farOff, late > 0 && task.copies == 0 && w.lateness(m, &m.held[0]) >= farOff: // or what it waits behind is
 		return abandoned
 	}
-	return delayed
+	return guessed
 }
 
-// isUnusual reports whether an attempt's machine is far slower than a quick one, or its task far longer than most.
-func (r *run) isUnusual(m *machine, e estimate) bool {
-	return r.paceOf(m) >= farOff*r.quickPace || 2*e.size > 3*r.long
-}
-
-// gainsOnlySeconds reports whether an attempt would not hold its job up for long. A combine's copy takes so many reads that a slow machine alone is no reason.
-func (r *run) gainsOnlySeconds(m *machine, h *holding, e estimate) bool {
-	return e.left <= farOff*(r.longTask(r.quickPace)+slack) && (h.task.IsCombine() || !r.isUnusual(m, e)) && !r.isOftenLeft()
-}
-
-// isWorthCopy reports whether an attempt would end well after its copy, and after all else that the job has to do.
+// isWorthCopy reports whether an attempt should be copied now.
 func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e estimate) bool {
-	f, takes := w.fleet, scale(e.size, r.quickPace)
-	if !h.task.IsCombine() && !r.isWorthHaste(h.task) { // its copy would queue as other lots' cards do
-		takes += r.lotWait
-	}
+	f := w.fleet
 	long, timed := r.knownLongTask()
-	inputWait := min(h.inputDelay, max(f.said, f.saidBefore))
 	switch {
 	case w.isAway(m, h):
 		// A machine that restarts keeps its work. So it has as long as it has worked, up to a quarter of a copy's time, if anyone can tell that.
-		wait := min(h.spent, m.heardAt-h.dealtAt)
+		wait := min(h.spent, m.silentFrom()-h.dealtAt)
 		if h.saidDueAt > 0 || r.results.Total > 0 {
-			wait = min(wait, takes/4)
+			wait = min(wait, scale(e.size, r.quickPace)/4)
 		}
 		if timed { // Both are its own word, which it could give again and again.
 			wait = min(wait, scale(long, farOff*f.stranger.pace))
@@ -106,19 +91,12 @@ func (w *watch) isWorthCopy(r *run, m *machine, h *holding, kind evidence, e est
 		return false
 	case kind == abandoned:
 		return true
-	case h.isUntold(f.now), r.gainsOnlySeconds(m, h, e) && !r.copies.affordsSeconds(h.task):
+	case h.isUntold(f.now), !timed, f.now < h.dealtAt+h.inputDelay:
 		return false
-	case !timed || f.now < h.dealtAt+h.inputDelay || e.left <= r.copies.last.soonest && !e.overdue:
-		return false
-	case r.copies.isLast(h.task): // Any gain will do for the first copy. Each raises that, so that they do not use up a task's readers.
-		task, rise := r.tasks.state(h.task), float64(farOff)
-		if h.saidDueAt > 0 || task.firstVote.isBelieved(f) {
-			rise = 1.15
-		}
-		return e.left > scale(takes+slack, float32(math.Pow(rise, float64(task.copies))))+inputWait
 	}
-	return e.left > max(r.lastsFor(f.now), copyGain*takes+slack)+inputWait &&
-		r.retries.canSpareReader(h.task) && r.copies.isDue(kind, e.left, r.lots.leastShort(1, true)*5/4)
+	left := scale(e.left, m.restarts(e.left, f.now)) - min(h.inputDelay, max(f.said, f.saidBefore))
+	worth := r.worthOfCopy(h, e, left)
+	return worth > 0 && r.retries.canSpareReader(h.task) && r.account.isDue(h.task, left, worth, r.lots.leastShort(1, true)*5/4)
 }
 
 // copy has a task dealt again.
@@ -130,7 +108,7 @@ func (w *watch) copy(r *run, m *machine, h *holding, kind evidence) {
 	}
 	if !w.isAway(m, h) {
 		task.copies++
-	} else if kind != delayed {
+	} else if kind != guessed {
 		r.departures++
 	}
 	r.retries.endNeedlessRecalls(h.task)

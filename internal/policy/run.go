@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -13,7 +14,7 @@ type run struct {
 	tasks    tasks
 	window   window
 	budget   budget
-	copies   copies
+	account  account
 	combiner combiner
 	lots     lots
 	retries  retries
@@ -41,6 +42,7 @@ type run struct {
 	// pass is the core time that it has had, over its share. The market serves the job with the least first.
 	share, pass float64
 	guess       guess
+	use         use
 	// onOffer counts the fresh cards that this entry can still offer, and firstOffered is when any was.
 	onOffer      int
 	firstOffered Moment
@@ -52,7 +54,7 @@ func newRun(j *liveJob, f *fleet, board *switchboard) *run {
 	r, s := &run{liveJob: j, fleet: f, grantedAt: f.now, share: j.terms.Weight, dataWait: newDataWait(j, f.now)}, setting{j, f, board}
 	r.census, r.drawnAt, r.measuredAt = &f.census, f.now, f.now
 	r.tasks, r.window, r.budget = tasks{job: j, laterVotes: map[ident.Task][]vote{}, troubled: map[ident.Task]bool{}}, window{setting: s}, budget{setting: s}
-	r.copies = copies{job: j, budget: &r.budget, spent: j.note.Copies}
+	r.account = account{job: j, budget: &r.budget, spent: j.note.Copies}
 	r.combiner = combiner{setting: s, tasks: &r.tasks}
 	r.lots = lots{entrants: entrants{setting: s, holding: tallies{}, listedWith: tallies{}}, budget: &r.budget, combiner: &r.combiner, byTask: map[ident.Task]*lot{}}
 	r.retries = retries{
@@ -87,18 +89,26 @@ func (r *run) freshOnOffer() int {
 func (r *run) survey(dealing bool, effort int) (widened bool) {
 	now := r.fleet.now
 	if !r.Dealing() || r.holds.logged.Standing(r.Findings()) != "" {
-		r.ratedFrom, r.slipped = now+r.long+2*max(slack, r.meanTask()/2), 0
+		r.ratedFrom = now + r.long + 2*max(slack, r.meanTask()/2)
 	}
 	dealing = dealing && r.isWilling()
 	r.guess.review(r.fleet)
 	r.followOutage()
 	if now >= r.quickUntil {
-		r.quickPace, r.quickUntil = r.lots.usualWinner(), now+slack
+		r.quickPace, r.luckyPace = r.lots.winners()
+		r.neededPace, r.quickUntil = r.slowestNeeded(), now+slack
+	}
+	r.hasteFrom = scale(beat, 1/max(1, r.fleet.stranger.pace))
+	if r.jumpsQueues {
+		r.hasteFrom = 0
+	}
+	if r.isLeftUndrawn(now) {
+		r.openUntil = now + exchange.StillEvery
 	}
 	r.stall.check(dealing && now-max(r.grantedAt, r.budget.limitAt) > slack && !r.lacksInput(now) && !r.dataWait.lasts && !r.budget.unproven)
 	r.noteIdleness()
-	r.budget.weigh(r.stall.stands)
-	r.copies.note(now)
+	r.budget.weigh(r.stall.stands, r.lots.inStage[untakeable] > 0)
+	r.account.note(now)
 	if r.budget.unproven {
 		r.signsUntil = now + slack
 	}

@@ -117,7 +117,7 @@ func (f *fleet) usualIn(j *liveJob) float32 {
 	if j.usualAt != f.sampledAt {
 		scores := make([]float32, len(f.scored))
 		for i, id := range f.scored {
-			scores[i] = f.machines[id].score.in(j, f.now)
+			scores[i] = f.at(id).score.in(j, f.now)
 		}
 		j.usualScore, j.usualAt = amongBest(scores, bestOneIn, 0), f.sampledAt
 	}

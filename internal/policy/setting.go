@@ -45,7 +45,7 @@ func (s setting) isUseful(owner ident.Enrollment) bool {
 	f := s.fleet
 	useful := func(m *machine) bool { return m.willFit(s.job) && f.excess(m, s.job) < 2*tolerance }
 	if len(f.suspendedMachines) > 0 && f.anyMet(owner, func(id ident.Machine) bool { return f.suspendedMachines[id] }) {
-		return f.anyMet(owner, func(id ident.Machine) bool { return !f.suspendedMachines[id] && useful(&f.machines[id]) })
+		return f.anyMet(owner, func(id ident.Machine) bool { return !f.suspendedMachines[id] && useful(f.at(id)) })
 	}
 	return f.anyMachine(owner, useful)
 }

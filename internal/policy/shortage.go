@@ -35,7 +35,8 @@ func (s *stall) describe(data *dataWait) job.Shortage {
 	if !short.Hopeless && !s.budget.unproven && !data.lasts && s.budget.recalled == 0 { // One newcomer for each read will do, whatever is kept back.
 		short.Missing = int(max(1, min(int64(short.Missing), short.Reads)))
 	}
-	if short.Lost = s.lost(); short.Lost > 0 {
+	short.Lost = s.lost()
+	if short.Lost > 0 {
 		// The last tasks lack different readers rather than room, and lose those at the same rate.
 		mean := outlook.Missing(there, s.withLoss(short.Reads, short.Lost), int(s.withLoss(int64(short.Missing), short.Lost)))
 		// How many of them are lost varies as a count of chance events does, so it allows for three standard deviations.
@@ -100,7 +101,8 @@ func (s *stall) leastNewcomers(there int) int {
 			lacking += j.combineReads()
 		}
 		for _, e := range s.job.pool().reachable {
-			if effort--; lacking <= least || effort < 0 {
+			effort--
+			if lacking <= least || effort < 0 {
 				break
 			}
 			if s.couldTake(e, id) && s.isCountedOn(e) {
@@ -131,7 +133,8 @@ func (r *retries) parkedLack() (lack int) {
 			continue
 		}
 		for _, e := range r.job.pool().reachable {
-			if effort--; effort < 0 || r.couldTake(e, id) || mayGetRoom(e) {
+			effort--
+			if effort < 0 || r.couldTake(e, id) || mayGetRoom(e) {
 				return 0
 			}
 		}

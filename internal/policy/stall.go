@@ -40,9 +40,11 @@ type stall struct {
 // check is told whether the job could deal, and has lately given out nothing.
 func (s *stall) check(quiet bool) {
 	j, f, elapsed := s.job, s.fleet, s.fleet.now-s.checkedAt
-	if s.checkedAt = f.now; s.reads != j.Counts().Reads {
+	s.checkedAt = f.now
+	if s.reads != j.Counts().Reads {
 		s.reads, j.note.PassingMinutes, s.excusedFor = j.Counts().Reads, 0, 0
-		if s.countMinute(false); s.soundReader {
+		s.countMinute(false)
+		if s.soundReader {
 			s.idleFor = 0
 		}
 	}
@@ -55,10 +57,12 @@ func (s *stall) check(quiet bool) {
 		s.excusedFor += elapsed
 	}
 	idle := nobodyMay || quiet && j.awaited == 0 && (!f.isCrowded() || s.excusedFor > wordStands || s.allWhoCouldHelp(s.keepsWork))
-	if s.stands, j.starved = false, false; !idle || nobodyMay && s.budget.goLean() {
+	s.stands, j.starved = false, false
+	if !idle || nobodyMay && s.budget.goLean() {
 		return
 	}
-	if s.idleFor += elapsed; f.now >= s.turnAt {
+	s.idleFor += elapsed
+	if f.now >= s.turnAt {
 		s.waitsItsTurn, s.turnAt = !nobodyMay && s.isFleetBusy(), f.now+2*slack
 		s.hindered = !j.terms.Function.Data.IsZero() && slices.ContainsFunc(j.pool().reachable, s.wouldHelpWithData)
 	}
@@ -72,13 +76,14 @@ func (s *stall) check(quiet bool) {
 	case !s.stands || s.idleFor%time.Minute >= elapsed:
 	case f.areMostUnheardOf(j.pool()):
 		s.countMinute(false)
-	case !nobodyMay && j.Limit() > j.terms.FirstLimit() && slices.ContainsFunc(j.pool().reachable, s.isFetching) && !s.isPassing() && s.allWhoCouldHelp(s.isFetching):
-		s.raiseLimit() // The hour is there for the margin, which this job has not got.
 	case nobodyMay || s.allWhoCouldHelp(func(e ident.Enrollment) bool { return s.isFetching(e) || s.keepsWork(e) || f.isUnheard(e) }):
 		passing := s.isPassing()
-		if s.countMinute(!passing); passing {
+		s.countMinute(!passing)
+		if passing {
 			j.note.PassingMinutes++
 			j.saveNote()
+		} else if j.terms.FirstLimit() < j.Limit() && j.Limit() < j.terms.HighestLimit() && s.idleFor >= LostAfter && (nobodyMay || s.allWhoCouldHelp(s.isFetching)) {
+			s.raiseLimit() // The hour is there for the margin, which this job has not got.
 		}
 	}
 }
@@ -93,7 +98,8 @@ func (s *stall) countMinute(counts bool) {
 	note := &s.job.note
 	switch {
 	case counts:
-		if note.ShortMinutes++; note.ShortMinutes >= patienceMinutes && s.restCouldFinish() {
+		note.ShortMinutes++
+		if note.ShortMinutes >= patienceMinutes && s.restCouldFinish() {
 			s.raiseLimit()
 		}
 	case note.ShortMinutes == 0:
@@ -133,9 +139,9 @@ func (s *stall) stillWaits(e ident.Enrollment) bool {
 // if it has no other that bids and could take them over.
 func (s *stall) isKeptFromTasks(e ident.Enrollment) bool {
 	f := s.fleet
-	holds := func(id ident.Machine) bool { return f.suspendedMachines[id] && f.machines[id].holds(s.job) > 0 }
+	holds := func(id ident.Machine) bool { return f.suspendedMachines[id] && f.at(id).holds(s.job) > 0 }
 	standsIn := func(id ident.Machine) bool {
-		return !f.suspendedMachines[id] && f.hasLatelyBid(&f.machines[id]) && f.machines[id].fits(s.job)
+		return !f.suspendedMachines[id] && f.hasLatelyBid(f.at(id)) && f.at(id).fits(s.job)
 	}
 	return f.isSuspended(e) || f.anyMet(e, holds) && !f.anyMet(e, standsIn)
 }
@@ -236,4 +242,13 @@ func (s *stall) raiseLimit() {
 	s.budget.setLimit(limit)
 	s.retries.waivedAt = s.fleet.now
 	j.note.Impatient, j.note.ShortMinutes, s.idleFor, s.window.paidUntil = true, 0, 0, sparse.Table[ident.Enrollment]{}
+}
+
+// raiseForReachable is for a job that has yet to stall. Owners who could help have not left its work, so it counts on them too.
+func (s *stall) raiseForReachable() {
+	j, there := s.job, s.budget.headroomOf(s.job.pool().reachable, s.isUseful)
+	j.note.Impatient = true
+	if j.Limit() > 0 && there.Owners() >= j.leastReaders() && there.Under(j.terms.HighestLimit()) >= s.budget.mostNeeds() {
+		s.budget.setLimit(max(j.Limit(), j.terms.LimitFor(there, s.budget.mostNeeds())))
+	}
 }

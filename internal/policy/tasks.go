@@ -49,10 +49,10 @@ type vote struct {
 func (v *vote) worked() time.Duration { return seconds(float64(v.seconds)) }
 
 // size is that of its task, by its machine's word.
-func (v *vote) size(f *fleet) time.Duration { return scale(v.worked(), 1/f.machines[v.machine].pace) }
+func (v *vote) size(f *fleet) time.Duration { return scale(v.worked(), 1/f.at(v.machine).pace) }
 
 // isBelieved reports whether the vote was given, and by a machine that has been right before.
-func (v *vote) isBelieved(f *fleet) bool { return v.answer != 0 && f.machines[v.machine].confirmed > 0 }
+func (v *vote) isBelieved(f *fleet) bool { return v.answer != 0 && f.at(v.machine).confirmed > 0 }
 
 func (t *tasks) state(id ident.Task) *taskState {
 	states := &t.groups
@@ -90,7 +90,8 @@ func (t *tasks) keepVote(id ident.Task, v vote) {
 		s.firstVote = v
 		return
 	}
-	if t.laterVotes[id] = append(t.laterVotes[id], v); v.answer != s.firstVote.answer {
+	t.laterVotes[id] = append(t.laterVotes[id], v)
+	if v.answer != s.firstVote.answer {
 		t.markTroubled(id)
 		t.causes[exchange.Disagreed]++
 	}
@@ -103,14 +104,15 @@ func (t *tasks) judgeVotes(f *fleet, id ident.Task, deciding vote) {
 		least = min(least, first.size(f))
 	}
 	judge := func(v vote) {
-		switch m := &f.machines[v.machine]; v.answer {
+		switch v.answer {
 		case 0: // it was given to an earlier leader
 		case deciding.answer:
+			m := f.at(v.machine)
 			m.confirmed++
 			m.score.credit(t.job, f.now)
 			t.job.time(id, sample{f.kernel.Owner(m.enrollment), float64(v.seconds), float64(m.pace), float64(v.serial), least.Seconds()})
 		default:
-			m.score.fault(t.job, f.now)
+			f.at(v.machine).score.fault(t.job, f.now)
 		}
 	}
 	judge(t.state(id).firstVote)

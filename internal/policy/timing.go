@@ -9,11 +9,14 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// A size goes by about the last fadesAfter results.
+const fadesAfter = 512
+
 // A timing is the mean core time of a job's groups, or of its combines. Only accepted results are timed, since a lie takes no time.
 type timing struct {
 	running.Mean
-	// pace is that of their machines. variance is of the times at an even one, and serial is the longest pieces' share.
-	pace, variance, serial running.Mean
+	// even and variance are of the times at an even pace, and serial is the longest pieces' share.
+	even, variance, serial running.Mean
 	// first has the samples until there are enough.
 	first []sample
 }
@@ -25,7 +28,7 @@ type sample struct {
 }
 
 // size is the mean at an even pace. That does not depend on which machines have reported first.
-func (t *timing) size() float64 { return t.Value / t.pace.Value }
+func (t *timing) size() float64 { return t.even.Value }
 
 // take holds a sample against the earlier ones. Whoever came first would so set the measure for all,
 // so the first ones are counted afresh each time, against the median of their owners.
@@ -50,16 +53,17 @@ func (t *timing) take(s sample) {
 }
 
 // count believes a pace as far as the time bears it out. A time that is far above both the usual one and the other reader's
-// tells only of its machine. A slow machine weighs more in the size, so that weight has a bound.
+// tells only of its machine. Each result weighs the same in the size, since the slowest machines' paces rest on fewest tasks.
 func (t *timing) count(s sample, usual float64) {
 	s.worked, usual = max(s.worked, time.Microsecond.Seconds()), max(usual, time.Microsecond.Seconds())
 	if expected := max(s.least, usual) * s.pace; s.worked > farOff*expected+surveyEvery.Seconds() {
 		s.worked = expected
 	}
 	size := min(max(s.worked/s.pace, usual/farOff), usual*farOff)
-	pace := min(s.worked/size, farOff*farOff)
-	t.Add(size * pace)
-	t.pace.Add(pace)
+	t.Add(min(s.worked, size*farOff*farOff))
+	// The first sizes may rest on paces that nothing had yet borne out, so they fade.
+	t.even.Samples, t.variance.Samples = min(t.even.Samples, fadesAfter), min(t.variance.Samples, fadesAfter)
+	t.even.Add(size)
 	t.serial.Add(s.serial)
 	t.variance.Add((size - t.size()) * (size - t.size()))
 }

@@ -112,7 +112,7 @@ func (w *watch) aloneHoldsUp(r *run, m *machine, h *holding) bool {
 // isInUsualWait reports whether a machine cannot tell when an attempt's wait will end, and the job's tasks are usually out for about as long. A copy would wait too.
 func (h *holding) isInUsualWait(now Moment) bool {
 	mayWait := h.waiting != notWaiting || h.job.terms.Function.Large && h.toldAt == 0 && now-h.dealtAt < silentAfter
-	return mayWait && h.saidDueAt == 0 && now-h.dealtAt-h.seenWait < copyGain*seconds(h.job.timeOut.Value)+exchange.StillEvery
+	return mayWait && h.saidDueAt == 0 && now-h.dealtAt-h.seenWait < 2*seconds(h.job.timeOut.Value)+exchange.StillEvery
 }
 
 // isUploading reports whether an attempt's result waits only for a line that the ledger sees move.

@@ -17,7 +17,7 @@ func TestTheWatchLeavesAnEntryTimeHoweverManyAttemptsAreOut(t *testing.T) {
 	f, held := &p.fleet, slices.Repeat([]holding{{job: &liveJob{over: true}}}, each)
 	for id := range ident.Machine(machines) {
 		f.meet(id, ident.Enrollment(id+1)).held = held
-		f.mayHold[id] = true
+		f.noteHolder(id)
 	}
 	for range 2 * calmRounds {
 		f.now += time.Second

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 from . import Refusal
+from ._models import converter
 from .modelfile import is_model
 
 
@@ -34,10 +35,7 @@ def run(given: argparse.Namespace) -> None:
         raise Refusal(f"-o must name a file in a folder that exists, and {given.output} does not")
     if given.output.exists() and not given.overwrite and not is_model(given.output):
         raise Refusal(f"{given.output} exists, and is no converted model: choose another name, or pass --overwrite")
-    os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")  # On a busy machine, threads that spin for each other take twenty times as long.
-    from .convert import convert  # PyTorch takes seconds to load, which --help and the refusals above need not wait for.
-
-    convert(given.source, given.task, given.output, program=program, max_tokens=given.max_tokens, prefix=given.prefix, bits=given.bits)
+    converter()(given.source, given.task, given.output, program=program, max_tokens=given.max_tokens, prefix=given.prefix, bits=given.bits)
 
 
 def main(arguments: list[str] | None = None) -> int:

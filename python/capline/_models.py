@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, TypeAlias, get_args
 
@@ -11,12 +12,12 @@ from .modelfile import task_in
 
 Task: TypeAlias = Literal["classify", "embed", "prompt"]
 # This rises when a converter is found to have written wrong files, so that none of those is taken from the cache.
-CONVERTER = 2
+CONVERTER = 3
 
 
 def is_converted(model: str | os.PathLike[str]) -> bool:
     """Whether it is meant as a file, so that a mistyped one is not sought at Hugging Face."""
-    return not os.path.isdir(model) and (not isinstance(model, str) or os.path.exists(model) or model.endswith(".model") or os.path.isabs(model))
+    return not os.path.isdir(model) and (not isinstance(model, str) or os.path.exists(model) or model.endswith(".model") or model.startswith("s3://") or os.path.isabs(model))
 
 
 def check_task(model: str | os.PathLike[str], task: Task) -> None:
@@ -36,12 +37,20 @@ def converted(source: str, program: str, task: Task | None, max_tokens: int | No
     folder = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "capline", "models")
     path = folder / f"{Path(source).name}-{digest[:16]}.model"
     if not path.exists():
+        convert = converter()
         folder.mkdir(parents=True, exist_ok=True)
-        os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")  # As the command does.
-        from .convert import convert
-
         convert(source, task or task_of(source), path, program=program, max_tokens=max_tokens, prefix=prefix, bits=bits)
     return path
+
+
+def converter() -> Callable[..., None]:
+    """PyTorch takes seconds to load, and is installed only on request."""
+    os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")  # On a busy machine, threads that spin for each other take twenty times as long.
+    try:
+        from .convert import convert
+    except ModuleNotFoundError as problem:
+        raise Refusal(f"converting a model takes PyTorch and more ({problem}): pip install './python[convert]', or use a file that was converted elsewhere") from problem
+    return convert
 
 
 def task_of(source: str) -> Task:

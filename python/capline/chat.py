@@ -6,10 +6,11 @@ from typing import Any
 import jinja2
 
 from . import Refusal
-from .messages import WORD, Message, probe
+from .messages import Template
 from .modelfile import Json
-from .sought import sought
+from .saved_tokenizer import tokens_around
 
+WORD = "CaplineMessage"
 # This serves a model that has no template of its own.
 PLAIN_TEMPLATE = (
     "{% for m in messages %}"
@@ -26,8 +27,8 @@ class Chat:
     def __init__(self, tokenizer: Any) -> None:
         self.tokenizer = tokenizer
         if not tokenizer.chat_template:
-            begins = tokenizer.encode("a")[0] == tokenizer.bos_token_id
-            tokenizer.chat_template = "{{ bos_token }}" * begins + PLAIN_TEMPLATE
+            opening = "".join(tokenizer.convert_ids_to_tokens(tokens_around(tokenizer)[0]))
+            tokenizer.chat_template = f"{{{{ {opening!r} }}}}" + PLAIN_TEMPLATE
         parts = jinja2.Environment().lexer.tokenize(tokenizer.get_chat_template())
         self.literals: list[str] = sorted({part.value for part in parts if part.type in ("string", "data") and part.value})
 
@@ -52,12 +53,6 @@ class Chat:
         more = conversation[1].removeprefix(question[1])
         return more if more.isspace() else ""
 
-    def message(self, place: int, *roles: str) -> Message | None:
-        def render(text: str) -> str:
-            return self.render(*((role, text if i == place else "Another") for i, role in enumerate(roles)))
-
-        return probe(render, self.literals, sought(self.tokenizer, roles))
-
     def marks(self) -> set[int]:
         """Returns the tokens with which the template sets messages and their parts off, whether or not they are flagged as special."""
         conversations = [("user",), ("system", "user"), ("user", "assistant", "user"), ("user", "assistant", "tool")]
@@ -75,13 +70,14 @@ class Chat:
         space, question, conversation = self.space_before_answer(), self.around("user"), self.around("user", "assistant", "user")
         if opened := OPENS_REASONING.search(question[1]):
             raise Refusal(f"its chat template begins every reply with {opened[0]}, so labels would be scored as its reasoning, and not as its answer")
-        user = self.message(0, "user")
+        template = Template(self.tokenizer)
+        user = next(iter(template.messages(["user"], question)), None)
         if user is None or user.switches:
             which = f" that has {min(user.switches, key=len)!r}" if user else ""
             raise Refusal(f"its chat template edits a user's message{which}, and Capline can only trim one")
         answer, ended = (self.tokenizer.encode("a" + text, add_special_tokens=False) for text in ("", conversation[2].lstrip(" ")))
         stop = ended[len(answer)]
-        return self.describe_system(question[1]) | {
+        return self.describe_system(template, question[1]) | {
             "BeforeUser": question[0],
             "User": user.describe(),
             "BeforeAnswer": question[1] + space,
@@ -90,9 +86,11 @@ class Chat:
             "Ends": sorted({*ends, *({stop} & self.tokenizer.added_tokens_decoder.keys())}),
         }
 
-    def describe_system(self, after_user: str) -> Json:
+    def describe_system(self, template: Template, after_user: str) -> Json:
         """Returns nothing unless Capline can write a system message as the template does."""
         texts = self.around("system", "user")
-        if texts[2:] != [after_user] or not (system := self.message(0, "system", "user")) or not (user := self.message(1, "system", "user")) or user.switches:
+        messages = template.messages(["system", "user"], texts) if texts[2:] == [after_user] else []
+        if not messages or messages[1].switches:
             return {}
+        system, user = messages
         return {"BeforeSystem": texts[0], "System": system.describe(), "AfterSystem": texts[1], "UserAfterSystem": user.describe()}

@@ -44,10 +44,14 @@ def limits(model: Source) -> Json:
     return {"MemoryMiB": memory, "Seconds": min(LEAST_SECONDS + products // SLOW_PRODUCTS_A_SECOND, MOST_SECONDS)}
 
 
-def write(model: Source, task: str, path: Path, bits: int) -> None:
+def write(model: Source, task: str, path: Path, bits: int, integers: bool = True) -> bool:
+    """Returns whether any layer has its attention in integers."""
+    limits(model)  # It refuses at once what can never fit.
     with path.open("wb") as file, torch.inference_mode():
         out = Writer(file)
-        out.finish({"Task": task} | limits(model) | model.write(Weights(out, bits)))
+        header = model.write(Weights(out, bits, integers))
+        out.finish({"Task": task} | limits(model) | header)
+    return any(layer["Integers"] for layer in header["Decoder" if task == "prompt" else "Encoder"]["Layers"])
 
 
 def convert(
@@ -56,12 +60,17 @@ def convert(
     model, expected = read(source, task, max_tokens, prefix), None
     with TemporaryDirectory(prefix=".converting-", dir=output.parent) as folder, torch.inference_mode():
         draft = Path(folder, "model")
-        for width in [bits] if bits else [8, 16]:
-            write(model, task, draft, width)
+        # Each way is closer to the original than the last, and slower.
+        ways = [(width, width == 8) for width in ([bits] if bits else [8, 16])]
+        while ways:
+            width, integers = ways.pop(0)
+            if write(model, task, draft, width, integers):
+                ways.insert(0, (width, False))
             rows = run_model(program, draft, model.params, SAMPLES)
             expected = expected or [model.expect(text) for text in SAMPLES]
             verdict = judge(rows, expected)
-            print(f"With {width} bits, on {len(SAMPLES)} sample texts, {verdict.words}.", file=sys.stderr)
+            way = f"{width} bits" + (" and attention in floats" if width == 8 and not integers else "")
+            print(f"With {way}, on {len(SAMPLES)} sample texts, {verdict.words}.", file=sys.stderr)
             if verdict.matches:
                 draft.replace(output)
                 print(f"Wrote {output}, of {output.stat().st_size / 1e6:,.1f} MB.", file=sys.stderr)

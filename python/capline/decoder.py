@@ -4,6 +4,7 @@ from typing import Any
 
 import torch
 
+from .attention import Blur
 from .modelfile import Json
 from .smoothing import Smoothing
 from .weights import Weights, activation
@@ -19,14 +20,16 @@ def most_tokens(config: Any) -> int:
     return int(min(filter(None, [config.max_position_embeddings, getattr(config, "sliding_window", None), first])))
 
 
-def decoder_needs(model: Any, tokens: int) -> tuple[int, int]:
+def decoder_needs(model: Any, tokens: int, float_layers: int) -> tuple[int, int]:
+    """A cache in integers takes a byte a number, and under a tenth more for its scales."""
     layers, config = model.model.layers, model.config
     queries, keys = layers[0].self_attn.q_proj.out_features, layers[0].self_attn.k_proj.out_features
-    floats = len(layers) * tokens * 2 * keys + MOST_AT_ONCE * (2 * config.hidden_size + 2 * queries + 2 * keys + config.intermediate_size)
-    return 4 * floats, tokens * sum(p.numel() for p in layers.parameters())
+    caches = tokens * 2 * keys * (4 * float_layers + 1.1 * (len(layers) - float_layers))
+    floats = MOST_AT_ONCE * (2 * config.hidden_size + 2 * queries + 2 * keys + config.intermediate_size)
+    return int(caches) + 4 * floats, tokens * sum(p.numel() for p in layers.parameters())
 
 
-def write_decoder(weights: Weights, smoothing: Smoothing, model: Any, tokens: int) -> Json:
+def write_decoder(weights: Weights, smoothing: Smoothing, blur: Blur, model: Any, tokens: int) -> Json:
     body, config, attention = model.model, model.config, model.model.layers[0].self_attn
     # The model makes its own table, so every way of scaling positions is right.
     cosines, sines = (turns[0, :, : attention.head_dim // 2] for turns in body.rotary_emb(torch.zeros(1), torch.arange(tokens)[None]))
@@ -40,7 +43,7 @@ def write_decoder(weights: Weights, smoothing: Smoothing, model: Any, tokens: in
         "Keys": attention.k_proj.out_features,
         "Turns": weights.floats(torch.cat([cosines, sines], 1)),
         "Words": weights.table(body.embed_tokens.weight),
-        "Layers": [write_layer(weights, smoothing, layer) for layer in body.layers],
+        "Layers": [write_layer(weights, smoothing, layer) | {"Integers": weights.integers and blur.allows_integers(layer.self_attn)} for layer in body.layers],
         "LastNorm": weights.norm(body.norm),
         "Output": weights.matrix(model.lm_head, gains=smoothing.gains(model.lm_head)),
         "Vocabulary": model.lm_head.out_features,

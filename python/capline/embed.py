@@ -11,7 +11,7 @@ from .encoder import KINDS, Encoder
 from .modelfile import Json
 from .saved import check_files
 from .saved_modules import IN_A_CHAT, check_modules
-from .saved_tokenizer import restore_steps
+from .saved_tokenizer import check_sentencepiece, settle
 from .source import Expected, read_weights, reading
 from .weights import Weights
 
@@ -24,9 +24,10 @@ def read_embedder(source: str) -> Any:
             source = f"{SentenceTransformer.default_huggingface_organization}/{source}"
         subfolder = check_modules(source)
         check_files(source, "embed", KINDS, subfolder)
+        check_sentencepiece(source, subfolder)
         read_weights(source, "embed", transformers.AutoModel, unused=("pooler.",), subfolder=subfolder)
         model = SentenceTransformer(source, device="cpu").float()
-        restore_steps(model.tokenizer, source, subfolder)
+        settle(model.tokenizer, source, subfolder)
         return model
 
 

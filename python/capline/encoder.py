@@ -6,7 +6,9 @@ from typing import Any
 from torch import nn
 
 from . import Refusal
+from .attention import suits_encoder
 from .modelfile import Json
+from .saved_tokenizer import tokens_around
 from .source import check_tokenizer, choose_tokens
 from .tokenizer import write_tokenizer
 from .weights import Weights, activation
@@ -35,7 +37,7 @@ class Encoder:
         self.tokens = choose_tokens(max_tokens, tokenizer.model_max_length, positions)
 
     def needs(self) -> tuple[int, int]:
-        return 4 * self.tokens * (5 * self.config.hidden_size + self.inner), self.tokens * sum(p.numel() for p in self.layers.parameters())
+        return 4 * self.tokens * (6 * self.config.hidden_size + self.inner), self.tokens * sum(p.numel() for p in self.layers.parameters())
 
     def tokenize(self, text: str) -> tuple[list[int], bool]:
         tokens = self.tokenizer.encode(self.prefix + text, truncation=True, max_length=self.tokens)
@@ -44,8 +46,8 @@ class Encoder:
     def write(self, weights: Weights, pooling: str, head: Head) -> Json:
         embeddings, size = self.model.embeddings, self.config.hidden_size // self.config.num_attention_heads
         positions = embeddings.position_embeddings.weight + (0 if self.distilled else embeddings.token_type_embeddings.weight[0])
-        example = self.tokenizer("a")
-        own = [i for i, sequence in enumerate(example.sequence_ids()) if sequence is not None]
+        opening, closing = tokens_around(self.tokenizer)
+        integers = {"Integers": weights.integers and suits_encoder(self.config.hidden_size, size, self.tokens)}
         return {
             "Tokenizer": write_tokenizer(weights.out, self.tokenizer.backend_tokenizer),
             "Encoder": {
@@ -55,13 +57,13 @@ class Encoder:
                 "Attention": {"HeadSize": size, "Scale": size**-0.5},
                 "Activation": activation(self.config.activation if self.distilled else self.config.hidden_act),
                 "Prefix": self.prefix,
-                "Opening": example.input_ids[: own[0]],
-                "Closing": example.input_ids[own[-1] + 1 :],
+                "Opening": opening,
+                "Closing": closing,
                 "Words": weights.table(embeddings.word_embeddings.weight),
                 "Positions": weights.table(positions, exact=True),
                 "Padding": self.padding,
                 "FirstNorm": weights.norm(embeddings.LayerNorm),
-                "Layers": [(write_distilled_layer if self.distilled else write_layer)(weights, layer) for layer in self.layers],
+                "Layers": [(write_distilled_layer if self.distilled else write_layer)(weights, layer) | integers for layer in self.layers],
                 "Pooling": pooling,
                 "Head": [{"Matrix": weights.matrix(dense), "Outputs": dense.out_features, "Then": activation(then)} for dense, then in head],
             },

@@ -1,17 +1,22 @@
-"""Finds what a chat template does to a message's own text, for the type message of internal/inference."""
+"""Finds what a chat template does to the messages' own texts, for the type message of internal/inference.
 
-from collections.abc import Callable, Iterable
+It follows every way that a text can take through the template's syntax tree. So what it finds holds for all texts.
+"""
+
+from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import product
+from typing import Any
+
+import jinja2
+from transformers.utils.chat_template_utils import _compile_jinja_template
 
 from .modelfile import Json
-from .samples import SAMPLES
+from .symbolic import Question, Run, Text
+from .template_tree import RUN, Rewriter
 
-# What Python's strip takes, and so Jinja's trim. The last is U+3000.
-SPACES = "".join(c for c in map(chr, range(0x3001)) if c.isspace())
-WORD = "CaplineMessage"
-# The module reads no more of a document.
-LONGEST = 1 << 20
+# A template that has more ways than this through one conversation is taken to edit its messages.
+MOST_WAYS = 2000
 
 
 @dataclass(frozen=True)
@@ -27,39 +32,55 @@ class Message:
         return {"TrimsLeft": self.left, "TrimsRight": self.right, "Switches": self.switches, "NeedsText": self.needs_text}
 
 
-def filler(length: int) -> str:
-    return WORD.ljust(length, "x")[:length]
+class Template:
+    def __init__(self, tokenizer: Any) -> None:
+        source = tokenizer.get_chat_template()
+        environment = _compile_jinja_template(source).environment  # Only that has the library's own tags and filters.
+        tree = Rewriter().visit(environment.parse(source))
+        self.compiled = environment.from_string(tree.set_lineno(1).set_environment(environment))
+        self.variables = {"tools": None, "documents": None, "add_generation_prompt": True, "enable_thinking": False, **tokenizer.special_tokens_map}
 
+    def write(self, run: Run, roles: Sequence[str]) -> list[Any] | None:
+        """Returns the parts of a conversation. There are none if the template cannot be followed, and None means that it rejects the messages."""
+        turns = [{"role": role, "content": run.symbol(Text(place))} for place, role in enumerate(roles)]
+        try:
+            return run.parts(self.compiled.render(self.variables | {"messages": turns, RUN: run}))
+        except Exception as problem:  # A template can raise whatever Python does, and its raise_exception gives this very class.
+            return None if type(problem) is jinja2.TemplateError else []
 
-def placings(text: str, number: int) -> list[str]:
-    """Returns messages that have a text so far from either end, or so many times."""
-    from_ends = [filler(number) + text + WORD, WORD + text + filler(number), WORD + (text + filler(number))[: max(number, len(text))]]
-    return [*from_ends, WORD + (text + WORD) * min(number, LONGEST // len(text + WORD))]
+    def messages(self, roles: Sequence[str], around: Sequence[str]) -> list[Message]:
+        """Returns nothing unless the template prints each message once between these texts, and at most trims it."""
+        usual = self.write(Run({}), roles) or []
+        texts = usual[1::2]
+        if usual[::2] != list(around) or [text.place if isinstance(text, Text) else None for text in texts] != list(range(len(roles))):
+            return []
+        barred = self.exceptions(roles, usual)
+        if barred is None:
+            return []
+        return [
+            Message(text.left, text.right, sorted(q.word for q in barred if q.kind == "has" and q.place == text.place), Question("blank", text.place) in barred)
+            for text in texts
+        ]
 
-
-def probe(render: Callable[[str], str], literals: Iterable[str], sought: set[str | int]) -> Message | None:
-    """Takes the conversation for any text of one message, the template's texts, and what it was seen to look for. Returns None if it edits ordinary text."""
-    before, _, after = render(WORD).partition(WORD)
-    left = "".join(c for c in SPACES if render(c + WORD) == before + WORD + after)
-    right = "".join(c for c in SPACES if render(WORD + c) == before + WORD + after)
-
-    def kept(*texts: str) -> bool:
-        return all(render(text) == before + text.lstrip(left).rstrip(right) + after for text in texts)
-
-    numbers = {abs(number) for number in sought if isinstance(number, int) and abs(number) < LONGEST}
-    lengths = {*numbers, *(number + 1 for number in numbers)} - {0}
-    if not kept(*SAMPLES, WORD.join([SPACES * 2] * 3), *(filler(length) for length in lengths)):
+    def exceptions(self, roles: Sequence[str], usual: list[Any]) -> set[Question] | None:
+        """Returns what no message may be or have, if the conversation is to be written as usual. With None, no such rule would do."""
+        barred: set[Question] = set()
+        ways: deque[dict[Question, bool]] = deque([{}])
+        for _ in range(MOST_WAYS):
+            if not ways:
+                return barred
+            given = ways.popleft()
+            facts = [question for question, yes in given.items() if yes and question.kind != "other"]
+            if barred.intersection(facts):
+                continue
+            run = Run(given)
+            # The original has no tokens for a message that its template rejects, so none can differ.
+            if self.write(run, roles) not in (usual, None):
+                if not facts:
+                    return None
+                # To bar one is enough. A document cannot be told what to lack, and the longest word is the least likely.
+                barred.add(min(facts, key=lambda fact: (fact.kind == "has" and roles[fact.place] == "user", -len(fact.word))))
+                continue
+            asked = list(run.answers.items())
+            ways.extend(dict(asked[:i]) | {asked[i][0]: True} for i in range(len(given), len(asked)))
         return None
-    texts = {text for text in sought if isinstance(text, str)}
-    switches = [text for text in sorted({*literals, *texts}) if not kept(text + WORD, WORD + text, WORD + text + WORD, text if text.strip() else WORD)]
-    switches += [text for text in sorted(texts.difference(switches)) if not all(kept(*placings(text, number)) for number in lengths)]
-    # Where it takes several texts together, to bar one is enough. The longest is the least likely in a message.
-    others = sorted(texts.difference(switches), key=lambda text: (len(text), text))
-    switches += sorted({max(pair, key=len) for pair in product(others, repeat=2) if not kept(WORD.join(pair))})
-    together = WORD
-    for text in others:
-        if text not in switches and kept(together + text + WORD):
-            together += text + WORD
-        elif text not in switches:
-            switches.append(text)
-    return Message(left, right, switches, needs_text=not kept("", *SPACES))

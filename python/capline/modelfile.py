@@ -49,4 +49,4 @@ class Writer:
         content = json.dumps(header, separators=(",", ":"), allow_nan=False).encode()
         offset = self.add(content)
         self.file.seek(0)
-        self.file.write(START.pack(FAMILY + b"1\n", offset, len(content)))
+        self.file.write(START.pack(FAMILY + b"2\n", offset, len(content)))

@@ -8,6 +8,7 @@ import transformers
 from torch import Tensor, nn
 from torch.nn.utils import parametrize
 
+from .attention import Blur
 from .chat import Chat
 from .decoder import KINDS, decoder_needs, most_tokens, write_decoder
 from .modelfile import Json
@@ -44,18 +45,23 @@ class Prompter:
         ends = [self.tokenizer.eos_token_id, *(ends if isinstance(ends, list) else [ends])]
         self.template = self.chat.describe([token for token in ends if token is not None])
         self.tokens = choose_tokens(max_tokens, USUAL_TOKENS, most_tokens(self.model.config))
+        self.float_layers = 0  # It is known once the model is written.
 
     def needs(self) -> tuple[int, int]:
-        return decoder_needs(self.model, self.tokens)
+        return decoder_needs(self.model, self.tokens, self.float_layers)
 
     def write(self, weights: Weights) -> Json:
-        smoothing = Smoothing(self.model, self.encode(self.chat.render(("user", PUBLIC_TEXT))))
+        blur = Blur(self.model.model.layers)
+        with blur.measuring():
+            smoothing = Smoothing(self.model, self.encode(self.chat.render(("user", PUBLIC_TEXT))))
         marks = self.chat.marks() | set(self.template["Ends"]) & self.tokenizer.added_tokens_decoder.keys()
-        return {
+        written = {
             "Chat": self.template,
             "Tokenizer": write_tokenizer(weights.out, self.tokenizer.backend_tokenizer, spelled=self.model.lm_head.out_features, marks=marks),
-            "Decoder": write_decoder(weights, smoothing, self.model, self.tokens),
+            "Decoder": write_decoder(weights, smoothing, blur, self.model, self.tokens),
         }
+        self.float_layers = sum(not layer["Integers"] for layer in written["Decoder"]["Layers"])
+        return written
 
     def encode(self, text: str) -> list[int]:
         return list(self.tokenizer.encode(text, add_special_tokens=False))

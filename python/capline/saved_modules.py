@@ -5,6 +5,7 @@ from sentence_transformers.sentence_transformer import modules
 from . import Refusal
 from .modelfile import Json
 from .saved import read_json
+from .saved_weights import check_one_set
 
 IN_A_CHAT = "it puts each text in a chat template, which Capline's encoders cannot"
 
@@ -36,6 +37,7 @@ def check_modules(source: str) -> str:
         raise Refusal(f"it was saved as a {kind}, and Capline has only SentenceTransformer")
     for name, module in zip(names, listed, strict=True):
         check_settings(name, getattr(modules, name).load_config(source, subfolder=module["path"]))
+        check_one_set(source, module["path"])
     return str(listed[0]["path"])
 
 

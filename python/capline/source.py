@@ -8,13 +8,13 @@ from pathlib import Path
 from typing import Any, Protocol
 
 import numpy as np
-import transformers
 from numpy.typing import NDArray
 
 from . import Refusal
 from .modelfile import Json
 from .saved import check_files
-from .saved_tokenizer import restore_steps
+from .saved_tokenizer import check_sentencepiece, load, settle
+from .saved_weights import check_one_set
 from .weights import Weights
 
 Numbers = NDArray[np.float64]
@@ -67,9 +67,10 @@ def read_model(source: str, task: str, kinds: Collection[str], loader: Any, dtyp
     """Returns a model and its tokenizer. It runs no code of the model's own."""
     with reading(source):
         check_files(source, task, kinds)
-        model = read_weights(source, task, loader, dtype=dtype)
-        tokenizer = transformers.AutoTokenizer.from_pretrained(source, trust_remote_code=False)
-        restore_steps(tokenizer, source)
+        check_one_set(source)
+        check_sentencepiece(source)
+        model, tokenizer = read_weights(source, task, loader, dtype=dtype), load(source)
+        settle(tokenizer, source, continues=task == "prompt")
         return model, tokenizer
 
 

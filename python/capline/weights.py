@@ -30,8 +30,10 @@ def raw(numbers: Tensor) -> bytes:
 
 
 class Weights:
-    def __init__(self, out: Writer, bits: int) -> None:
+    def __init__(self, out: Writer, bits: int, integers: bool = True) -> None:
         self.out, self.bits = out, bits
+        # Attention may be in integers only beside products of 8 bits, which lose more than it does.
+        self.integers = integers and bits == 8
         self.rotation = torch.tensor(scipy.linalg.hadamard(ROTATION) / ROTATION, dtype=torch.float32)
 
     def floats(self, numbers: Tensor) -> int:

@@ -1,9 +1,13 @@
 """Chat templates: their marks, and what they do to messages."""
 
+import random
+
 import pytest
 import tiny
 import transformers
 from capline import Refusal, check, convert
+from capline.chat import Chat
+from capline.messages import Template
 from capline.samples import SAMPLES
 from capline.source import Expected
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, trainers
@@ -118,9 +122,15 @@ def test_a_message_that_the_template_acts_on_is_refused(tmp_path, run):
         ({"user": "m.content | upper if '/loud' in m.content and '/now' in m.content else m.content"}, "message that has '/loud'"),
         ({"user": "'' if '/a' in m.content and '/bb' in m.content and '/ccc' in m.content else m.content"}, "message that has '/ccc'"),
         ({"user": "m.content.replace('/' ~ m.role ~ '/', '')"}, "message that has '/user/'"),
-        ({"user": "m.content | upper if m.content[7:9] == 'zq' else m.content"}, "message that has 'zq'"),
-        ({"user": "m.content | upper if m.content[-9:-7] == 'zq' else m.content"}, "message that has 'zq'"),
-        ({"user": "m.content | upper if m.content[30] == '\u00a7' else m.content"}, "message that has '\u00a7'"),
+        ({"user": "m.content | upper if m.content[7:9] == 'zq' else m.content"}, "edits a user's message"),
+        ({"user": "m.content | upper if m.content[-9:-7] == 'zq' else m.content"}, "edits a user's message"),
+        ({"user": "m.content | upper if m.content[30] == '\u00a7' else m.content"}, "edits a user's message"),
+        ({"user": "m.content | upper if m.content[7:9] == 'zq' and m.content[20:22] == 'qz' else m.content"}, "edits a user's message"),
+        ({"user": "'' if (m.content | length) % 1009 == 997 else m.content"}, "edits a user's message"),
+        ({"user": "{'zq': 'other'}.get(m.content, m.content)"}, "edits a user's message"),
+        ({"user": "'' if messages | selectattr('content', 'eq', 'zq') | list else m.content"}, "edits a user's message"),
+        ({"user": "m.content.strip('~')"}, "edits a user's message"),
+        ({"reply": "{% autoescape true %}{% endautoescape %}"}, "cannot tell what that does"),
         ({"user": "m.content | upper if m.content.count('zq') > 4 else m.content"}, "message that has 'zq'"),
         ({"user": "m.content.split('zq')[:5] | join('zq')"}, "message that has 'zq'"),
         ({"user": "'' if m.content | length == 7777 else m.content"}, "edits a user's message"),
@@ -139,3 +149,37 @@ def test_reasoning_that_the_template_closes_is_kept(tmp_path):
 def test_a_template_may_look_into_a_message_to_no_effect(tmp_path):
     looks = "{% set mark = '<tool_response>' %}{% set is_reply = messages[-1].content[:mark | length] == mark and messages[-1].content[-16:] == '</tool_response>' %}"
     assert not prompter(tmp_path, tiny.byte_tokenizer(looks + template())).template["User"]["Switches"]
+
+
+def test_a_template_may_join_messages_and_reject_some(tmp_path):
+    rejects = "{% if messages[-1].content.startswith('<tool_response>') %}{{ raise_exception('No question.') }}{% endif %}"
+    shows = "{% macro show(parts) %}{{ parts | join('\n') | trim }}{% endmacro %}"
+    described = prompter(tmp_path, tiny.byte_tokenizer(rejects + shows + template("show([m.content])"))).template
+    assert described["Trims"] and not described["User"]["Switches"]
+
+
+def random_expression(pick, depth):
+    if not depth:
+        return "m.content"
+    forms = ["{0} | trim", "{0}.lstrip('\\n')", "{0}.rstrip()", "{0}.strip(' ')", "' ' + {0}", "{0} ~ '\\n'", "'a ' + {0}", "{0}.replace('a', '')", "{0} or 'b'"]
+    forms += ["{0}.split('b')[-1]", "[{0}] | join", "{0} | string", "{0}[:5]", "{0} | lower", "{0}.removeprefix('ab')"]
+    asks = ["{2}", "'a' in {2}", "{2} == ''", "{2} != 'b'", "{2} | length > 0", "{2} | length > 4", "{2}.endswith('\\n')", "{2} is string", "messages[0].content"]
+    form = pick([*forms, *("{0} if " + ask + " else {1}" for ask in asks)])
+    return form.format(*(f"({random_expression(pick, pick(range(depth)))})" for _ in range(3)))
+
+
+def test_what_is_found_of_a_template_holds_for_every_text():
+    chance, tokenizer, roles, compared = random.Random(1), tiny.byte_tokenizer(), ("system", "user"), 0
+    for _ in range(400):
+        tokenizer.chat_template = template(*(random_expression(chance.choice, 3) for _ in roles))
+        chat = Chat(tokenizer)
+        around = chat.around(*roles)
+        messages = Template(tokenizer).messages(roles, around)
+        for _ in range(60 if messages else 0):
+            pairs = [(message, "".join(chance.choices("abcC \n", k=chance.randrange(8)))) for message in messages]
+            if any((message.needs_text and not text.strip()) or any(word in text for word in message.switches) for message, text in pairs):
+                continue
+            system, user = (text.lstrip(message.left).rstrip(message.right) for message, text in pairs)
+            assert chat.render(*zip(roles, (text for _, text in pairs))) == around[0] + system + around[1] + user + around[2], tokenizer.chat_template
+            compared += 1
+    assert compared > 2000

@@ -2,9 +2,11 @@
 
 import io
 import os
+import re
 import signal
 import subprocess
 import sys
+import tomllib
 from contextlib import closing
 
 import capline
@@ -14,7 +16,7 @@ import polars as pl
 import pyarrow as pa
 import pytest
 import tiny
-from cluster import CHECKOUT, CLASSIFIER, EMBEDDER, OWNERS, Cluster, bucket, documents
+from cluster import CHECKOUT, CLASSIFIER, EMBEDDER, OWNERS, PROGRAM, Cluster, bucket, documents
 from huggingface_hub.constants import HF_HOME
 
 pytestmark = pytest.mark.xdist_group("cluster")  # They share one.
@@ -45,6 +47,34 @@ def logged_in(cluster, monkeypatch):
 def test_importing_loads_no_large_library():
     code = "import capline, sys; assert not {'torch', 'numpy', 'pyarrow', 'pandas', 'polars'} & set(sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_the_client_needs_none_of_the_converters_packages(logged_in, tmp_path):
+    extra = tomllib.loads((CHECKOUT / "python/pyproject.toml").read_text())["project"]["optional-dependencies"]["convert"]
+    absent = [re.split("[<>=]", package)[0].replace("-", "_").replace("protobuf", "google") for package in extra] + ["huggingface_hub"]
+    code = f"""
+import sys
+
+class Absent:
+    def find_spec(self, name, *_):
+        if name in {absent}:
+            raise ModuleNotFoundError(f"No module named {{name!r}}", name=name)
+
+sys.meta_path.insert(0, Absent())
+import capline, capline.__main__
+documents = {documents("no torch", 10)}
+rows = capline.submit(documents, model="s3://models/classify", cap="100%").wait().results()
+assert len(rows) == 10 and rows == capline.run_locally(documents, model={str(CLASSIFIER)!r})
+try:
+    capline.converted("some/model")
+except capline.Refusal as refusal:
+    print(refusal)
+sys.exit(capline.__main__.main(["convert", "some/model", "--task", "embed", "-o", {str(tmp_path / "m")!r}]))
+"""
+    with bucket("models/classify", CLASSIFIER.read_bytes()) as environment:
+        environment |= {"XDG_CACHE_HOME": str(tmp_path)}
+        ran = subprocess.run([sys.executable, "-c", code], env=os.environ | environment, capture_output=True, text=True)
+    assert ran.returncode == 2 and "[convert]" in ran.stdout and "[convert]" in ran.stderr, ran.stderr
 
 
 def test_a_pandas_frame_joins_its_results_and_is_known_in_any_form(cluster, logged_in, tmp_path, capsys):
@@ -85,6 +115,36 @@ def test_polars_batches_and_a_rerun(logged_in):
     assert first.rerun(model=CLASSIFIER, params={"token_checksum": True, "scores": True}) == rerun != first
     types = rerun.results().select(["id", "score", "scores", "truncated"]).schema.types
     assert types == [pa.int64(), pa.float64(), pa.list_(pa.float64()), pa.bool_()]
+
+
+def test_a_matter_has_the_rows_of_all_its_batches(logged_in):
+    frame, terms = documents("matter", 12), {"model": EMBEDDER, "cap": "100%", "matter": "acme"}
+    capline.submit({name: column[:8] for name, column in frame.items()}, **terms).wait()
+    frame["text"][-1] = frame["text"][0]
+    second = capline.submit(frame, run_here_for="0s", **terms)
+    matter = capline.matter("acme").wait()
+    assert matter.results().sort_by("id").to_pylist() == capline.run_locally(frame, model=EMBEDDER).to_pylist()
+    assert matter.jobs()[1] == second and matter.audit()["exposure"]["of"]["documents"] == 11
+    with pytest.raises(capline.NotFound):
+        capline.matter("zenith")
+
+
+def test_a_job_in_slices_is_one_job(cluster, logged_in):
+    frame, usual = documents("slices", 60, first=1000), cluster.run("cluster", "slicing")
+    cluster.run("cluster", "slicing", "--groups", "20", "--machines", "1")
+    try:
+        job = capline.submit(frame, cap="100%", docs_per_group=1).wait()
+    finally:
+        cluster.run("cluster", "slicing", "--groups", str(usual["groups"]), "--machines", str(usual["machines"]))
+    rerun = job.rerun(no_combine=True).wait()
+    for run in [job, rerun]:
+        status = run.status()
+        assert status.state == "finished" and [part["groups"] for part in status["slices"]] == [20, 20, 20]
+        assert run.results() == capline.run_locally(frame) and run.audit().verified
+        assert {part["id"] for part in status["slices"]} & {listed.id for listed in capline.jobs()} == {run.id}
+    job.delete(with_reruns=True)
+    with pytest.raises(capline.NotFound):
+        rerun.status()
 
 
 def test_a_job_that_cannot_finish(logged_in):
@@ -234,3 +294,23 @@ def test_the_example(cluster, logged_in, tmp_path):
         printed = subprocess.check_output(command, cwd=tmp_path, text=True, env=os.environ | environment | {"XDG_CACHE_HOME": str(tmp_path), "HF_HOME": HF_HOME})
     assert [line.split()[1:3] for line in printed.splitlines()[1:5]] == [["901", "POSITIVE"], ["902", "NEGATIVE"], ["903", "POSITIVE"], ["904", "NEGATIVE"]]
     assert capline.jobs()[-1].status()["terms"]["readers"]["exclude"] == [int(cluster.run("readers", "Acme Corp")["number"])]
+
+
+def test_a_jobs_rows_meet_a_frames_other_columns(logged_in):
+    frame = pd.DataFrame(documents("joined", 10) | {"sender": "Ann", "hot": [True, False] * 5})
+    job = capline.submit(frame, model=CLASSIFIER, include_column="sender", cap="100%").wait()
+    rows = job.results(carry="sender", input=frame)
+    assert rows.equals(capline.run_locally(frame, model=CLASSIFIER, include_column="sender", carry="sender")) and rows["sender"].to_pylist() == ["Ann"] * 10
+    sought = rows["label"][0].as_py()
+    (found,) = job.validate("hot", frame[["id", "hot"]], positive=sought)["validations"][0]["labels"]
+    assert (found["recall"]["count"], found["recall"]["of"]) == (rows["label"].to_pylist()[::2].count(sought), 5)
+
+
+def test_the_shared_login_is_all_that_a_program_needs(cluster, tmp_path):
+    [invitation] = cluster.run("invite", "--role", "customer", "containers")["invitations"]
+    share = [PROGRAM, "login", "--share", "--token", invitation["token"], "--home", tmp_path / "discarded"]
+    login, batch = subprocess.check_output(share, text=True).strip(), documents("deposited", 5)
+    first, second, third = (capline.Client(token=login, home=tmp_path / name) for name in ["one", "two", "three"])
+    job = first.submit(batch, model=CLASSIFIER, cap="100%", name="deposited").wait()
+    assert second.job("deposited").results().equals(job.results())
+    assert third.submit(batch, model=CLASSIFIER, cap="100%", name="deposited").id == job.id

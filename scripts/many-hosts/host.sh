@@ -1,16 +1,17 @@
 #!/usr/bin/env bash
 # One host's part in a run on many hosts. Run it in a copy of the folder where plan.sh was run.
-#   host.sh store   INDEX DATA OUT               starts SeaweedFS, on the store's hosts
-#   host.sh serve   INDEX DATA OUT               starts the host's ledger, placer or slice, and samples it
-#   host.sh drill   INDEX DATA OUT FILE SLICES   starts the drill, on the coordinator
-#   host.sh capline INDEX DATA OUT ARGS...       runs a command as the operator
-#   host.sh glance  INDEX DATA OUT               prints a line on the host's processors, memory, disks and connections
-#   host.sh profile INDEX DATA OUT NAME          saves 10 s of a server's processor profile, and its heap's
-#   host.sh pack    INDEX DATA OUT TO KIB        fills the folder TO with as much of OUT as fits in KIB, the samples first
-# Servers keep their data in DATA, and all logs go to OUT. The store takes any caller, so the network must be private.
+#   host.sh store   INDEX DISK LOGS               starts SeaweedFS, on the store's hosts and the witness's
+#   host.sh serve   INDEX DISK LOGS               starts the host's ledger, placer or slice, and samples it
+#   host.sh drill   INDEX DISK LOGS FILE SLICES   starts the drill, on the coordinator
+#   host.sh await   INDEX DISK LOGS SECOND        waits there for that second of the drill's clock, or for its end, and prints its last line
+#   host.sh capline INDEX DISK LOGS ARGS...       runs a command as the operator
+#   host.sh glance  INDEX DISK LOGS               prints a line on the host's processors, memory, disks and connections
+#   host.sh profile INDEX DISK LOGS NAME          saves 10 s of a server's processor profile, and its heap's
+#   host.sh pack    INDEX DISK LOGS TO KIB        fills the folder TO with as much of LOGS as fits in KIB, the samples first
+# Servers keep their data in DISK, and all logs go to LOGS. The store takes any caller, so the network must be private.
 set -u
 if (($# < 4)); then
-  sed -n '2,10s/^# //p' "$0" >&2
+  sed -n '2,11s/^# //p' "$0" >&2
   exit 2
 fi
 step=$1 me=$2 data=$3 out=$4
@@ -41,13 +42,14 @@ ask() { curl -fsm "$1" --noproxy '*' "127.0.0.1:$port/$2"; }
 ticks() { awk '/^cpu /{print $2+$3+$4+$7+$8+$9, $2+$3+$4+$5+$6+$7+$8+$9}' /proc/stat; }
 ours() { xargs cat <"$scratch/processes" 2>/dev/null | awk '{t+=$14+$15; r+=$24} END{print t+0, r+0, NR}'; }
 
-# Once in 5 s: the time, the host's busy and total ticks, our processes' ticks and resident pages, and the server's counters.
+# Once in 5 s: the time, the host's busy and total ticks, our processes' ticks, resident pages and number, the ticks that were stolen, and the server's counters.
+# With a ledger gone, the directory's leader waits 1.5 s for it before it gives those.
 sample() {
   flock -n 9 || return # a server that is started again has its sampler already
   while sleep 5; do
     {
-      echo "@ $(date +%s.%N) $(ticks) $(ours)"
-      [[ -n $port ]] && ask 2 metrics | grep '^capline_' | grep -v '_bucket{'
+      echo "@ $(date +%s.%N) $(ticks) $(ours) $(awk '/^cpu /{print $9}' /proc/stat)"
+      [[ -n $port ]] && ask 4 metrics | grep '^capline_' | grep -v '_bucket{'
     } | gzip >>"$out/samples.gz"
   done
 } 9>"$scratch/sampler" >/dev/null 2>&1
@@ -61,22 +63,32 @@ offer() { # TO KIB NAME
 # Keeps the first 20 lines of each kind, and then ever fewer, each with its count so far. A kind is a line's words that have no digit.
 thin() { awk '{kind=$0; gsub(/[^ ]*[0-9][^ ]*/, "", kind); kind=substr(kind, 1, 80)} ++n[kind]>=due[kind] {due[kind]=n[kind]*1.05; print n[kind], substr($0, 1, 400)}' "$1"; }
 
+volume() { detach volume "$weed" volume -ip "$name" -ip.bind 0.0.0.0 -port 5080 -dir ../volume -max 24 -master "$master"; }
+gateway() { detach s3 "$weed" s3 -ip.bind 0.0.0.0 -port 5334 -port.iceberg 0 -filer "$filer"; }
+head_of_store() { # BUCKET
+  detach master "$weed" master -ip "$name" -ip.bind 0.0.0.0 -port 5333 -mdir ../master -volumeSizeLimitMB 1024 -peers none
+  sleep 3
+  detach filer "$weed" filer -ip "$name" -ip.bind 0.0.0.0 -port 5888 -master "$master"
+  sleep 4
+  gateway
+  sleep 4
+  echo "s3.bucket.create -name $1" | timeout 20 "$weed" shell -master "$master" -filer "$filer"
+}
+
 case $step in
 store)
   mkdir -p "$scratch"/weed/{master,volume,filer} && cd "$scratch/weed/filer" || exit
   if ((me == first_store)); then
-    detach master "$weed" master -ip "$name" -ip.bind 0.0.0.0 -port 5333 -mdir ../master -volumeSizeLimitMB 1024 -peers none
-    sleep 3
-    detach filer "$weed" filer -ip "$name" -ip.bind 0.0.0.0 -port 5888 -master "$master"
-    sleep 4
-    detach s3 "$weed" s3 -ip.bind 0.0.0.0 -port 5334 -port.iceberg 0 -filer "$filer"
-    sleep 4
-    echo "s3.bucket.create -name capline" | timeout 20 "$weed" shell -master "$master" -filer "$filer"
+    head_of_store capline
+  elif ((me == witness)); then
+    master=$name:5333 filer=$name:5888
+    head_of_store witness
+    volume
   elif within "$first_store" "$stores"; then
     sleep 4
-    detach volume "$weed" volume -ip "$name" -ip.bind 0.0.0.0 -port 5080 -dir ../volume -max 24 -master "$master"
+    volume
     sleep 5
-    detach s3 "$weed" s3 -ip.bind 0.0.0.0 -port 5334 -port.iceberg 0 -filer "$filer"
+    gateway
   fi
   ;;
 serve)
@@ -104,6 +116,12 @@ drill)
     gzip <"$scratch/out/summary.json" >"$out/summary.json.gz"
   } 2>&1 | while IFS= read -r line; do echo "$(date +%s) $line"; done >"$out/drill.log" 2>&1 &
   ;;
+await)
+  # A line of the log starts with the Unix time, and then the drill's clock once that runs.
+  reached() { awk -v want="$1" -v now="$(date +%s)" '$2 == "exit" || $2 ~ /^[0-9.]+s$/ && now - $1 + $2 >= want {found = 1} END {exit !found}' "$out/drill.log"; }
+  until reached "$1"; do sleep 0.5; done
+  tail -1 "$out/drill.log"
+  ;;
 capline)
   CAPLINE_TOKEN=$(token) "$capline" "$@"
   ;;
@@ -124,7 +142,7 @@ pack)
   for file in "$out"/*.log; do zstd -9 -T0 <"$file" | offer "$1" "$2" "${file##*/}.zst" || echo "thinned $file"; done
   ;;
 *)
-  echo "host.sh: the step is $step, but must be store, serve, drill, capline, glance, profile or pack" >&2
+  echo "host.sh: the step is $step, but must be store, serve, drill, await, capline, glance, profile or pack" >&2
   exit 2
   ;;
 esac

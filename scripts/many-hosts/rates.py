@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints rates over time from host.sh's samples: how busy each role's hosts were, the cores and memory that it used, and counters a second."""
+"""Prints rates over time from host.sh's samples: how busy each role's hosts were, the part of that which other guests took, the cores and memory that it used, and counters a second."""
 
 import argparse
 import collections
@@ -22,7 +22,7 @@ def read_samples(path: str) -> list[Sample]:
     with gzip.open(path, "rt") as lines:
         for words in map(str.split, lines):
             if words[0] == "@":
-                samples.append(dict(zip(("at", "busy", "ticks", "ours", "pages"), map(float, words[1:]))))
+                samples.append(dict(zip(("at", "busy", "ticks", "ours", "pages", "processes", "stolen"), map(float, words[1:]))))
             else:
                 name = words[0].split("{")[0].removeprefix("capline_").removesuffix("_total")
                 samples[-1][name] = samples[-1].get(name, 0) + float(words[-1])
@@ -42,15 +42,15 @@ def add_rates(rates: Rates, role: str, samples: list[Sample], start: float, step
 
 
 def use_of(rates: Rates, row: int, role: str) -> str:
-    busy, ticks, ours, pages = (rates[row, role, name] for name in ("busy", "ticks", "ours", "pages"))
-    return f"{busy / max(ticks, 1):.0%}/{ours / TICKS_A_SECOND:.1f}/{pages / PAGES_A_GIB:.1f}"
+    busy, stolen, ticks, ours, pages = (rates[row, role, name] for name in ("busy", "stolen", "ticks", "ours", "pages"))
+    return f"{busy / max(ticks, 1):.0%}/{stolen / max(ticks, 1):.0%}/{ours / TICKS_A_SECOND:.1f}/{pages / PAGES_A_GIB:.1f}"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("start", type=float, help="the Unix time of second 0")
     parser.add_argument("step", type=float, help="seconds in a row")
-    parser.add_argument("roles", nargs="+", metavar="ROLE=DIRS", help="the hosts' OUT folders, as patterns with commas between")
+    parser.add_argument("roles", nargs="+", metavar="ROLE=DIRS", help="the hosts' LOGS folders, as patterns with commas between")
     parser.add_argument("--counters", nargs="+", default=[], help="metrics, without capline_ and _total, such as ledger_grants")
     parser.add_argument("--gauges", nargs="+", default=[], help="metrics to show as they stand, summed over the hosts")
     args = parser.parse_args()
@@ -65,7 +65,7 @@ def main() -> None:
             add_rates(rates, role, read_samples(path), args.start, args.step, {"pages", *args.gauges})
 
     metrics = args.counters + args.gauges
-    print("s", *(f"{role}:busy/cores/GiB" for role in roles), *metrics, sep="\t")
+    print("s", *(f"{role}:busy/stolen/cores/GiB" for role in roles), *metrics, sep="\t")
     for row in sorted({row for row, _, _ in rates}):
         use = (use_of(rates, row, role) for role in roles)
         print(int(row * args.step), *use, *(f"{rates[row, '', name]:.0f}" for name in metrics), sep="\t")

@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
-	"regexp"
 	"strings"
 )
 
@@ -67,7 +66,7 @@ type Store interface {
 	// DeletePrefix is Delete for every key under prefix, which must not be empty.
 	DeletePrefix(ctx context.Context, prefix string) error
 
-	// Load reads a cell: a value of up to MaxCell bytes that only Swap changes.
+	// Load reads a cell: a value of up to CellLimit bytes that only Swap changes.
 	// A cell's key is for Load and Swap alone.
 	Load(ctx context.Context, key string) ([]byte, Version, error)
 	// Swap durably replaces a cell's value if it is at the version old, and
@@ -76,6 +75,8 @@ type Store interface {
 	// error, ErrChanged too, the swap may have happened and its answer been lost.
 	// It deletes the old version in a store that keeps those, or gives ErrUnsuitable.
 	Swap(ctx context.Context, key string, old Version, value []byte) (Version, error)
+	// CellLimit returns the size of the largest value that Swap takes, which is at least MaxCell. Load gives any that a copy has brought.
+	CellLimit() int
 }
 
 // Local is a Store whose blobs are files on this machine.
@@ -136,15 +137,19 @@ func CheckNew(location string) error {
 
 const maxKeyBytes = 512
 
-var keyPattern = regexp.MustCompile(`^[\w-][\w.-]*(/[\w-][\w.-]*)*$`)
-
 // checkKey admits only keys that mean the same to every back end and cannot
-// leave the store's folder.
+// leave the store's folder. A listing checks every key, so a regular expression costs too much.
 func checkKey(key string) error {
-	if len(key) > maxKeyBytes || !keyPattern.MatchString(key) {
-		return fmt.Errorf("%w %.80q", ErrKey, key)
+	for name := range strings.SplitSeq(key, "/") {
+		if len(key) > maxKeyBytes || name == "" || name[0] == '.' || strings.ContainsFunc(name, isForeignToKeys) {
+			return fmt.Errorf("%w %.80q", ErrKey, key)
+		}
 	}
 	return nil
+}
+
+func isForeignToKeys(r rune) bool {
+	return (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && (r < '0' || r > '9') && r != '_' && r != '-' && r != '.'
 }
 
 // folderOf returns prefix with exactly one final slash, or "" and an error.

@@ -11,8 +11,15 @@ import (
 	"slices"
 )
 
-// MaxCell is the size of a cell's largest value. A folder keeps the value in a file's name.
-const MaxCell = 120
+const (
+	// MaxCell is the size of the largest value that every store's cells take. A folder keeps the value in a file's name.
+	MaxCell = 120
+	// MaxBucketCell is the same for a bucket.
+	MaxBucketCell = 2 << 20
+)
+
+func (folder) CellLimit() int { return MaxCell }
+func (bucket) CellLimit() int { return MaxBucketCell }
 
 // Errors of a Swap.
 var (
@@ -25,9 +32,9 @@ var (
 // A Version stands for one value of a cell. The zero Version stands for no cell.
 type Version string
 
-func checkCell(ctx context.Context, key string, value []byte) error {
-	if len(value) == 0 || len(value) > MaxCell {
-		return blobError(key, fmt.Errorf("a cell holds 1 to %d bytes, not %d", MaxCell, len(value)))
+func checkCell(ctx context.Context, key string, value []byte, limit int) error {
+	if len(value) == 0 || len(value) > limit {
+		return blobError(key, fmt.Errorf("a cell holds 1 to %d bytes, not %d", limit, len(value)))
 	}
 	return errors.Join(checkKey(key), ctx.Err())
 }
@@ -87,24 +94,24 @@ func valuesIn(list func() ([]fs.DirEntry, error)) (entries []fs.DirEntry, err er
 }
 
 func (f folder) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
-	if err := checkCell(ctx, key, value); err != nil {
+	if err := checkCell(ctx, key, value, MaxCell); err != nil {
 		return "", err
 	}
 	cell, name := f.file(key), hex.EncodeToString(value)
 	if old == "" {
-		return Version(name), blobError(key, f.createCell(cell, name))
+		return Version(name), blobError(key, f.createCell(cell, name, nil))
 	}
 	err := os.Rename(filepath.Join(cell, string(old)), filepath.Join(cell, name))
 	if isAbsent(err) {
 		err = ErrChanged
 	} else if err == nil {
-		err = syncFolder(cell)
+		err = errors.Join(eraseNote(filepath.Join(cell, name)), syncFolder(cell))
 	}
 	return Version(name), blobError(key, err)
 }
 
 // createCell relies on a rename's refusal to replace a folder that holds anything.
-func (f folder) createCell(cell, name string) error {
+func (f folder) createCell(cell, name string, note []byte) error {
 	staging, err := f.staging()
 	if err != nil {
 		return err
@@ -114,7 +121,7 @@ func (f folder) createCell(cell, name string) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(staged) }() // Otherwise sweepStaging will.
-	if err := errors.Join(os.WriteFile(filepath.Join(staged, name), nil, 0o600), syncFolder(staged)); err != nil {
+	if err := errors.Join(writeCellFile(filepath.Join(staged, name), note), syncFolder(staged)); err != nil {
 		return err
 	}
 	if err = f.publish(staged, cell, os.Rename); errors.Is(err, fs.ErrExist) {

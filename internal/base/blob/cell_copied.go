@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -18,7 +19,7 @@ import (
 // A bucket cannot rename, so a swap writes a note into it: its name, and the value that holds in place of that.
 // A copy back has the note too, and the folder's first swap voids it, by giving the file another name.
 
-const maxNote = 2*MaxCell + 1 + MaxCell
+const maxNote = 2*MaxCell + 1 + MaxBucketCell
 
 func noteOf(name string, value []byte) []byte { return append([]byte(name+" "), value...) }
 
@@ -80,4 +81,29 @@ func (f folder) noteIn(key string, file fs.DirEntry) ([]byte, error) {
 		return nil, err
 	}
 	return os.ReadFile(filepath.Join(f.file(key), file.Name()))
+}
+
+// writeCellFile makes a cell's file, and syncs any note that it has.
+func writeCellFile(path string, note []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if len(note) > 0 {
+		_, err = file.Write(note)
+		err = errors.Join(err, file.Sync())
+	}
+	return errors.Join(err, file.Close())
+}
+
+// eraseNote empties a cell's file whose note a swap has voided, since nothing else would ever remove that value.
+func eraseNote(path string) error {
+	info, err := os.Lstat(path)
+	if err == nil && info.Size() > 0 {
+		err = os.Truncate(path, 0)
+	}
+	if isAbsent(err) { // A later swap has renamed it, and will empty it.
+		return nil
+	}
+	return err
 }

@@ -44,7 +44,7 @@ func cellLastsThroughCopies(t *testing.T, server string) {
 				s = copyAll(t, s, newBucket())
 			case 's':
 				_, version, _ := s.Load(t.Context(), key)
-				want = fmt.Sprintf("%*d", blob.MaxCell, i)
+				want = fmt.Sprintf("%x%s", i, strings.Repeat(" ", s.CellLimit()-1))
 				_, err := s.Swap(t.Context(), key, version, []byte(want))
 				expect(t, err, nil)
 				_, err = s.Swap(t.Context(), key, version, []byte("late"))
@@ -61,6 +61,20 @@ func cellLastsThroughCopies(t *testing.T, server string) {
 		}
 	}
 
+	t.Run("AFolderKeepsNoValueThatItHasReplaced", func(t *testing.T) {
+		s := open(t, newBucket())
+		_, err := s.Swap(t.Context(), key, "", make([]byte, s.CellLimit()))
+		expect(t, err, nil)
+		s = copyAll(t, s, t.TempDir())
+		_, version, _ := s.Load(t.Context(), key)
+		_, err = s.Swap(t.Context(), key, version, []byte("y"))
+		expect(t, err, nil)
+		for info, err := range s.List(t.Context(), "") {
+			if err != nil || info.Size != 0 {
+				t.Errorf("%s has %d bytes: %v", info.Key, info.Size, err)
+			}
+		}
+	})
 	t.Run("NoOldValueStandsInForOneThatIsLost", func(t *testing.T) {
 		s := open(t, newBucket())
 		put(t, s, key+"/78", "")

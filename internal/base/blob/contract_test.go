@@ -272,7 +272,7 @@ func cellChangesOnlyFromItsVersion(t *testing.T, s blob.Store) {
 	expect(t, err, blob.ErrNotFound)
 	first, err := s.Swap(ctx, "a/cell", "", []byte("first"))
 	expect(t, err, nil)
-	largest := bytes.Repeat([]byte{0xff}, blob.MaxCell)
+	largest := bytes.Repeat([]byte{0xff}, s.CellLimit())
 	second, err := s.Swap(ctx, "a/cell", first, largest)
 	expect(t, err, nil)
 	for _, stale := range []blob.Version{"", first} {

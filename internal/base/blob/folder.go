@@ -176,7 +176,8 @@ func (f folder) Stat(ctx context.Context, key string) (Info, error) {
 	if err != nil {
 		return Info{}, fileError(key, err)
 	}
-	if f.found.Store(true); info.IsDir() {
+	f.found.Store(true)
+	if info.IsDir() {
 		return Info{}, blobError(key, ErrNotFound)
 	}
 	return Info{key, info.Size()}, nil

@@ -45,14 +45,18 @@ func (f folder) readUnconverted(key string) ([]byte, Version, error) {
 }
 
 func (f folder) setAside(cell string, size int64) error {
-	if size == 0 || size > MaxCell {
+	if size == 0 || size > MaxBucketCell {
 		return fmt.Errorf("a file of %d bytes is in the place of the cell's folder", size)
 	}
 	value, err := os.ReadFile(cell)
 	if err != nil {
 		return err
 	}
-	if err := f.createCell(cell+movedSuffix, hex.EncodeToString(value)); err != nil && !errors.Is(err, ErrChanged) {
+	name, note := hex.EncodeToString(value[:min(len(value), MaxCell)]), []byte(nil)
+	if len(value) > MaxCell { // A name cannot hold it all.
+		note = noteOf(name, value)
+	}
+	if err := f.createCell(cell+movedSuffix, name, note); err != nil && !errors.Is(err, ErrChanged) {
 		return err
 	}
 	return os.Remove(cell)

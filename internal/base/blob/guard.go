@@ -68,6 +68,8 @@ func (g guarded) Swap(ctx context.Context, key string, old Version, value []byte
 	return g.store.Swap(ctx, key, old, value)
 }
 
+func (g guarded) CellLimit() int { return g.store.CellLimit() }
+
 func (g guarded) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
 		if err := g.check(ctx); err != nil {

@@ -112,7 +112,8 @@ func (h *hedge) RoundTrip(r *http.Request) (*http.Response, error) {
 	c := contest{hedge: h, request: r, kind: kindOf(r), ended: make(chan try, mostTries)}
 	if r.Body != nil {
 		var err error
-		if c.body, err = readAndClose(r.Body); err != nil {
+		c.body, err = readAndClose(r.Body)
+		if err != nil {
 			return nil, err
 		}
 	}

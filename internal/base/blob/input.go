@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -56,51 +55,28 @@ func OpenInput(location string, patience time.Duration) (*Input, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the URL's options: %w", err)
 	}
-	profile, err := profileFiles{config: usersFiles().config}.load()
-	if err != nil && !errors.Is(err, errNoProfile) {
-		return nil, err
+	keys, named := &profileKeys{files: usersFiles()}, fmt.Sprintf("the AWS profile %q", profileName())
+	usual, err := keys.profile()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", named, err)
 	}
-	for option, usual := range map[string]string{
-		"endpoint": cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), profile.get("s3.endpoint_url"), profile.get("endpoint_url")),
-		"region":   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), profile.get("region")),
-	} {
-		if usual != "" && !query.Has(option) {
-			query.Set(option, usual)
+	for option, value := range map[string]string{"endpoint": usual.endpoint, "region": usual.region} {
+		if value != "" && !query.Has(option) {
+			query.Set(option, value)
 		}
 	}
-	b, err := openBucket(&url.URL{Host: name, RawQuery: query.Encode()}, usersSource)
-	return &Input{b, key, patience}, err
-}
-
-// usersSource adds the user's AWS profile to a server's sources. With no credentials anywhere, requests are anonymous.
-func usersSource(asked string) (*source, error) {
-	if asked != "" || os.Getenv("AWS_ACCESS_KEY_ID") != "" {
-		return chooseSource(asked)
-	}
-	profile := &source{Provider: &profileKeys{files: usersFiles()}, name: fmt.Sprintf("the AWS profile %q", profileName())}
-	_, err := profile.RetrieveWithCredContext(nil)
-	if os.Getenv("AWS_PROFILE") == "" && errors.Is(err, errNoProfile) {
-		return environmentSource(), nil
-	}
-	return profile, err
-}
-
-// List returns the object with the Input's key, or else all that lie under it as in a folder.
-func (in *Input) List(ctx context.Context) (objects []Object, err error) {
-	err = in.patiently(ctx, func() (err error) {
-		objects, err = in.list(ctx)
-		return err
+	b, err := openBucket(&url.URL{Host: name, RawQuery: query.Encode()}, usual.caBundle, func(asked string) (*source, error) {
+		switch {
+		case asked != "" || os.Getenv("AWS_ACCESS_KEY_ID") != "":
+			return chooseSource(asked)
+		case usual.keys == nil: // Requests are then anonymous.
+			return environmentSource(), nil
+		}
+		profile := &source{Provider: keys, name: named}
+		_, err := profile.RetrieveWithCredContext(nil)
+		return profile, err
 	})
-	// Some tools mark a folder with an empty object of the same name.
-	isFolder := map[string]bool{}
-	for _, object := range objects {
-		for end := range len(object.Name) {
-			if object.Name[end] == '/' {
-				isFolder[object.Name[:end]] = true
-			}
-		}
-	}
-	return slices.DeleteFunc(objects, func(o Object) bool { return o.Size == 0 && isFolder[o.Name] }), err
+	return &Input{b, key, patience}, err
 }
 
 // CheckStillEmpty is for objects that were listed as empty, which no Copy reads.
@@ -114,47 +90,28 @@ func (in *Input) CheckStillEmpty(ctx context.Context, object Object) error {
 	})
 }
 
-func (in *Input) list(ctx context.Context) (objects []Object, _ error) {
-	prefix, absence := in.key, errors.New("there is nothing to read, as an object or as a folder: check the key, which takes no wildcard")
-	if prefix != "" && !strings.HasSuffix(prefix, "/") {
-		// Some stores show a folder as an empty object. A refusal here has no body, so the listing tells its cause.
-		info, err := in.core.StatObject(ctx, in.name, in.key, minio.StatObjectOptions{})
-		if err == nil && info.Size > 0 {
-			return []Object{{Size: info.Size, key: in.key, etag: info.ETag}}, nil
-		} else if status := minio.ToErrorResponse(err).StatusCode; err != nil && (status/100 != 4 || mayPass(err)) {
-			return nil, in.explain(in.key, err)
-		} else if err != nil && status != http.StatusNotFound {
-			absence = err
-		}
-		prefix += "/"
-	}
-	for info := range in.core.ListObjectsIter(ctx, in.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-		if info.Err != nil {
-			return nil, in.explain(in.key, info.Err)
-		} else if !strings.HasSuffix(info.Key, "/") { // Consoles mark a folder so.
-			objects = append(objects, Object{strings.TrimPrefix(info.Key, prefix), info.Size, info.Key, info.ETag})
-		}
-	}
-	if len(objects) == 0 && ctx.Err() == nil {
-		return nil, in.explain(in.key, absence)
-	}
-	return objects, ctx.Err() // The library ends a cancelled listing as if it were complete.
-}
-
 // Copy writes a range of an object at the same offset of w. It fails if the object is no longer the one that was listed.
 func (in *Input) Copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64) error {
-	return in.patiently(ctx, func() error { return in.explain(object.key, in.copy(ctx, w, object, offset, length)) })
+	return in.patiently(ctx, func() error {
+		// A proxy may pack the answer for a client that accepts gzip. A store may unpack a packed object for one that does not.
+		err := in.copy(ctx, w, object, offset, length, "identity")
+		if errors.Is(err, errOtherBytes) || errors.Is(err, errChanged) {
+			err = in.copy(ctx, w, object, offset, length, "gzip")
+		}
+		return in.explain(object.key, err)
+	})
 }
 
 var (
-	errChanged   = errors.New("it changed while it was being read; run the command again once nothing is writing to it")
-	errBrokenOff = errors.New("the answer broke off")
+	errChanged    = errors.New("it changed while it was being read; run the command again once nothing is writing to it")
+	errBrokenOff  = errors.New("the answer broke off")
+	errOtherBytes = errors.New("the store sent other bytes than were asked for, as one does that unpacks objects or ignores ranges: copy the input to a disk, and pass that")
 )
 
-func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64) error {
+func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64, encoding string) error {
 	var options minio.GetObjectOptions
-	_ = options.SetMatchETag(object.etag)  // It refuses only an empty one, from a store that has none.
-	options.Set("Accept-Encoding", "gzip") // Some stores would otherwise unpack an object, and still list its packed size.
+	_ = options.SetMatchETag(object.etag) // It refuses only an empty one, from a store that has none.
+	options.Set("Accept-Encoding", encoding)
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return err
 	}
@@ -168,10 +125,13 @@ func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, offset,
 	if object.etag != "" && bare(info.ETag) != bare(object.etag) { // A gateway may have dropped the condition.
 		return errChanged
 	} else if asked := fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, object.Size); sent != asked || info.Size >= 0 && info.Size != length {
-		return fmt.Errorf("the store was asked for %s and sent others, as one does that unpacks objects or ignores ranges: copy the input to a disk, and pass that", asked)
+		return errOtherBytes
 	}
 	if _, err := io.CopyN(io.NewOffsetWriter(w, offset), body, length); err != nil {
 		return fmt.Errorf("%w: %w", errBrokenOff, err)
+	}
+	if more, _ := io.CopyN(io.Discard, body, 1); more > 0 { // An answer need not say its length.
+		return errOtherBytes
 	}
 	return nil
 }

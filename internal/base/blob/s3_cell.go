@@ -91,7 +91,7 @@ func (b bucket) load(ctx context.Context, key, name string) ([]byte, Version, er
 }
 
 func (b bucket) Swap(ctx context.Context, key string, old Version, value []byte) (Version, error) {
-	if err := checkCell(ctx, key, value); err != nil {
+	if err := checkCell(ctx, key, value, MaxBucketCell); err != nil {
 		return "", err
 	}
 	name, form := old.name(), b.quotes.Load()

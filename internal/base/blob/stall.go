@@ -131,7 +131,8 @@ func (q *question) judge() {
 func (q *question) end() (silence time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.ended = true; q.next != nil {
+	q.ended = true
+	if q.next != nil {
 		q.next.Stop()
 	}
 	return time.Since(q.moved)

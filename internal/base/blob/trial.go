@@ -101,7 +101,8 @@ func TryBlobs(ctx context.Context, s Store, prefix string) (err error) {
 	}
 	listed := 0
 	for _, err := range s.List(ctx, prefix) {
-		if listed++; err != nil {
+		listed++
+		if err != nil {
 			return err
 		}
 	}

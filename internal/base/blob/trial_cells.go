@@ -106,7 +106,8 @@ func (t *cellTrial) load(ctx context.Context) (err error) {
 	if t.known {
 		return nil
 	}
-	if t.value, t.version, err = t.store.Load(ctx, t.key); errors.Is(err, ErrNotFound) {
+	t.value, t.version, err = t.store.Load(ctx, t.key)
+	if errors.Is(err, ErrNotFound) {
 		return nil
 	}
 	return err
@@ -118,7 +119,8 @@ func (t *cellTrial) write(ctx context.Context) error {
 	}
 	value := []byte(rand.Text())
 	version, err := t.store.Swap(ctx, t.key, t.version, value)
-	if t.known = err == nil; t.known {
+	t.known = err == nil
+	if t.known {
 		t.stale, t.value, t.version, t.written = t.version, value, version, time.Now()
 	}
 	return err

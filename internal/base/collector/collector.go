@@ -19,7 +19,8 @@ func Pace(ctx context.Context, every time.Duration, percentFor func(live, marked
 	var live, marked uint64
 	for tick, percent := time.Tick(every), 0; ; {
 		// Between collections the second figure counts garbage too.
-		if metrics.Read(heap); heap[0].Value.Uint64() != live {
+		metrics.Read(heap)
+		if heap[0].Value.Uint64() != live {
 			live, marked = heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		}
 		// Setting it stops the world, so small changes are not worth it.

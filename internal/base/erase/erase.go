@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	// depth is more stack than any work needs. Together with ballast it makes a stack of 256 KiB.
+	// StackBytes is what each call of After takes.
+	StackBytes = 256 << 10
+	// depth is more stack than any work needs. Together with ballast it makes a stack of StackBytes.
 	depth = 96 << 10
 	// ballast is over a quarter of that stack, so the collector does not move the work to a smaller one and leave this unwiped.
 	ballast = 72 << 10

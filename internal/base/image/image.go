@@ -65,7 +65,8 @@ func Capture(header string, visit func(*Image)) func(io.Writer) error {
 func Load(r io.Reader, header string, visit func(*Image)) error {
 	im := &Image{in: bufio.NewReaderSize(r, readSize)}
 	found := make([]byte, len(header))
-	if im.Fixed(found); im.err == nil && string(found) != header {
+	im.Fixed(found)
+	if im.err == nil && string(found) != header {
 		return fmt.Errorf("the data starts with %q, and this version reads only %q", found, header)
 	}
 	if im.err == nil {
@@ -86,10 +87,12 @@ func Load(r io.Reader, header string, visit func(*Image)) error {
 // Version visits the number that ends the header of a format with several versions. They count from one to latest.
 func Version[T ~uint8](im *Image, version *T, latest T) {
 	line := []byte{'0' + byte(*version), '\n'}
-	if im.Fixed(line); !im.Loading() || im.err != nil {
+	im.Fixed(line)
+	if !im.Loading() || im.err != nil {
 		return
 	}
-	if *version = T(line[0] - '0'); *version < 1 || *version > latest || line[1] != '\n' {
+	*version = T(line[0] - '0')
+	if *version < 1 || *version > latest || line[1] != '\n' {
 		im.err = fmt.Errorf("the data is of version %q, and this release reads only 1 to %d", bytes.TrimSpace(line), latest)
 	}
 }
@@ -183,7 +186,8 @@ func Bools(im *Image, values ...*bool) {
 		if *v {
 			b = 1
 		}
-		if Int(im, &b); im.Loading() {
+		Int(im, &b)
+		if im.Loading() {
 			*v = b != 0
 		}
 	}
@@ -192,7 +196,8 @@ func Bools(im *Image, values ...*bool) {
 // Frozen visits bytes that will never change, and so need no copy.
 func Frozen(im *Image, b *[]byte) {
 	n := len(*b)
-	if Int(im, &n); !im.Loading() {
+	Int(im, &n)
+	if !im.Loading() {
 		frozen := *b
 		im.Later(func(im *Image) { im.Fixed(frozen) })
 		return
@@ -220,7 +225,8 @@ func JSON[T any](im *Image, v *T) {
 	if err != nil {
 		panic(err) // the core holds no channel, function or NaN
 	}
-	if Frozen(im, &encoded); im.Loading() && im.err == nil {
+	Frozen(im, &encoded)
+	if im.Loading() && im.err == nil {
 		im.err = json.Unmarshal(encoded, v)
 	}
 }
@@ -236,7 +242,8 @@ func Each[T any](im *Image, elements []T, visit func(*Image, *T)) {
 // Slice visits each element.
 func Slice[T any](im *Image, s *[]T, visit func(*Image, *T)) {
 	n := len(*s)
-	if Int(im, &n); !im.Loading() {
+	Int(im, &n)
+	if !im.Loading() {
 		Each(im, *s, visit)
 		return
 	}
@@ -278,7 +285,8 @@ func Map[K ~uint32 | ~uint64, V any](im *Image, m *map[K]V, visit func(*Image, *
 	Slice(im, &keys, func(im *Image, key *K) {
 		Int(im, key)
 		value := (*m)[*key]
-		if visit(im, &value); im.Loading() {
+		visit(im, &value)
+		if im.Loading() {
 			(*m)[*key] = value
 		}
 	})

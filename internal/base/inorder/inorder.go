@@ -52,7 +52,8 @@ func Run[T any](ctx context.Context, room int, feed func(ctx context.Context, ad
 			}
 		}()
 		for next := range queue {
-			if <-next.done; !yield(next.outcome, next.err) || next.err != nil {
+			<-next.done
+			if !yield(next.outcome, next.err) || next.err != nil {
 				return
 			}
 			free.Release(next.weight)

@@ -38,7 +38,8 @@ func (b *bitmap) has(at int) bool { return b != nil && b[at/64]&(1<<(at%64)) != 
 // Visit saves or loads the list, in the form of an image.Slice.
 func (l *List[T]) Visit(im *image.Image, visit func(*image.Image, *T)) {
 	length := l.length
-	if image.Int(im, &length); im.Loading() {
+	image.Int(im, &length)
+	if im.Loading() {
 		for *l = (List[T]{}); l.length < length && im.Check(true); {
 			image.Each(im, l.addPage(length), visit)
 		}

@@ -55,7 +55,8 @@ type governor struct {
 // sample takes the cores that were used since the last sample, and returns the processors to run on.
 func (g *governor) sample(cores float64) int {
 	fewer := g.count * 2 / 3
-	switch g.calm++; {
+	g.calm++
+	switch {
 	case cores > growAbove*float64(g.count):
 		g.count, g.calm = 2*g.count, 0
 	case cores > shrinkTo*float64(fewer):

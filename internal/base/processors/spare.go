@@ -19,7 +19,8 @@ func OneOrAll(ctx context.Context) {
 	t := toggle{all: true}
 	adjust(ctx, func(cores float64) int {
 		metrics.Read(waiting)
-		if t.sample(cores, waiting[0].Value.Uint64() > 0); t.all {
+		t.sample(cores, waiting[0].Value.Uint64() > 0)
+		if t.all {
 			return Most()
 		}
 		return 1

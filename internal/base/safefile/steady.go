@@ -19,7 +19,8 @@ func CopySteadily(to io.Writer, sync func() error, from io.Reader) (written int6
 	to = struct{ io.Writer }{to} // A file's ReadFrom would make a buffer of its own.
 	for {
 		n, err := io.CopyBuffer(to, io.LimitReader(from, syncEvery), buffer[:])
-		if written += n; err != nil || n < syncEvery {
+		written += n
+		if err != nil || n < syncEvery {
 			return written, err
 		}
 		if err := sync(); err != nil {

@@ -124,7 +124,8 @@ func (m *Map[K, V]) Visit(im *image.Image, visit func(*image.Image, *V)) {
 	image.Slice(im, &keys, func(im *image.Image, key *K) {
 		image.Int(im, key)
 		value = m.Get(*key)
-		if visit(im, &value); im.Loading() && im.Check(*key+1 != 0) {
+		visit(im, &value)
+		if im.Loading() && im.Check(*key+1 != 0) {
 			m.Set(*key, value)
 		}
 	})

@@ -6,8 +6,11 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/text/unicode/norm"
 
 	"capline/internal/proto/ident"
 )
@@ -39,10 +42,19 @@ func Percent[N Integer](part, whole N) string {
 // Share writes 0.005 as "0.5%".
 func Share(share float64) string { return strconv.FormatFloat(share*100, 'g', 10, 64) + "%" }
 
-// Mentions reports whether any of the names holds part, in upper or lower case.
+// Mentions reports whether any of the names holds part, in upper or lower case, and with or without accents.
 func Mentions(part string, names ...string) bool {
-	part = strings.ToLower(part)
-	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(strings.ToLower(name), part) })
+	part = searchable(part)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(searchable(name), part) })
+}
+
+func searchable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r >= utf8.RuneSelf && unicode.Is(unicode.Mn, r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFKD.String(text))
 }
 
 // Ago writes a time in Unix milliseconds as "3 minutes ago".

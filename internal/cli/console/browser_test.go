@@ -85,13 +85,33 @@ func (b browser) logIn(token string) {
 
 const tooWide = `[document.documentElement, ...document.querySelectorAll(".card, .notice")].find(e => e.scrollWidth > e.clientWidth)?.outerHTML.slice(0, 200) ?? ""`
 
-// shows checks the page's visible text, and that none of it needs scrolling sideways.
+// faint finds a badge whose contrast is under the 4.5 that WCAG asks of small text, in either colour scheme.
+const faint = `["light", "dark"].flatMap(scheme => {
+	const pen = new OffscreenCanvas(1, 1).getContext("2d", {willReadFrequently: true});
+	const luminance = (...colours) => {
+		for (pen.fillStyle of colours) pen.fillRect(0, 0, 1, 1);
+		const [r, g, b] = [...pen.getImageData(0, 0, 1, 1).data].map(c => (c /= 255) <= 0.04045 ? c / 12.92 : ((c + 0.055) / 1.055) ** 2.4);
+		return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+	};
+	document.documentElement.style.colorScheme = scheme;
+	const found = [...document.querySelectorAll(".badge")].filter(badge => {
+		const style = getComputedStyle(badge), ratio = luminance(style.color) / luminance(getComputedStyle(document.body).backgroundColor, style.backgroundColor);
+		return Math.max(ratio, 1 / ratio) < 4.5;
+	}).map(badge => scheme + ": " + badge.innerText);
+	document.documentElement.style.colorScheme = "";
+	return found;
+}).join()`
+
+// shows checks the page's visible text, that none of it needs scrolling sideways, and that its badges can be read.
 // With CAPLINE_SCREENSHOTS set to a folder, it saves a picture there too.
 func (b browser) shows(name string, phrases ...string) {
 	b.t.Helper()
 	text := evaluate[string](b, "document.body.innerText")
 	if wide := evaluate[string](b, tooWide); wide != "" {
 		b.t.Errorf("the %s page is too wide for its window, at %s", name, wide)
+	}
+	if badges := evaluate[string](b, faint); badges != "" {
+		b.t.Errorf("the %s page has faint badges: %s", name, badges)
 	}
 	for _, phrase := range phrases {
 		if !strings.Contains(text, phrase) {
@@ -184,14 +204,14 @@ func pagesWorkInChromium(t *testing.T, s *scene) {
 	small.shows("phone-overrun-jobs", "over the cap\nin doubt")
 	for name, b := range map[string]browser{"overrun": b, "phone-overrun": small} {
 		b.do(chromedp.Navigate(s.url + "/jobs/" + s.finished.String()))
-		b.shows(name, "north has read 200 groups, and the cap is 180", "north, east, south, west are one owner", "independent agreement is missing for 200 tasks")
+		b.shows(name, "north has read 200 groups, and the cap is 180", "north, east, south, west are one owner", "independent agreement is missing for 200 tasks", "capline finish")
 		if b.count(".chart rect") != 1 || b.count(".chart rect.over") != 1 || evaluate[string](b, `document.querySelector("#largest bdi").innerText`) != "north" {
 			t.Errorf("the %s page should have one owner, north, over the cap", name)
 		}
 	}
 
 	b.follow(`a[href="/fleet"]`)
-	b.shows("fleet", "north, east, south, west", "acknowledged", "reachable")
+	b.shows("fleet", "north, east, south, west", "acknowledged", "reachable", "Outvoted")
 	b.follow(`a[href="/cluster"]`)
 	// On a busy machine a ledger is rightly called slow, and hands its leads over. Nothing else may be wrong.
 	b.await(`(problems => problems.every(p => p.innerText.includes(" is slow")) &&

@@ -129,6 +129,7 @@ func TestConsoleOnARealCluster(t *testing.T) {
 		{"OnlyThisClustersCustomersAndOperatorsLogIn", onlyThisClustersCustomersAndOperatorsLogIn},
 		{"AVisitorCannotChooseWhatTheConsoleDials", aVisitorCannotChooseWhatTheConsoleDials},
 		{"ACustomerSeesOnlyItsOwnJobs", aCustomerSeesOnlyItsOwnJobs},
+		{"UsageIsShownToWhomItConcerns", usageIsShownToWhomItConcerns},
 		{"LoggingOutAndSuspensionEndASession", loggingOutAndSuspensionEndASession},
 		{"ALinkLeadsToItsJob", aLinkLeadsToItsJob},
 		{"ASearchFindsOneOfThousands", aSearchFindsOneOfThousands},

@@ -33,3 +33,12 @@ func TestTheLimitIsExplainedByWhatOwnersHaveRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobOfNoGroupsSaysThatNothingWasSent(t *testing.T) {
+	status := api.JobStatus{Status: job.Status{State: job.Finished}}
+	for _, v := range []view{jobsView([]api.JobStatus{status}, "", ""), jobView(status, api.ExposureList{}, job.Plan{})} {
+		if html := rendered(t, v); !strings.Contains(html, "Nothing was sent") || strings.Contains(html, "NaN") || strings.Contains(html, "0 of 0") {
+			t.Errorf("the page is\n%s", html)
+		}
+	}
+}

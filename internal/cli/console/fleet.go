@@ -22,6 +22,8 @@ const (
 type fleetPage struct {
 	Summary api.FleetSummary
 	Hints   head[api.Hint]
+	// Unheard counts the machines that the hints leave out.
+	Unheard int
 	Merges  head[api.MergeRecord]
 	Owners  []api.Account
 	// Next is where the following page of owners starts, or zero.
@@ -40,7 +42,8 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 		return view{}, err
 	}
 	owners := headOf(list.Accounts, ownersPerPage)
-	if page.Owners = owners.Items; owners.More > 0 {
+	page.Owners = owners.Items
+	if owners.More > 0 {
 		page.Next = owners.Items[ownersPerPage-1].ID
 	}
 	// A search by number finds an owner whose name it does not mention.
@@ -54,8 +57,7 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 	})
 	calls.Go(func() error {
 		list, err := api.Hints.Call(ctx, caller, api.None{})
-		list.Hints = slices.DeleteFunc(list.Hints, func(h api.Hint) bool { return missed(h.Names) })
-		page.Hints = headOf(list.Hints, shownHints)
+		page.showHints(list, missed)
 		return err
 	})
 	calls.Go(func() error {
@@ -67,6 +69,12 @@ func loadFleet(ctx context.Context, caller *api.Caller, r *http.Request) (view, 
 	})
 	err = calls.Wait()
 	return view{Template: "fleet", Title: "Fleet", Section: "fleet", Body: page}, err
+}
+
+// showHints keeps a hint that names nobody whatever the search, since it stands for hints about anyone.
+func (p *fleetPage) showHints(list api.HintList, missed func(names []string) bool) {
+	hints := slices.DeleteFunc(slices.Clone(list.Hints), func(h api.Hint) bool { return len(h.Names) > 0 && missed(h.Names) })
+	p.Hints, p.Unheard = headOf(hints, shownHints), list.Unheard
 }
 
 type clusterPage struct {

@@ -36,6 +36,12 @@ type jobPage struct {
 // RunAgain reports whether a later job has run the same documents.
 func (p jobPage) RunAgain() bool { return p.LatestRun != ident.Job{} }
 
+// IsMended reports whether a later run has what this job lacks.
+func (p jobPage) IsMended() bool { return p.WholeRun != ident.Job{} }
+
+// Why says what bounds the job, while it runs.
+func (p jobPage) Why() []jobtext.Figure { return jobtext.Bounds(p.Status) }
+
 // Readers says who may read the job.
 func (p jobPage) Readers() string { return jobtext.Readers(p.JobStatus) }
 
@@ -52,7 +58,7 @@ type overrun struct {
 	Read                    int
 	Groups                  head[uint32]
 	Acknowledged, Forbidden bool
-	InRuns                  string
+	InRuns, Why             string
 }
 
 func loadJob(ctx context.Context, caller *api.Caller, r *http.Request) (view, error) {
@@ -121,7 +127,7 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 		for _, e := range o.Enrollments {
 			names = append(names, name(e))
 		}
-		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged, o.Forbidden, jobtext.InRuns(o)})
+		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged, o.Forbidden, jobtext.InRuns(o), jobtext.Why(status, o)})
 	}
 	page.Over = headOf(overruns, shownOwners)
 	return view{Template: "job", Title: "Job " + words.ShortID(status.ID), Section: "jobs", Live: !status.State.Ended(), Body: page}

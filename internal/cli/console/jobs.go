@@ -42,7 +42,8 @@ func listJobs(ctx context.Context, caller *api.Caller) (jobs []api.JobStatus, er
 			return nil, err
 		}
 		jobs = append(jobs, list.Jobs...)
-		if request.Skip = list.Next; list.Next == 0 {
+		request.Skip = list.Next
+		if list.Next == 0 {
 			return jobs, nil
 		}
 	}
@@ -73,7 +74,8 @@ func jobsView(jobs []api.JobStatus, search, show string) view {
 	for i := range page.Tallies {
 		t := &page.Tallies[i]
 		for _, j := range jobs {
-			if t.Unknown = t.Unknown || t.mightCount(j); t.counts(j) {
+			t.Unknown = t.Unknown || t.mightCount(j)
+			if t.counts(j) {
 				t.Count++
 			}
 		}
@@ -92,7 +94,7 @@ func jobsView(jobs []api.JobStatus, search, show string) view {
 	})
 	slices.SortStableFunc(uploads, func(a, b *upload) int { return a.urgency() - b.urgency() })
 	page.Uploads = headOf(uploads, shownUploads)
-	return view{Template: "jobs", Title: "Jobs", Section: "jobs", Live: true, Body: page}
+	return view{Template: "jobs", Title: "Jobs", Section: "jobs", Live: true, Search: search, Show: show, Body: page}
 }
 
 // toneOf colours a job by the worst that is true of it.

@@ -99,7 +99,8 @@ func (u *user) identify(ctx context.Context) error {
 		}
 	}
 	who, err := api.WhoAmI.Call(ctx, u.caller, api.None{})
-	if u.Name = who.Name; err == nil && who.Role != u.Role {
+	u.Name = who.Name
+	if err == nil && who.Role != u.Role {
 		return api.Errorf(api.Forbidden, "this is not the token of a customer or an operator")
 	}
 	return err

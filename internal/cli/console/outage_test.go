@@ -107,7 +107,7 @@ func anOutageIsExplained(t *testing.T, s *scene) {
 	putBack()
 
 	takeAway(t, filepath.Join(s.blobs, "marks"))
-	for _, p := range s.cluster.Ledgers {
+	for _, p := range s.cluster.Ledgers[:len(s.cluster.Ledgers)-1] { // With every ledger, the marks would be healed.
 		ok(0, p.Start())(t)
 	}
 	until(t, "a ledger halts", func() bool { return s.cluster.Health(t.Context()).Nodes[0].State() == "halted" })

@@ -39,7 +39,8 @@ func (s *sessions) open(token [sha256.Size]byte, u *user, now time.Time) string 
 	same := 0
 	for i := len(s.live) - 1; i >= 0; i-- {
 		if s.live[i].token == fresh.token {
-			if same++; same == sessionsPerToken {
+			same++
+			if same == sessionsPerToken {
 				s.live = slices.Delete(s.live, i, i+1)
 			}
 		}

@@ -27,6 +27,8 @@ type view struct {
 	Live bool
 	// Search is what the reader has typed in the page's search box.
 	Search string
+	// Show is the filter that a search keeps.
+	Show string
 	// Redirect sends the reader elsewhere, in place of a page.
 	Redirect string
 	User     *user
@@ -85,7 +87,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"number":     func(n any) string { return words.Number(whole(n)) },
 	"count":      func(n any, noun string) string { return words.Count(whole(n), noun) },
 	"percent":    func(part, of any) string { return words.Percent(whole(part), whole(of)) },
-	"bytes":      func(n int64) string { return humanize.Bytes(uint64(n)) },
+	"bytes":      func(n any) string { return humanize.Bytes(uint64(whole(n))) },
 	"ago":        words.Ago,
 	"shortID":    words.ShortID,
 	"names":      someNames,
@@ -94,6 +96,10 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"warnings":   jobtext.Warnings,
 	"choices":    jobtext.Choices,
 	"invite":     jobtext.Invite,
+	"tagging":    jobtext.Tagging,
+	"unheard":    jobtext.Unheard,
+	"doubts":     jobtext.Doubts,
+	"inDoubt":    jobtext.InDoubt,
 	"tags":       jobtext.Tags,
 	"pastLimit":  jobtext.PastLimit,
 	"incomplete": jobtext.IsIncomplete,

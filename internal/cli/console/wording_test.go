@@ -24,7 +24,7 @@ func TestPagesSayWhatHoldsAndAdviseWhatWorks(t *testing.T) {
 	}{
 		{page(api.JobStatus{Status: job.Status{State: job.Finished, Faulty: 3, Accepted: 500}}), "capline finish", "is held"},
 		{page(tagged), "capline invite NAME --tag de --tag nda<", "no label"},
-		{page(api.JobStatus{Runs: 2, LatestLimit: 140, Status: job.Status{LargestExposure: 98}}), "dealt up to 140 groups", "gets nothing more"},
+		{page(api.JobStatus{Runs: 2, LatestLimit: 140, Status: job.Status{LargestExposure: 98}}), "dealt up to 140 groups for now", "gets nothing more"},
 		{page(api.JobStatus{LatestRun: later, LatestDeleted: true}), "which was deleted", "/jobs/ab"},
 		{page(api.JobStatus{Status: job.Status{Overruns: []job.Overrun{{Forbidden: true, Groups: []uint32{1}, Runs: []ident.Job{later}}}}}), "1 group against the terms of job ab", "further key."},
 		{jobsView([]api.JobStatus{tagged}, "NDA", ""), "mail", "matches."},

@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/base/words"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/spec"
 )
@@ -13,7 +14,7 @@ import (
 // A Choice is a command that a job's customer can give, and what it would do.
 type Choice struct{ Command, Effect string }
 
-// Choices lists every command that would help a job that is held, or has finished without some of its labels.
+// Choices lists every command that would help a job that is held, or has finished with some of its labels missing or in doubt.
 func Choices(s api.JobStatus) (choices []Choice) {
 	id := words.ShortID(s.ID)
 	offer := func(effect, command string) { choices = append(choices, Choice{"capline " + command, effect}) }
@@ -22,10 +23,14 @@ func Choices(s api.JobStatus) (choices []Choice) {
 		here, there := changesFor(s.Status)
 		offer("runs what the job lacks on the customer's own machine"+here.effect, finish+here.flags)
 		effect, rerun := "has volunteers run what it lacks under the same cap"+there.effect, "rerun "+id+" --failed"+there.flags
-		if s.RerunOwnersMissing > 0 {
-			effect = "WOULD BE HELD for " + words.Count(s.RerunOwnersMissing, "more owner") + ", since these lack the room, and a cancel cannot be undone. It then " + effect
+		if s.RerunOwnersMissing > 0 && s.State.Ended() {
+			effect = wouldBeHeld(s) + ". It then " + effect
+		} else if s.RerunOwnersMissing > 0 {
+			effect = wouldBeHeld(s) + ", and a cancel cannot be undone. It then " + effect
 		}
-		if CanRerun(s) && s.State.Ended() {
+		if s.LatestLimit > 0 {
+			offer("shows the later run that is under way", "status "+words.ShortID(s.LatestRun))
+		} else if CanRerun(s) && s.State.Ended() {
 			offer(effect, rerun)
 		} else if CanRerun(s) && s.Needs != "" {
 			offer(effect, cancel+" && capline "+rerun)
@@ -33,11 +38,21 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	}
 	switch s.Hold {
 	case "":
-		if IsIncomplete(s.Status) {
+		switch {
+		case s.WholeRun != ident.Job{}:
+			offer("has the rows that this job lacks, and all the others, from a later run", "results "+words.ShortID(s.WholeRun))
+		case IsIncomplete(s.Status):
 			if s.Faulty > 0 { // Why a document failed is sealed in its result.
 				s.Needs = cmp.Or(s.Needs, job.NeedsMending)
 			}
 			offer("names the documents that have no label, and why", "results "+id+" --summary")
+			offerAnotherRun()
+		case s.State.Ended() && HasRowsInDoubt(s.Status):
+			results := "results " + id
+			if s.State == job.Cancelled {
+				results += " --partial"
+			}
+			offer("marks the rows that are in doubt, in the column \"problem\"", results)
 			offerAnotherRun()
 		}
 		return choices
@@ -45,7 +60,7 @@ func Choices(s api.JobStatus) (choices []Choice) {
 		if s.Liftable {
 			offer("lets each owner read up to "+words.Count(s.Terms.HighestLimit(), "group"), "resume "+id)
 		}
-		offer("runs what the job lacks on the customer's own machine", finish)
+		offer("runs what the job lacks on the customer's own machine. Cancel the job after that, or volunteers will still read it once the owners appear", finish)
 		// Once owners have read anything, a new job would expose the same documents a second time.
 		if s.Reads == 0 && s.Rerun == nil {
 			offer("frees the documents to be submitted on other terms, since nobody has read any", cancel)
@@ -74,6 +89,10 @@ func Choices(s api.JobStatus) (choices []Choice) {
 	return choices
 }
 
+func wouldBeHeld(s api.JobStatus) string {
+	return "WOULD BE HELD for " + words.Count(s.RerunOwnersMissing, "more owner") + ", since these lack the room"
+}
+
 // IsIncomplete reports whether a job has finished without some of its labels.
 func IsIncomplete(s job.Status) bool { return s.State == job.Finished && s.Failed+s.Faulty > 0 }
 
@@ -94,5 +113,8 @@ func changesFor(s job.Status) (here, there change) {
 		return memory(spec.MaxMemoryMiB), memory(min(2*f.MemoryMiB, spec.MaxMemoryMiB))
 	}
 	mended := change{" --function FILE", ", with a mended function; add --function-memory if it ran out of that"}
+	if IsModel(s.Terms.Function) {
+		mended = change{" --model FILE", ", with another model; add --function-memory if it ran out of that"}
+	}
 	return mended, mended
 }

@@ -2,7 +2,6 @@
 package jobtext
 
 import (
-	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -30,6 +29,8 @@ func Labelled(s job.Status) uint32 { return s.Accepted - s.Faulty }
 // Done is a job's progress in a word. It is "100%" only of a job that lacks nothing.
 func Done(s job.Status) string {
 	switch {
+	case s.Terms.Groups == 0 && s.State == job.Finished: // All its rows were made at home.
+		return "100%"
 	case Labelled(s) < GroupsToRun(s) || s.State.Ended():
 		return words.Percent(Labelled(s), GroupsToRun(s))
 	case s.Terms.Combine:
@@ -73,14 +74,30 @@ func Warnings(s job.Status) (warnings []string) {
 }
 
 // Pace writes "about 3m left, at 1,200 groups a second", or nothing while that is not known.
+// The forecast knows more than the recent rate, so the two stand together only if they agree, or with the reason why not.
 func Pace(s job.Status) string {
 	if s.Rate == 0 || s.Stalled {
 		return ""
 	}
-	left := time.Duration(math.Ceil(min(s.SecondsLeft, math.MaxInt32))) * time.Second
+	left := "about " + words.Span(time.Duration(math.Ceil(min(s.SecondsLeft, math.MaxInt32)))*time.Second) + " left"
 	rate := words.Count(int(math.Round(s.Rate)), "group") + " a second"
 	if s.Rate < 10 {
 		rate = words.Count(int(math.Ceil(60*s.Rate)), "group") + " a minute"
 	}
-	return fmt.Sprintf("about %s left, at %s", words.Span(left), rate)
+	const agreeing, rounding = 1.25, 1
+	switch atThatRate := float64(GroupsToRun(s)-s.Accepted-s.Failed) / s.Rate; {
+	case s.SecondsLeft == 0:
+		return rate
+	case atThatRate == 0 && s.Terms.Combine:
+		return left + ", for the combines"
+	case atThatRate == 0:
+		return left
+	case atThatRate > agreeing*s.SecondsLeft+rounding: // Cards are being drawn faster than results have yet come.
+		return left + ", at " + rate + " and speeding up"
+	case s.SecondsLeft <= agreeing*atThatRate+rounding:
+		return left + ", at " + rate
+	case s.Terms.Combine:
+		return left + ", at " + rate + " until the slower last groups and the combines"
+	}
+	return left + ", at " + rate + " until the slower last groups"
 }

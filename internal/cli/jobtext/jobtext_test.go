@@ -19,3 +19,17 @@ func TestOnlyAJobThatLacksNothingIsWhollyDone(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeLeftAndRateAgreeOrSayWhyNot(t *testing.T) {
+	for want, s := range map[string]job.Status{
+		"about 52s left, at 20 groups a second":                               {SecondsLeft: 52},
+		"about 20s left, at 20 groups a second and speeding up":               {SecondsLeft: 20},
+		"about 2m0s left, at 20 groups a second until the slower last groups": {SecondsLeft: 120},
+		"about 9s left, for the combines":                                     {SecondsLeft: 9, Accepted: 1000, Terms: job.Terms{Combine: true}},
+	} {
+		s.Terms.Groups, s.Rate = 1000, 20
+		if got := Pace(s); got != want {
+			t.Errorf("%q is not %q", got, want)
+		}
+	}
+}

@@ -32,6 +32,15 @@ func Invite(s api.JobStatus) string {
 	return strings.Join(append([]string{"capline invite NAME"}, s.Terms.Readers.Require.List()...), " --tag ")
 }
 
+// Tagging has the operator's commands that let an owner who is enrolled already read a job. It is empty if that requires no tag.
+func Tagging(s api.JobStatus) string {
+	var commands []string
+	for _, tag := range s.Terms.Readers.Require.List() {
+		commands = append(commands, "capline owners tag "+tag+" NAME")
+	}
+	return strings.Join(commands, " && ")
+}
+
 // Tags lists an enrollment's, and says which do not count.
 func Tags(a api.Account) string {
 	if a.VoidTags == "" {

@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/base/words"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 )
 
 // CanRerun reports whether a job's documents were uploaded whole, by a release that has reruns, and still have their record of who read them.
@@ -16,9 +17,15 @@ func CanRerun(s api.JobStatus) bool {
 func Remedy(s api.JobStatus) string {
 	if !CanRerun(s) || !s.State.Ended() {
 		return RemedyHere(s)
+	} else if s.WholeRun != (ident.Job{}) {
+		return fmt.Sprintf("%s, and `capline results %s` has the rows of a later run that has done so", RemedyHere(s), words.ShortID(s.WholeRun))
 	}
 	_, there := changesFor(s.Status)
-	return fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", RemedyHere(s), words.ShortID(s.ID)+there.flags)
+	text := fmt.Sprintf("%s, and `capline rerun %s --failed` does so under the same cap", RemedyHere(s), words.ShortID(s.ID)+there.flags)
+	if s.RerunOwnersMissing > 0 {
+		text += ", but " + wouldBeHeld(s)
+	}
+	return text
 }
 
 // RemedyHere is the only one for documents that were never sent.

@@ -33,7 +33,7 @@ const (
 type Options struct {
 	// Binary is the capline executable. The default is the running one.
 	Binary string
-	// Dir holds everything. If it already holds a cluster, that one starts again, and the next six fields are ignored.
+	// Dir holds everything. If it already holds a cluster, that one starts again, and the next seven fields are ignored.
 	Dir string
 	// Ledgers and Placers default to 3 and 2. Replicas defaults to 3.
 	Ledgers, Placers, Replicas int
@@ -41,6 +41,8 @@ type Options struct {
 	Zones int
 	// Blobs is the blob store. The default is a folder in Dir.
 	Blobs string
+	// Witness is a second store, if the cluster is to have one.
+	Witness string
 	// CacheMiB is every placer's setting.
 	CacheMiB int64
 	// Env, if set, gives further environment variables for the process with this name, such as "ledger-1".
@@ -49,6 +51,8 @@ type Options struct {
 	ShareMemory bool
 	// SparePlacers lets a cluster that has run before start with any one of its placers.
 	SparePlacers bool
+	// Attended lets a cluster start that waits for its operator to vouch, which takes a started cluster.
+	Attended bool
 }
 
 // A Cluster is a set of running servers.
@@ -84,7 +88,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 func (c *Cluster) start(ctx context.Context) (err error) {
 	options := &c.options
 	if options.Binary == "" {
-		if options.Binary, err = os.Executable(); err != nil {
+		options.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -127,13 +132,14 @@ func (c *Cluster) found() error {
 	addrs := make([]string, ledgers+placers)
 	for i := range addrs {
 		var err error
-		if addrs[i], err = c.FreeAddr(); err != nil {
+		addrs[i], err = c.FreeAddr()
+		if err != nil {
 			return err
 		}
 	}
 	return setup.Init(c.home, setup.Plan{
 		Ledgers: inZones(addrs[:ledgers], o.Zones), Placers: inZones(addrs[ledgers:], o.Zones),
-		Replicas: cmp.Or(o.Replicas, 3), Blobs: cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")), CacheMiB: o.CacheMiB,
+		Replicas: cmp.Or(o.Replicas, 3), Blobs: cmp.Or(o.Blobs, filepath.Join(o.Dir, "blobs")), Witness: o.Witness, CacheMiB: o.CacheMiB,
 	})
 }
 
@@ -255,6 +261,9 @@ func (c *Cluster) problems(ctx context.Context) []string {
 		health.Nodes[i].Slow, health.Nodes[i].UploadError = "", ""
 		health.Nodes[i].PlacerZones = nil
 		health.Nodes[i].Unreadable = nil // One job's loss must not keep the cluster from starting.
+		if c.options.Attended {
+			health.Nodes[i].Troubles = slices.DeleteFunc(health.Nodes[i].Troubles, func(trouble string) bool { return strings.Contains(trouble, "`capline cluster vouch`") })
+		}
 	}
 	problems := c.ownPart(health).Problems()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: time.Second}

@@ -59,11 +59,13 @@ func (p *Process) Start() error {
 	defer func() { _ = log.Close() }()
 	cmd := exec.Command(p.options.Binary, p.Role, "--config", p.Config, "--supervised")
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
-	if cmd.Env = append(os.Environ(), p.env...); p.options.Env != nil {
+	cmd.Env = append(os.Environ(), p.env...)
+	if p.options.Env != nil {
 		cmd.Env = append(cmd.Env, p.options.Env(p.Name)...)
 	}
 	r := &run{ended: make(chan struct{})}
-	if r.stdin, err = cmd.StdinPipe(); err != nil {
+	r.stdin, err = cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	started := make(chan error)
@@ -80,7 +82,8 @@ func (p *Process) watch(cmd *exec.Cmd, r *run, started chan<- error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	err := cmd.Start()
-	if started <- err; err != nil {
+	started <- err
+	if err != nil {
 		return
 	}
 	err = cmd.Wait()

@@ -25,7 +25,8 @@ type AllRuns struct {
 
 // countAllRuns audits the run that the status names as having the whole exposure.
 func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known Known, status client.JobStatus) error {
-	if report.Incomplete = report.Incomplete || status.ExposureIncomplete; status.CountedIn == (ident.Job{}) {
+	report.Incomplete = report.Incomplete || status.ExposureIncomplete
+	if status.CountedIn == (ident.Job{}) {
 		return nil
 	}
 	all := &AllRuns{Runs: status.Runs, CountedIn: status.CountedIn, LargestExposure: status.LargestExposure, Overruns: job.OverCap(status.Overruns)}
@@ -48,7 +49,8 @@ func (report *Report) countAllRuns(ctx context.Context, cluster Cluster, known K
 		}
 	}
 	all.Overruns = job.WithForbidden(append(job.OverCap(all.Overruns), job.Forbidden(report.Overruns)...), all.Overruns)
-	if report.AllRuns = all; len(all.Overruns) > 0 {
+	report.AllRuns = all
+	if len(all.Overruns) > 0 {
 		report.Verdict = Qualified
 	}
 	return nil
@@ -98,7 +100,7 @@ func (report *Report) countIn(earlier *Report) {
 
 // lacksCharges reports whether nothing at hand counts what the runs before a rerun gave out.
 func (report *Report) lacksCharges() bool {
-	return report.Rerun != nil && report.Stored == 0 && report.AllRuns == nil
+	return report.Rerun != nil && report.Stored < report.Terms.Groups && report.AllRuns == nil
 }
 
 // mayMissReader reports whether an earlier run is missing that could have had a forbidden reader.

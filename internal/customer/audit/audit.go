@@ -5,26 +5,18 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
-	"capline/internal/proto/api"
-	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/pack"
 )
 
 // Known is what the auditor knows apart from the bundle. Every field is optional.
 type Known struct {
 	// Cluster is the fingerprint of the keys that must have signed.
 	Cluster ident.Hash
-	// OrRehearsal also admits a job that only a rehearsal of that cluster ran.
-	OrRehearsal bool
 	// Job is the job that the bundle must be about.
 	Job ident.Job
 	// Manifests are the hashes of the manifests that the customer offered. The bundle's must be one of them.
@@ -38,7 +30,7 @@ type Known struct {
 	elsewhere func(context.Context, ident.Job) (*Report, error)
 }
 
-// A Checkpoint is a signed note, and where it was kept.
+// A Checkpoint is a signed note for each of a job's slices, and where it was kept.
 type Checkpoint struct {
 	Source string
 	Note   []byte
@@ -56,12 +48,12 @@ func Verify(ctx context.Context, bundle *Bundle, known Known) (*Report, error) {
 }
 
 // verify also returns the replayed job, if the bundle passed.
-func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay, error) {
-	var before lineage
+func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *run, error) {
+	var before inheritance
 	var counting *Report // the last run that had its charges
 	var runs chain
-	for _, run := range known.Runs {
-		report, replayed, err := verifyRun(ctx, run, Known{Cluster: bundle.signer()}, before)
+	for _, earlier := range known.Runs {
+		report, replayed, err := verifyRun(ctx, earlier, Known{Cluster: bundle.signerOfRun(earlier)}, before)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -87,15 +79,16 @@ func verify(ctx context.Context, bundle *Bundle, known Known) (*Report, *replay,
 		return failedEarlier(bundle, known, last)
 	}
 	sources.passOnDoubts()
-	report.Gaps = append(runs, report).gaps(sources)
-	report.lacksRun = report.mayMissReader() || report.Rerun != nil && report.Rerun.unchecked != (ident.Job{})
+	ofSlices := replayed.gaps()
+	report.Gaps = append(append(runs, report).gaps(sources), ofSlices...)
+	report.lacksRun = len(ofSlices) > 0 || report.mayMissReader() || report.Rerun != nil && report.Rerun.unchecked != (ident.Job{})
 	return report, replayed, nil
 }
 
 // failedEarlier fails a job for the fault of a run before it, since the job's charges rest on that run's.
-func failedEarlier(bundle *Bundle, known Known, earlier *Report) (*Report, *replay, error) {
+func failedEarlier(bundle *Bundle, known Known, earlier *Report) (*Report, *run, error) {
 	report := newReport(bundle)
-	_, _, err := report.checkProofs(bundle, known)
+	_, err := report.checkAllProofs(bundle, known)
 	if err == nil {
 		err = violation(earlier.Violation.Rule, "in the earlier run %v, %v", earlier.Job, earlier.Violation)
 	}
@@ -104,99 +97,11 @@ func failedEarlier(bundle *Bundle, known Known, earlier *Report) (*Report, *repl
 
 func newReport(bundle *Bundle) *Report {
 	rehearsed := bundle.isRehearsed()
-	return &Report{Cluster: bundle.signerIf(rehearsed), Rehearsed: rehearsed, Manifest: sha256.Sum256(bundle.Manifest), Records: len(bundle.Records)}
-}
-
-func verifyRun(ctx context.Context, bundle *Bundle, known Known, before lineage) (*Report, *replay, error) {
-	report := newReport(bundle)
-	manifest, seed, err := report.checkProofs(bundle, known)
-	if err != nil {
-		return report, nil, report.conclude(err)
+	report := &Report{Cluster: bundle.signerIf(rehearsed), Rehearsed: rehearsed, FormerSeed: bundle.hasFormerSeed(), Manifest: sha256.Sum256(bundle.Manifest)}
+	for _, slice := range bundle.slices() {
+		report.Records += len(slice.Records)
 	}
-	r := newReplay(manifest, seed, before)
-	if err = r.checkLineage(); err == nil {
-		err = r.run(ctx, bundle.Records)
-	}
-	if err != nil {
-		return report, nil, report.conclude(err)
-	}
-	if report.sumUp(r); report.outcome != nil && report.outcome.Restored {
-		report.noteRestored()
-	}
-	return report, r, nil
-}
-
-// checkProofs checks everything but the entries, and returns the job's manifest and seed.
-func (report *Report) checkProofs(bundle *Bundle, known Known) (manifest *pack.Manifest, seed ident.Hash, err error) {
-	var keys attest.Public
-	if err := json.Unmarshal(bundle.Keys, &keys); err != nil {
-		return nil, seed, violation(Signature, "the cluster's public keys cannot be read")
-	}
-	switch report.ClusterPinned = known.Cluster != (ident.Hash{}); {
-	case !report.ClusterPinned || known.Cluster == report.Cluster:
-	case known.Cluster != api.AttestPin(bundle.Keys):
-		return nil, seed, violation(Signature, "the record is signed with the keys %v, and not the expected %v", report.Cluster, known.Cluster)
-	case !known.OrRehearsal:
-		return nil, seed, violation(Signature, "the job ran only in a rehearsal of a restore, and not in the cluster %v", known.Cluster)
-	}
-	if manifest, err = report.checkManifest(bundle.Manifest, known); err != nil {
-		return nil, seed, err
-	}
-	covered, err := keys.VerifyCheckpoint(bundle.Checkpoint, report.Job, bundle.Records)
-	if err != nil {
-		return nil, seed, violation(Signature, "%v", err)
-	}
-	if covered != len(bundle.Records) {
-		return nil, seed, violation(Signature, "the signature covers only %d of the transcript's %d records", covered, len(bundle.Records))
-	}
-	if report.outcome, err = keys.VerifyOutcome(bundle.Checkpoint); err != nil {
-		return nil, seed, violation(Signature, "%v", err)
-	} else if report.outcome != nil {
-		report.ResultsDigest = report.outcome.Results
-	}
-	report.Checkpoint = string(bundle.Checkpoint)
-	for _, earlier := range known.Earlier {
-		if err := report.checkEarlier(keys, earlier.Note, bundle.Records); errors.Is(err, attest.ErrContradicted) {
-			return nil, seed, violation(History, "this history does not carry on from the one that the cluster signed in %s: %v", earlier.Source, err)
-		} else if err != nil {
-			return nil, seed, api.Errorf(api.Invalid, "%s cannot be compared, as it is damaged or belongs to another job: %v", earlier.Source, err)
-		}
-		report.EarlierCheckpoints++
-	}
-	if seed, err = keys.VerifySeed(report.Manifest, bundle.Proof); err != nil {
-		return nil, seed, violation(Seed, "%v", err)
-	}
-	return manifest, seed, nil
-}
-
-// checkEarlier also holds the cluster to results that it has signed before, even if it signs none now.
-func (report *Report) checkEarlier(keys attest.Public, checkpoint []byte, records [][]byte) error {
-	if _, err := keys.VerifyCheckpoint(checkpoint, report.Job, records); err != nil {
-		return err
-	}
-	outcome, err := keys.VerifyOutcome(checkpoint)
-	if outcome == nil {
-		return err
-	}
-	if report.ResultsDigest = cmp.Or(report.ResultsDigest, outcome.Results); report.ResultsDigest != outcome.Results {
-		return fmt.Errorf("%w: it was signed for other results", attest.ErrContradicted)
-	}
-	return nil
-}
-
-func (report *Report) checkManifest(data []byte, known Known) (*pack.Manifest, error) {
-	manifest, err := pack.DecodeManifest(data, report.Manifest)
-	if err != nil {
-		return nil, violation(Manifest, "%v", err)
-	}
-	report.Job, report.Terms = manifest.Job, manifest.Terms
-	if known.Job != (ident.Job{}) && known.Job != manifest.Job {
-		return nil, violation(Manifest, "the record is that of job %v, and not of job %v", manifest.Job, known.Job)
-	}
-	if report.ManifestPinned = len(known.Manifests) > 0; report.ManifestPinned && !slices.Contains(known.Manifests, report.Manifest) {
-		return nil, violation(Manifest, "the job ran under the manifest %v, which is not the one that was submitted", report.Manifest)
-	}
-	return manifest, nil
+	return report
 }
 
 // A Rule is one of the things that an audit checks.
@@ -222,6 +127,8 @@ type Violation struct {
 	Problem string `json:"problem"`
 	// Entry counts the transcript's entries from 1. It is zero if the fault is not in one entry.
 	Entry uint64 `json:"entry,omitempty"`
+	// Slice likewise counts the job's slices. Problem then has that slice's own numbers for tasks, and its share for the cap.
+	Slice int `json:"slice,omitempty"`
 }
 
 func violation(rule Rule, format string, args ...any) error {
@@ -229,10 +136,14 @@ func violation(rule Rule, format string, args ...any) error {
 }
 
 func (v *Violation) Error() string {
-	if v.Entry == 0 {
-		return v.Problem
+	text := v.Problem
+	if v.Entry > 0 {
+		text = fmt.Sprintf("at entry %d, %s", v.Entry, text)
 	}
-	return fmt.Sprintf("at entry %d, %s", v.Entry, v.Problem)
+	if v.Slice > 0 {
+		text = fmt.Sprintf("in slice %d, %s", v.Slice, text)
+	}
+	return text
 }
 
 // conclude fails the report if err is a violation, and returns any other error.

@@ -54,7 +54,7 @@ func (runs chain) gaps(sources chain) (gaps []string) {
 	last := runs[len(runs)-1]
 	if rerun := last.Rerun; rerun != nil {
 		switch {
-		case last.Stored == 0:
+		case last.Stored < last.Terms.Groups:
 			add("this rerun had not taken over the earlier charges, so it does not name the run before it, and runs may be missing.")
 		case last.mayMissReader():
 			add("an earlier run is missing, and only its own record shows whether it had a forbidden reader.")
@@ -68,7 +68,7 @@ func (runs chain) gaps(sources chain) (gaps []string) {
 		counts := slices.Contains(sources, run) || last.AllRuns != nil && last.AllRuns.CountedIn == run.Job
 		for _, o := range known.list {
 			// A merge changes the cap and the checks if it joins two readers, and who may read if it touches one.
-			if parts, readers := run.partsOf(o.enrollments); parts > 1 && (readers > 1 && counts || readers > 0 && !run.Terms.Readers.IsZero()) {
+			if parts, readers := run.owners.partsOf(o.enrollments); parts > 1 && (readers > 1 && counts || readers > 0 && !run.Terms.Readers.IsZero()) {
 				add("the record of run %v was saved before enrollments %s were known to be one owner, who has read these documents. Save it again.", run.Job, some(sorted(o.enrollments)))
 				break
 			}
@@ -79,25 +79,22 @@ func (runs chain) gaps(sources chain) (gaps []string) {
 
 // owners applies every merge that any of the records has.
 func (runs chain) owners() *owners {
-	known := &owners{readers: map[ident.Enrollment]reader{}}
-	rootOf := func(e uint32) reader { return known.root(known.readerOf(ident.Enrollment(e))) }
+	known := newOwners()
 	for _, run := range runs {
 		for _, merge := range run.merges {
-			for _, e := range merge[1:] {
-				known.join(rootOf(merge[0]), rootOf(e), nil)
-			}
+			known.merge(merge)
 		}
 	}
 	return known
 }
 
 // partsOf counts the owners that a record takes some enrollments for, and those of them who have read anything.
-func (c *Recount) partsOf(enrollments []ident.Enrollment) (parts, readers int) {
+func (o *owners) partsOf(enrollments []ident.Enrollment) (parts, readers int) {
 	for _, e := range enrollments {
-		if who, known := c.owners.readers[e]; !known {
+		if who, known := o.readers[e]; !known {
 			parts++
-		} else if c.owners.root(who) == who {
-			parts, readers = parts+1, readers+min(1, c.owners.exposure(who))
+		} else if o.root(who) == who {
+			parts, readers = parts+1, readers+min(1, o.exposure(who))
 		}
 	}
 	return parts, readers

@@ -1,25 +1,25 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"iter"
 	"slices"
 
 	"capline/client"
-	"capline/internal/proto/attest"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
 )
 
 // A Cluster answers a customer's calls. A *client.Client is one, and checks that the keys are those that its token pins.
-// An audit may make two calls at once.
+// An audit may make several calls at once.
 type Cluster interface {
 	WhoAmI(context.Context) (client.Who, error)
 	Transcript(context.Context, ident.Job) (client.Transcript, error)
 	Status(context.Context, ident.Job) (client.JobStatus, error)
-	SealedResults(context.Context, ident.Job, ident.Task) iter.Seq2[client.SealedResult, error]
+	SliceResults(context.Context, ident.Job, ident.Task) iter.Seq2[client.SealedResult, error]
 }
 
 // Fetch downloads a job's bundle, and checks nothing.
@@ -28,8 +28,17 @@ func Fetch(ctx context.Context, cluster Cluster, id ident.Job) (*Bundle, error) 
 	if err != nil {
 		return nil, err
 	}
+	return BundleOf(fetched), nil
+}
+
+// BundleOf returns the bundle of a transcript that was fetched.
+func BundleOf(fetched client.Transcript) *Bundle {
 	head := fetched.Head
-	return &Bundle{Keys: head.Attest, Manifest: head.Manifest, Proof: head.Proof, Checkpoint: head.Checkpoint, Records: fetched.Records}, nil
+	b := &Bundle{Keys: head.Attest, Manifest: head.Manifest, Proof: head.Proof, Checkpoint: head.Checkpoint, Records: fetched.Records}
+	for _, slice := range fetched.Later {
+		b.Later = append(b.Later, BundleOf(slice))
+	}
+	return b
 }
 
 // fetchRuns returns the runs before a job, oldest first, as far back as they were saved or the cluster still has them.
@@ -116,6 +125,9 @@ func allRuns(ctx context.Context, cluster Cluster, known Known) (*Report, *Bundl
 
 func oneRun(ctx context.Context, cluster Cluster, known Known) (_ *Report, _ *Bundle, status client.JobStatus, _ error) {
 	bundle, err := Fetch(ctx, cluster, known.Job)
+	if err == nil && len(known.Manifests) == 0 {
+		err = bundle.checkIsNoLaterSlice(known.Job)
+	}
 	if err == nil {
 		known.Runs, err = fetchRuns(ctx, cluster, known, bundle)
 	}
@@ -123,33 +135,58 @@ func oneRun(ctx context.Context, cluster Cluster, known Known) (_ *Report, _ *Bu
 		return nil, nil, status, err
 	}
 	known.elsewhere = auditorAt(cluster, bundle, map[ident.Job]bool{known.Job: true})
-	hashing := hashingCluster{cluster, attest.NewResultsHash()}
-	groups, stop := gatherGroups(ctx, hashing, known.Job)
+	shown, stop := gatherResults(ctx, cluster, bundle.sliceIDs(known.Job))
 	defer stop()
 	report, replayed, err := verify(ctx, bundle, known)
 	if replayed == nil {
 		return report, bundle, status, err
 	}
 	if status, err = cluster.Status(ctx, report.Job); err == nil {
-		err = report.conclude(report.compareShown(ctx, hashing, status, replayed, groups))
+		err = report.conclude(report.compareShown(ctx, status, replayed, shown))
 	}
 	return report, bundle, status, err
 }
 
-func (report *Report) compareShown(ctx context.Context, cluster hashingCluster, status client.JobStatus, replayed *replay, groups iter.Seq2[job.Result, error]) error {
-	report.LatestRun = status.LatestRun
-	if err := report.compareStatus(status.Status); err != nil {
-		return err
+// checkIsNoLaterSlice refuses the ID of one, which a status shows too. Its record would fail as a job's, through no fault of the cluster.
+func (b *Bundle) checkIsNoLaterSlice(id ident.Job) error {
+	if m, err := pack.DecodeManifest(b.Manifest, sha256.Sum256(b.Manifest)); err == nil && m.Job == id && m.Slice.Index > 0 {
+		return api.Errorf(api.NotFound, "there is no job %v: that is a slice of job %v, whose audit covers it", id, m.Slice.Job)
 	}
-	if err := replayed.compareResults(ident.GroupTask, groups); err != nil {
-		return err
-	}
-	if err := replayed.compareResults(ident.CombineTask, cluster.SealedResults(ctx, report.Job, ident.CombineTask(0))); err != nil {
-		return err
-	}
-	if signed := report.ResultsDigest; signed != (ident.Hash{}) && signed != cluster.shown.Sum() {
-		return violation(Results, "the results' bytes are not those that the cluster has signed")
-	}
-	report.ResultsCompared = true
 	return nil
+}
+
+// sliceIDs is unchecked until the bundle is verified.
+func (b *Bundle) sliceIDs(own ident.Job) []ident.Job {
+	ids := []ident.Job{own}
+	if len(b.Later) == 0 {
+		return ids
+	}
+	if manifest, err := pack.DecodeManifest(b.Manifest, sha256.Sum256(b.Manifest)); err == nil {
+		for _, slice := range manifest.Later {
+			ids = append(ids, slice.Job)
+		}
+	}
+	return ids
+}
+
+func (report *Report) compareShown(ctx context.Context, status client.JobStatus, replayed *run, shown []*shownResults) error {
+	report.LatestRun = status.LatestRun
+	if err := cmp.Or(report.compareStatus(status.Status), report.compareSlices(status.Slices)); err != nil {
+		return err
+	}
+	err := eachSlice(len(replayed.slices), func(i int) error {
+		r := replayed.slices[i]
+		if err := r.compareResults(ident.GroupTask, shown[i].groups); err != nil {
+			return err
+		}
+		if err := r.compareResults(ident.CombineTask, shown[i].hashed(ctx, ident.CombineTask(0))); err != nil {
+			return err
+		}
+		if signed := replayed.signed[i]; signed != (ident.Hash{}) && signed != shown[i].hash.Sum() {
+			return violation(Results, "the results' bytes are not those that the cluster has signed")
+		}
+		return nil
+	})
+	report.ResultsCompared = err == nil
+	return err
 }

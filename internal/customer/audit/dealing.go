@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"fmt"
+
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -74,6 +76,9 @@ func (r *replay) recipient(event transcript.Event, t *task) (who, owner reader, 
 	if owner = r.owners.root(who); r.owners.exposure(owner) > int(r.terms.Cap) {
 		return 0, 0, violation(Cap, "enrollment %d was given %v when its owner was known to be over the cap", event.Enrollment, t)
 	}
+	if r.owners.list[owner].isBarred {
+		return 0, 0, violation(Cap, "enrollment %d was given %v when its owner was barred from every slice", event.Enrollment, t)
+	}
 	if !r.admits(owner) {
 		return 0, 0, violation(Readers, "enrollment %d was given %v when its owner was known to be excluded or to lack a tag", event.Enrollment, t)
 	}
@@ -107,7 +112,8 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 			record.groups = append(record.groups, group)
 		}
 	}
-	if t.attempts = append(t.attempts, attempt{reader: who}); event.Number != freshDeck && !t.id.IsCombine() {
+	t.attempts = append(t.attempts, attempt{reader: who})
+	if event.Number != freshDeck && !t.id.IsCombine() {
 		r.counts.Retries++
 	}
 	return nil
@@ -146,8 +152,8 @@ func (r *replay) allowDraw(e ident.Enrollment, owner reader, t *task, barOf func
 	case barredAcrossCombine:
 		return violation(Independence, "enrollment %d was given %v, so its owner both read a group and combined it", e, t)
 	}
-	if r.held() {
-		return violation(Procedure, "%v was dealt while the job was held for the customer's decision", t)
+	if err := r.checkNotHeld(func() string { return fmt.Sprint(t, " was dealt") }); err != nil {
+		return err
 	}
 	r.counts.Draws++
 	return nil
@@ -187,8 +193,6 @@ func (r *replay) handOver(event transcript.Event, t *task) error {
 	if err != nil {
 		return err
 	}
-	if own.stage = working; r.held() {
-		return violation(Procedure, "%v was handed on while the job was held for the customer's decision", t)
-	}
-	return nil
+	own.stage = working
+	return r.checkNotHeld(func() string { return fmt.Sprint(t, " was handed on") })
 }

@@ -27,7 +27,8 @@ var decksHandlers = func() handlers {
 }()
 
 func (r *replay) follow(version uint32) {
-	if r.version, r.handlers = version, &current; version == decksVersion {
+	r.version, r.handlers = version, &current
+	if version == decksVersion {
 		r.handlers = &decksHandlers
 	}
 }

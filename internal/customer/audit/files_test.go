@@ -47,7 +47,7 @@ func TestAFileThatIsNoBundleOfThisVersionIsRefusedByName(t *testing.T) {
 	for content, want := range map[string]string{
 		"":                               "not an audit bundle",
 		"%PDF-1.7":                       "not an audit bundle",
-		"capline audit bundle\n\x02":     "version 2",
+		"capline audit bundle\n\x03":     "version 3",
 		"capline audit bundle\n\x01\x7f": "cut short",
 	} {
 		if _, err := audit.ReadBundle(write(t, []byte(content))); api.CodeOf(err) != api.Invalid || !strings.Contains(err.Error(), want) {

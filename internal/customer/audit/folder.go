@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"capline/internal/base/safefile"
-	"capline/internal/proto/ident"
 )
 
 const checkpointSuffix = ".checkpoint"
@@ -41,18 +40,18 @@ func (f Folder) Checkpoints() ([]Checkpoint, error) {
 // Keep saves what an audit saw, and returns the path. After a failure that is the whole bundle, as evidence.
 // Otherwise it is the checkpoint, which replaces the compared ones, since it commits to all that they did.
 func (f Folder) Keep(report *Report, bundle *Bundle, compared []Checkpoint) (string, error) {
-	sum := sha256.Sum256(bundle.Checkpoint)
+	sum := sha256.Sum256(bundle.checkpoints())
 	stem := filepath.Join(string(f), fmt.Sprintf("%d-%x", report.Records, sum[:6]))
 	path := stem + checkpointSuffix
 	if report.Checkpoint != "" {
-		if err := safefile.Write(path, bundle.Checkpoint); err != nil {
+		if err := safefile.Write(path, bundle.checkpoints()); err != nil {
 			return "", err
 		}
 	}
 	if report.Verdict == Failed {
 		return stem + ".bundle", safefile.Write(stem+".bundle", bundle.Encode())
 	}
-	if report.outcome == nil && report.ResultsDigest != (ident.Hash{}) { // Only an older one commits to the results.
+	if report.needsOlder {
 		return path, nil
 	}
 	for _, older := range compared {

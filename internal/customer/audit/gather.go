@@ -22,37 +22,55 @@ type stretch struct {
 // nth steps by two, since the two kinds of task take turns in their numbers.
 func (s stretch) nth(n uint32) ident.Task { return s.first + 2*ident.Task(n) }
 
-// gatherGroups starts to download the groups' results, so that the replay can run meanwhile, and keeps only their outcomes.
-// The sequence waits for the download, and yields them as they were shown. stop abandons it.
-func gatherGroups(ctx context.Context, cluster Cluster, id ident.Job) (shown iter.Seq2[job.Result, error], stop func()) {
-	var (
-		download  sync.WaitGroup
-		stretches []stretch
-		err       error
-	)
+// shownResults are those that the cluster shows of one slice. They are hashed as they are read, which must be one kind after the other.
+type shownResults struct {
+	cluster Cluster
+	slice   ident.Job
+	hash    *attest.ResultsHash
+
+	download  sync.WaitGroup
+	stretches []stretch
+	err       error
+}
+
+// gatherResults starts to download the groups' results of each slice, so that the replay can run meanwhile, and keeps only their outcomes.
+// stop abandons that.
+func gatherResults(ctx context.Context, cluster Cluster, ids []ident.Job) (shown []*shownResults, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	download.Go(func() { stretches, err = condense(cluster.SealedResults(ctx, id, ident.GroupTask(0))) })
-	shown = func(yield func(job.Result, error) bool) {
-		download.Wait()
-		for _, s := range stretches {
-			for n := range s.length {
-				if !yield(job.Result{Task: s.nth(n), Failure: s.failure, Disputed: s.disputed}, nil) {
-					return
-				}
-			}
-		}
-		if err != nil {
-			yield(job.Result{}, err)
+	for _, id := range ids {
+		s := &shownResults{cluster: cluster, slice: id, hash: attest.NewResultsHash()}
+		s.download.Go(func() { s.stretches, s.err = condense(s.hashed(ctx, ident.GroupTask(0))) })
+		shown = append(shown, s)
+	}
+	return shown, func() {
+		cancel()
+		for _, s := range shown {
+			s.download.Wait()
 		}
 	}
-	return shown, func() { cancel(); download.Wait() }
+}
+
+// groups waits for the download, and yields the results as they were shown.
+func (s *shownResults) groups(yield func(job.Result, error) bool) {
+	s.download.Wait()
+	for _, one := range s.stretches {
+		for n := range one.length {
+			if !yield(job.Result{Task: one.nth(n), Failure: one.failure, Disputed: one.disputed}, nil) {
+				return
+			}
+		}
+	}
+	if s.err != nil {
+		yield(job.Result{}, s.err)
+	}
 }
 
 // condense stops at one result more than any job has groups, since the comparison is sure to have failed by then.
 func condense(results iter.Seq2[job.Result, error]) (stretches []stretch, _ error) {
 	count := 0
 	for result, err := range results {
-		if count++; err != nil || count > job.MaxGroups+1 {
+		count++
+		if err != nil || count > job.MaxGroups+1 {
 			return stretches, err
 		}
 		next := stretch{first: result.Task, length: 1, failure: result.Failure, disputed: result.Disputed}
@@ -69,16 +87,11 @@ func (s stretch) leadsTo(next stretch) bool {
 	return next.first == s.nth(s.length) && next.failure == s.failure && next.disputed == s.disputed
 }
 
-// A hashingCluster hashes the results that it shows, which must be read one kind after the other.
-type hashingCluster struct {
-	Cluster
-	shown *attest.ResultsHash
-}
-
-func (c hashingCluster) SealedResults(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+func (s *shownResults) hashed(ctx context.Context, from ident.Task) iter.Seq2[job.Result, error] {
 	return func(yield func(job.Result, error) bool) {
-		for result, err := range c.Cluster.SealedResults(ctx, id, from) {
-			if c.shown.Add(result.Task, result.Sealed); !yield(result, err) {
+		for result, err := range s.cluster.SliceResults(ctx, s.slice, from) {
+			s.hash.Add(result.Task, result.Sealed)
+			if !yield(result, err) {
 				return
 			}
 		}

@@ -195,7 +195,7 @@ func (tr *trial) Status(context.Context, ident.Job) (client.JobStatus, error) {
 	return client.JobStatus{Status: tr.status()}, nil
 }
 
-func (tr *trial) SealedResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+func (tr *trial) SliceResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
 	return yieldAll(tr.results(from))
 }
 

@@ -62,7 +62,7 @@ func (c *cluster) Status(_ context.Context, id ident.Job) (client.JobStatus, err
 	return client.JobStatus{Status: jobstatus.Of(c.Kernel.Job(id))}, nil
 }
 
-func (c *cluster) SealedResults(_ context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+func (c *cluster) SliceResults(_ context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
 	return yieldAll(resultsOf(c.Kernel.Job(id), from))
 }
 
@@ -104,6 +104,10 @@ func TestHistoriesOfTheKernelPassWhereverTheyAreCut(t *testing.T) {
 				seen[e.Kind]++
 			}
 		}
+	}
+	c, sliced := finishedSliced()
+	for _, e := range c.histories(sliced)[0] {
+		seen[e.Kind]++
 	}
 	for kind := range transcript.Kinds {
 		if seen[kind] == 0 && kind != transcript.Lapse && kind != transcript.AddCard {

@@ -41,6 +41,19 @@ type Lots struct {
 	Unverified uint64 `json:"unverified,omitempty"`
 }
 
+// add counts one slice's in.
+func (l *Lots) add(slice Lots, place job.Slice) {
+	to, from := &l.Cards, slice.Cards
+	to.Combine, to.Failure, to.Disagreement = to.Combine+from.Combine, to.Failure+from.Failure, to.Disagreement+from.Disagreement
+	to.Merge, to.Late = to.Merge+from.Merge, to.Late+from.Late
+	l.Drawn, l.Listed, l.Passes = l.Drawn+slice.Drawn, l.Listed+slice.Listed, l.Passes+slice.Passes
+	l.Lopsided, l.Unverified = l.Lopsided+slice.Lopsided, l.Unverified+slice.Unverified
+	l.Smallest, l.LeftOut = leastKnown(l.Smallest, slice.Smallest), max(l.LeftOut, slice.LeftOut)
+	for _, p := range slice.Excessive {
+		l.Excessive = append(l.Excessive, Passed{place.Task(p.Task), p.Owners})
+	}
+}
+
 // Passed is how many owners were passed over for a task's card.
 type Passed struct {
 	Task   ident.Task `json:"task"`
@@ -149,7 +162,7 @@ func (r *replay) causeOfCard(t *task) (transcript.Cause, *uint64) {
 
 func (r *replay) mayTake(who reader, t *task, leastRoom int) bool {
 	owner := r.owners.root(who)
-	return r.room(owner) >= leastRoom && r.owners.exposure(owner) <= int(r.terms.Cap) && r.admits(owner) && r.barOf(owner, t) == notBarred
+	return r.room(owner) >= leastRoom && r.owners.exposure(owner) <= int(r.terms.Cap) && r.mayRead(owner) && r.barOf(owner, t) == notBarred
 }
 
 func (r *replay) countTakers(among []reader, t *task) (n int) {
@@ -210,7 +223,7 @@ func (r *replay) entrants(among []reader, t *task, leastRoom int) (n int) {
 			if r.mayTake(owner, t, leastRoom) {
 				n++
 			}
-		} else if r.room(owner) >= max(leastRoom, len(groups)) && r.admits(owner) {
+		} else if r.room(owner) >= max(leastRoom, len(groups)) && r.mayRead(owner) {
 			n++
 		}
 	}
@@ -228,15 +241,18 @@ func (r *replay) take(e ident.Enrollment, owner reader, t *task) error {
 	}
 	if !l.taken {
 		l.taken, r.summary.Smallest = true, min(l.entrants, cmp.Or(r.summary.Smallest, l.entrants))
-		if r.summary.Drawn++; l.listed {
+		r.summary.Drawn++
+		if l.listed {
 			r.summary.Listed++
 		}
-		if r.summary.LeftOut = max(r.summary.LeftOut, l.leftOut); l.lopsided {
+		r.summary.LeftOut = max(r.summary.LeftOut, l.leftOut)
+		if l.lopsided {
 			r.summary.Lopsided++
 		}
 	}
 	l.named, l.overtaken = slices.Delete(l.named, at, at+1), max(at, l.overtaken-1)
-	if r.loseCard(t); t.extra == 0 {
+	r.loseCard(t)
+	if t.extra == 0 {
 		delete(r.lots, t.id)
 	}
 	return nil

@@ -25,6 +25,7 @@ func (r *replay) merge(event transcript.Event) error {
 	r.tickets.Refill(r.tickets.Tickets())
 	r.listed.Refill(r.listed.Tickets())
 	r.step.merged, r.step.owner, r.merges = true, owner, append(r.merges, event.List)
+	r.awaitsRuling = r.isSlice()
 	r.expectOverrun(owner)
 	r.owners.list[owner].lacksTag = false // The record says that anew, even if nobody was joined.
 	r.step.forbidden = !r.admits(owner) && len(r.givenInThisRun(owner)) > 0
@@ -32,11 +33,12 @@ func (r *replay) merge(event transcript.Event) error {
 }
 
 // expectOverrun demands an entry for an owner who is over the cap, and holds the job unless the customer knows already.
+// Only a ruling holds a slice.
 func (r *replay) expectOverrun(owner reader) {
 	record := &r.owners.list[owner]
 	if exposure := len(record.groups); exposure > int(r.terms.Cap) {
 		r.step.overruns = append(r.step.overruns, job.Exposure{Owner: record.lowest, Groups: uint32(exposure)})
-		if record.acknowledged != exposure {
+		if record.acknowledged != exposure && !r.isSlice() {
 			r.newOverruns[owner] = true
 		}
 	}
@@ -49,7 +51,8 @@ func (r *replay) shares(owner reader, group uint32) bool {
 	if !r.knows(owner, t) {
 		return false
 	}
-	if r.touch(t); t.combine != 0 {
+	r.touch(t)
+	if t.combine != 0 {
 		r.touch(r.task(t.combine))
 	}
 	return true

@@ -50,7 +50,7 @@ func (report *Report) conclusion() string {
 	exposure := fmt.Sprintf("Of the job's %s of documents, the most that any one owner of machines could read%s is %s. The cap is %s.",
 		words.Count(report.Terms.Groups, "group"), report.over(), report.share(largest), report.share(report.Terms.Cap))
 	// After a restore a transcript ends at the backup, and earlier releases did not sign why a job was cancelled.
-	mayBeRestored := report.State == job.Cancelled && !report.sawStatus && report.outcome == nil
+	mayBeRestored := report.State == job.Cancelled && !report.sawStatus && !report.hasOutcome
 	if most := report.Terms.CapInForce(report.State.Ended(), report.Stored); most < report.Terms.Cap && !report.restored {
 		arrived := " Only %s arrived before the job ended, and the cap's share of those is %s."
 		if mayBeRestored {
@@ -148,8 +148,12 @@ func (report *Report) findings() (findings []string) {
 			words.Number(lots.Lopsided), words.Count(lots.Drawn, "lot"), lots.LeftOut)
 	}
 	if report.LiftedAfter != nil {
+		draws := words.Count(*report.LiftedAfter, "draw")
+		if len(report.Slices) > 0 {
+			draws += " of one slice"
+		}
 		add("Margin lifted: an owner is normally given at most half the cap, in case two turn out to be one. After %s the cluster raised that, to at most %s, as the job's terms allow when owners are few.",
-			words.Count(*report.LiftedAfter, "draw"), words.Count(report.PeakLimit, "group"))
+			draws, words.Count(report.PeakLimit, "group"))
 	}
 	switch report.State {
 	case job.Running:
@@ -186,6 +190,10 @@ func (report *Report) checked() []string {
 		fmt.Sprintf("Work was checked. Each of the %s was accepted only when %d owners, then known as different, agreed on it. None was given its own work to check or combine.",
 			words.Count(report.Accepted+report.CombinesAccepted, "result"), 1+report.Terms.Checks),
 	}
+	if n := len(report.Slices); n > 0 {
+		checked = append(checked, fmt.Sprintf("The job was dealt in %d slices, which share no group, and whose shares of the cap sum to no more than it. Each owner's reading was added up over them all. "+
+			"An owner whom a merge put over its share of one slice was given nothing more of any.", n))
+	}
 	if !report.Terms.Readers.IsZero() {
 		checked = append(checked, report.checkedReaders())
 	}
@@ -220,6 +228,10 @@ func (report *Report) limits() (limits []string) {
 	_, limits = report.aboutOtherRuns()
 	if report.Rehearsed {
 		limits = append(limits, "The job ran only in a rehearsal of a restore, whose owners and merges are not the real cluster's.")
+	}
+	if report.FormerSeed {
+		limits = append(limits, "The job's seed is from a secret that the cluster has since replaced, so whoever had that could foresee its draws. "+
+			"That is right only for a job that was submitted before the rotation.")
 	}
 	if !report.ClusterPinned {
 		limits = append(limits, "Who signed was not checked, and anyone can sign a record of their own. Compare the cluster's fingerprint with one from a source that you trust.")

@@ -26,9 +26,9 @@ type swapper struct {
 	signs   audit.Cluster
 }
 
-func (s *swapper) SealedResults(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+func (s *swapper) SliceResults(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
 	return func(yield func(job.Result, error) bool) {
-		for result, err := range s.cluster.SealedResults(ctx, id, from) {
+		for result, err := range s.cluster.SliceResults(ctx, id, from) {
 			if result.Task == s.swapped {
 				result.Sealed = append(slices.Clone(result.Sealed[1:]), ^result.Sealed[0])
 			}
@@ -44,7 +44,7 @@ func (s *swapper) Transcript(ctx context.Context, id ident.Job) (client.Transcri
 	if s.signs != nil {
 		results := attest.NewResultsHash()
 		for _, first := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
-			for result, err := range s.signs.SealedResults(ctx, id, first) {
+			for result, err := range s.signs.SliceResults(ctx, id, first) {
 				must(0, err)
 				results.Add(result.Task, result.Sealed)
 			}

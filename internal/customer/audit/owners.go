@@ -17,6 +17,8 @@ type owner struct {
 	groups []uint32
 	// acknowledged is the exposure at which the customer last chose to go on without this owner.
 	acknowledged int
+	// isBarred tells that a ruling has shut it out of a slice.
+	isBarred bool
 	admission
 }
 
@@ -29,6 +31,8 @@ type owners struct {
 	// names has each reader's own enrollment.
 	names []ident.Enrollment
 }
+
+func newOwners() *owners { return &owners{readers: map[ident.Enrollment]reader{}} }
 
 func (o *owners) readerOf(e ident.Enrollment) reader {
 	found, known := o.readers[e]
@@ -48,6 +52,17 @@ func (o *owners) root(who reader) reader {
 		who = o.parents[who]
 	}
 	return who
+}
+
+func (o *owners) rootOf(e ident.Enrollment) reader { return o.root(o.readerOf(e)) }
+
+// merge makes some enrollments one owner, and returns its root. It is for owners who have no groups yet.
+func (o *owners) merge(enrollments []uint32) reader {
+	owner := o.rootOf(ident.Enrollment(enrollments[0]))
+	for _, e := range enrollments[1:] {
+		owner = o.join(owner, o.rootOf(ident.Enrollment(e)), nil)
+	}
+	return owner
 }
 
 func (o *owners) exposure(root reader) int { return len(o.list[root].groups) }
@@ -72,7 +87,7 @@ func (o *owners) join(a, b reader, shared func(larger reader, group uint32) bool
 	}
 	into.enrollments = append(into.enrollments, from.enrollments...)
 	into.lowest, into.acknowledged = min(into.lowest, from.lowest), max(into.acknowledged, from.acknowledged)
-	into.admission = into.join(from.admission)
+	into.admission, into.isBarred = into.join(from.admission), into.isBarred || from.isBarred
 	o.parents[b], o.list[b] = a, owner{}
 	return a
 }

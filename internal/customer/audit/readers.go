@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/transcript"
 )
@@ -48,7 +47,8 @@ func (r *replay) tagged(event transcript.Event) error {
 		return violation(Procedure, "the record speaks of tags, and the job requires none")
 	}
 	record := &r.owners.list[r.owners.root(r.owners.readerOf(event.Enrollment))]
-	if record.lacksTag = event.Number == 0; record.lacksTag && len(record.forbidden) == 0 { // Otherwise a merge did it.
+	record.lacksTag = event.Number == 0
+	if record.lacksTag && len(record.forbidden) == 0 { // Otherwise a merge did it.
 		r.untagged = append(r.untagged, event.Enrollment)
 	}
 	return nil
@@ -72,13 +72,13 @@ func (r *replay) forbid(event transcript.Event) error {
 }
 
 // forbiddenSoFar lists the findings of this run, after those of the runs before it.
-func (r *replay) forbiddenSoFar() []job.Overrun {
-	found := slices.Clone(r.forbiddenBefore)
+func (run *run) forbiddenSoFar() []job.Overrun {
+	found := slices.Clone(run.forbiddenBefore)
 	for i, o := range found { // An earlier record may lack some of the owner's names.
-		found[i].Enrollments = slices.Compact(sorted(slices.Concat(o.Enrollments, r.owners.membersOf(o.Owner))))
+		found[i].Enrollments = slices.Compact(sorted(slices.Concat(o.Enrollments, run.owners.membersOf(o.Owner))))
 		found[i].Owner = found[i].Enrollments[0]
 	}
-	for _, o := range r.owners.list {
+	for _, o := range run.owners.list {
 		if len(o.forbidden) > 0 {
 			found = append(found, job.Overrun{Owner: o.lowest, Enrollments: sorted(o.enrollments), Groups: o.forbidden, Acknowledged: o.answered == len(o.forbidden), Forbidden: true})
 		}
@@ -97,5 +97,3 @@ func (report *Report) checkedReaders() string {
 	}
 	return "The terms on who may read were kept. No key went to " + strings.Join(barred, ", nor to ") + "."
 }
-
-func (r *replay) lostTags() []ident.Enrollment { return slices.Compact(sorted(r.untagged)) }

@@ -76,7 +76,8 @@ func (r *replay) leaveRelease() error {
 				a.stage = working
 			}
 		}
-		if t.cards = 0; !t.id.IsCombine() && t.outcome == undecided {
+		t.cards = 0
+		if !t.id.IsCombine() && t.outcome == undecided {
 			r.addFresh(t, r.quorum-t.readers())
 		}
 	}

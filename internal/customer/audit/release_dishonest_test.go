@@ -225,7 +225,7 @@ func (c *twoFaced) Status(context.Context, ident.Job) (client.JobStatus, error) 
 	return client.JobStatus{Status: c.status}, nil
 }
 
-func (c *twoFaced) SealedResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+func (c *twoFaced) SliceResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
 	if from.IsCombine() {
 		return yieldAll(c.combines)
 	}
@@ -264,7 +264,7 @@ func TestAStatusOrResultsThatDifferFromTheTranscriptAreCaught(t *testing.T) {
 // A cutOff cluster fails halfway through its results.
 type cutOff struct{ *trial }
 
-func (c cutOff) SealedResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
+func (c cutOff) SliceResults(_ context.Context, _ ident.Job, from ident.Task) iter.Seq2[job.Result, error] {
 	return func(yield func(job.Result, error) bool) {
 		if yield(c.results(from)[0], nil) {
 			yield(job.Result{}, io.ErrUnexpectedEOF)
@@ -284,7 +284,7 @@ func TestTheFirstFaultIsNamedByItsEntryThoughALaterOneCannotBeRead(t *testing.T)
 	all, unreadable := tr.events(), []byte{0x1f}
 	for cut := 3; cut < 300; cut++ {
 		kept, forged := all[:cut], append(all[:cut:cut], transcript.Event{Kind: transcript.Open})
-		for problem, history := range map[string]events{"unknown kind": kept, "does not open once": forged} {
+		for problem, history := range map[string]events{"broken ruling event": kept, "does not open once": forged} {
 			v := verify(t, tr.sign(append(encode(history), unreadable)), audit.Known{}).Violation
 			if v == nil || v.Entry != uint64(cut)+1 || !strings.Contains(v.Problem, problem) {
 				t.Fatalf("want %q at entry %d, have %v", problem, cut+1, v)

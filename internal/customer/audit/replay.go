@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"capline/internal/kernel/deck"
@@ -32,9 +31,10 @@ type replay struct {
 	// searches is set if the next fresh card took a search.
 	searches bool
 	decks    [deckCount]*deck.Deck
-	window
+	stock
 	lottery
 	lineage
+	docket
 
 	owners owners
 	groups []task
@@ -74,7 +74,7 @@ type step struct {
 func newReplay(manifest *pack.Manifest, seed ident.Hash, before lineage) *replay {
 	r := &replay{
 		manifest: manifest, terms: manifest.Terms, seed: seed, quorum: 1 + int(manifest.Terms.Checks), state: job.Running,
-		lineage: before, liftedAfter: -1, owners: owners{readers: map[ident.Enrollment]reader{}},
+		lineage: before, liftedAfter: -1, owners: *newOwners(),
 		groups: newGroups(manifest.Terms.Groups), newOverruns: map[reader]bool{},
 	}
 	for d := range r.decks {
@@ -105,19 +105,18 @@ func (r *replay) run(ctx context.Context, records [][]byte) error {
 	// A record closes when it is full, so a running job's checkpoint may fall within a step. An ended job's never does.
 	if r.state.Ended() {
 		return r.locate(r.endStep(), 0)
+	} else if r.step.merged && r.isSlice() {
+		r.noteReading(r.step.owner)
 	}
 	return nil
 }
 
 // locate adds to a violation its entry, which is so many past the last that was read.
 func (r *replay) locate(err error, past uint64) error {
-	if found, ok := errors.AsType[*Violation](err); ok {
-		found.Entry = r.counts.Entries + past
-	}
-	return err
+	return atEntry(r.counts.Entries+past, err)
 }
 
-var errVersion = fmt.Errorf("this capline reads only transcripts up to version %d: upgrade it", transcript.SearchVersion)
+var errVersion = fmt.Errorf("this capline reads only transcripts up to version %d: upgrade it", transcript.SliceVersion)
 
 // handlers has, for each kind of entry that a version knows, its check and whether it begins a step.
 type handlers [transcript.Kinds]struct {
@@ -160,7 +159,8 @@ var current = handlers{
 }
 
 func (r *replay) apply(event transcript.Event) error {
-	if r.counts.Entries++; r.counts.Entries == 1 || event.Kind == transcript.Open {
+	r.counts.Entries++
+	if r.counts.Entries == 1 || event.Kind == transcript.Open {
 		return r.open(event)
 	}
 	handler := &r.handlers[event.Kind]
@@ -190,10 +190,16 @@ func (r *replay) open(event transcript.Event) error {
 	first := r.counts.Entries == 1
 	switch {
 	case event.Kind != transcript.Open:
-	case event.Number > transcript.SearchVersion:
+	case event.Number > transcript.SliceVersion:
 		return errVersion
+	case first && r.isSlice() || event.Number == transcript.SliceVersion:
+		if first && r.isSlice() && event.Number == transcript.SliceVersion {
+			r.beginSlice()
+			return nil
+		}
 	case event.Number == transcript.SearchVersion:
-		if r.searches = r.version == transcript.Version && !first && !r.state.Ended(); r.searches {
+		r.searches = r.version == transcript.Version && !first && !r.state.Ended()
+		if r.searches {
 			return nil
 		}
 	case first && event.Number >= decksVersion:
@@ -237,6 +243,9 @@ func (r *replay) endStep() error {
 		}
 		t.unreviewed = false
 	}
+	if r.step.merged && r.isSlice() {
+		r.noteReading(r.step.owner)
+	}
 	r.step = step{changed: r.step.changed[:0]}
 	return nil
 }
@@ -260,8 +269,6 @@ func (r *replay) review(t *task) error {
 	return nil
 }
 
-func (r *replay) held() bool { return r.newDispute || len(r.newOverruns)+len(r.newForbidden) > 0 }
-
 func (r *replay) resume(transcript.Event) error {
 	for owner := range r.newOverruns {
 		r.owners.list[owner].acknowledged = r.owners.exposure(owner)
@@ -271,6 +278,7 @@ func (r *replay) resume(transcript.Event) error {
 		record.answered = len(record.forbidden)
 	}
 	r.newOverruns, r.newDispute, r.newForbidden = map[reader]bool{}, false, nil
+	r.answered = len(r.findings)
 	r.counts.Resumes++
 	return nil
 }
@@ -283,8 +291,8 @@ func (r *replay) cancel(transcript.Event) error {
 func (r *replay) end(state job.State) { r.state, r.mergesAtEnd = state, len(r.merges) }
 
 func (r *replay) finish(transcript.Event) error {
-	if r.held() {
-		return violation(Procedure, "the job finished while it was held for the customer's decision")
+	if err := r.checkNotHeld(func() string { return "the job finished" }); err != nil {
+		return err
 	}
 	for t := range r.tasks {
 		if t.needsWork(r.quorum) {

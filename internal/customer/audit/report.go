@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"capline/internal/proto/attest"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/pack"
 )
 
 // A Verdict is the conclusion of an audit.
@@ -39,14 +39,18 @@ type Report struct {
 	ManifestPinned bool       `json:"manifest_pinned"`
 	// Rehearsed tells that only a rehearsal of a restore ran the job. Cluster is then not the real one's.
 	Rehearsed bool `json:"rehearsed,omitempty"`
+	// FormerSeed tells that the job's seed is from before a rotation of the cluster's secret.
+	FormerSeed bool `json:"former_seed,omitempty"`
 	// Checkpoint is set once its signature has been found to cover the Records.
 	Checkpoint         string `json:"checkpoint,omitempty"`
 	Records            int    `json:"records"`
 	EarlierCheckpoints int    `json:"earlier_checkpoints"`
 	// ResultsDigest is what the cluster has signed of the results' bytes, as it does once the job has ended.
 	ResultsDigest ident.Hash `json:"results_digest,omitzero"`
-	// outcome is nil unless Checkpoint has one.
-	outcome *attest.Outcome
+	// hasOutcome tells that Checkpoint has each slice's, and signedAsRestored that one says that a restore ended the job.
+	hasOutcome, signedAsRestored bool
+	// needsOlder tells that only an earlier checkpoint commits to some results.
+	needsOlder bool
 
 	// AllRuns is set if other runs have given out more than this record has, and Incomplete if the cluster has lost some of that.
 	AllRuns    *AllRuns `json:"all_runs,omitempty"`
@@ -73,7 +77,7 @@ type Recount struct {
 	Counts
 
 	// Limit is the most that an owner could be dealt in the end, and PeakLimit at any time. LiftedAfter is set,
-	// to the number of draws made until then, if the limit ever rose above half the cap.
+	// to the number of draws that its slice had made until then, if the limit ever rose above half the cap.
 	Limit       uint32 `json:"limit"`
 	PeakLimit   uint32 `json:"peak_limit"`
 	LiftedAfter *int64 `json:"lifted_after_draws,omitempty"`
@@ -82,6 +86,8 @@ type Recount struct {
 	Stored          uint32 `json:"stored"`
 	NarrowestWindow uint32 `json:"narrowest_window,omitempty"`
 	Lots            Lots   `json:"lots"`
+	// Slices is empty for a job in one piece. All else is about the whole job, whose limits are the sums of the slices'.
+	Slices []Slice `json:"slices,omitempty"`
 	// Rerun is set if the job shares its budget with earlier runs. Its exposures then count those too.
 	Rerun *Rerun `json:"rerun,omitempty"`
 	// Reads counts distinct pairs of owner and group, and Exposures has every owner who read any, largest first.
@@ -114,6 +120,14 @@ type Recount struct {
 	forbiddenHere bool
 }
 
+// A Slice is a range of a job's groups that was dealt by itself, under a share of the cap.
+type Slice struct {
+	ID     ident.Job `json:"id"`
+	First  uint32    `json:"first"`
+	Groups uint32    `json:"groups"`
+	Cap    uint32    `json:"cap_groups"`
+}
+
 // A Rerun says how far the charges that a job inherited were checked.
 type Rerun struct {
 	// Input is the job that uploaded the groups, and Skipped counts those that this run leaves out.
@@ -141,6 +155,14 @@ func (c *Recount) GivenTo(e ident.Enrollment) (enrollments []ident.Enrollment, g
 	return sorted(record.enrollments), sorted(record.groups)
 }
 
+// GroupsOf is the groups of GivenTo in any order. The caller must not change them.
+func (c *Recount) GroupsOf(e ident.Enrollment) []uint32 {
+	if who, known := c.owners.readers[e]; known {
+		return c.owners.list[c.owners.root(who)].groups
+	}
+	return nil
+}
+
 // Counts are numbers of entries in a transcript.
 type Counts struct {
 	Entries uint64 `json:"entries"`
@@ -163,34 +185,78 @@ func (c *Recount) LargestExposure() uint32 {
 	return c.Exposures[0].Groups
 }
 
-func (report *Report) sumUp(r *replay) {
-	owners := r.owners // a copy, so that the report does not keep the tasks in memory
-	c := &Recount{
-		State: r.state, Counts: r.counts, Limit: uint32(r.limit), PeakLimit: uint32(r.peakLimit),
-		Stored: r.stored, NarrowestWindow: r.narrowest, Lots: r.summary, Exposures: []job.Exposure{}, owners: &owners, merges: r.merges,
+func (report *Report) sumUp(run *run) {
+	c := &Recount{State: job.Finished, Exposures: []job.Exposure{}, owners: run.owners, merges: run.merges()}
+	for _, r := range run.slices {
+		c.add(r)
 	}
-	if r.manifest.Rerun != nil {
+	if first := run.slices[0]; first.manifest.Rerun != nil {
 		// A run names the one before it only as it inherits.
-		c.Rerun = &Rerun{
-			Input: r.input(), Skipped: r.skipped, Audited: r.earlier, Whole: r.whole && r.hasCharges(),
-			Completes: r.manifest.Completes, leavesOut: r.manifest.Skipped.Has,
+		c.Rerun = &Rerun{Input: first.input(), Audited: first.earlier, Whole: first.whole && run.hasCharges(), Completes: first.manifest.Completes, leavesOut: run.leftOut()}
+		for _, r := range run.slices {
+			c.Rerun.Skipped += r.skipped
+		}
+		if !run.hasCharges() {
+			c.Stored = 0
 		}
 	}
-	if r.liftedAfter >= 0 {
-		c.LiftedAfter = new(r.liftedAfter)
+	for _, o := range run.owners.list {
+		c.countOwner(o, report.Terms.CapInForce(c.State.Ended(), c.Stored))
 	}
-	for _, o := range r.owners.list {
-		c.countOwner(o, r.terms.CapInForce(r.state.Ended(), r.stored))
-	}
-	forbidden := r.forbiddenSoFar()
-	c.Overruns, c.forbiddenHere, c.LostTags = job.WithForbidden(c.Overruns, forbidden), len(forbidden) > len(r.forbiddenBefore), r.lostTags()
+	forbidden := run.forbiddenSoFar()
+	c.Overruns, c.forbiddenHere = job.WithForbidden(c.Overruns, forbidden), len(forbidden) > len(run.forbiddenBefore)
+	c.LostTags = slices.Compact(sorted(c.LostTags))
 	slices.SortFunc(c.Exposures, func(a, b job.Exposure) int {
 		return cmp.Or(cmp.Compare(b.Groups, a.Groups), cmp.Compare(a.Owner, b.Owner))
 	})
-	for t := range r.tasks {
-		c.countTask(t, r.quorum)
+	for _, tasks := range [][]ident.Task{c.GivenUp, c.Reconfirmed, c.Dependent, c.Disputed} {
+		slices.SortFunc(tasks, func(a, b ident.Task) int { return cmp.Or(cmp.Compare(a%2, b%2), cmp.Compare(a, b)) }) // Groups come first.
 	}
 	report.Recount, report.Verdict = c, c.verdict()
+}
+
+// add counts one slice in.
+func (c *Recount) add(r *replay) {
+	place := r.manifest.Slice
+	if r.isSlice() {
+		c.Slices = append(c.Slices, Slice{r.manifest.Job, place.First, r.terms.Groups, r.terms.Cap})
+	}
+	if c.State != job.Running && r.state != job.Finished {
+		c.State = r.state
+	}
+	c.Counts.add(r.counts)
+	c.Lots.add(r.summary, place)
+	c.Limit, c.PeakLimit, c.Stored = c.Limit+uint32(r.limit), c.PeakLimit+uint32(r.peakLimit), c.Stored+r.stored
+	c.NarrowestWindow, c.LostTags = leastKnown(c.NarrowestWindow, r.narrowest), append(c.LostTags, r.untagged...)
+	if r.liftedAfter >= 0 && (c.LiftedAfter == nil || r.liftedAfter < *c.LiftedAfter) {
+		c.LiftedAfter = new(r.liftedAfter)
+	}
+	for t := range r.tasks {
+		c.countTask(t, place, r.quorum)
+	}
+}
+
+// add counts a merge or a resumption once, although each slice has it.
+func (c *Counts) add(slice Counts) {
+	c.Entries, c.Draws, c.Retries = c.Entries+slice.Entries, c.Draws+slice.Draws, c.Retries+slice.Retries
+	c.Handovers, c.Splits = c.Handovers+slice.Handovers, c.Splits+slice.Splits
+	c.Merges, c.Resumes, c.UpgradedAt = max(c.Merges, slice.Merges), max(c.Resumes, slice.Resumes), slice.UpgradedAt
+}
+
+// leastKnown takes zero for unknown.
+func leastKnown[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// leftOut returns a test for the groups that a rerun does not run. It keeps only the manifests.
+func (run *run) leftOut() func(group uint32) bool {
+	var manifests []*pack.Manifest
+	for _, r := range run.slices {
+		manifests = append(manifests, r.manifest)
+	}
+	return func(group uint32) bool {
+		return slices.ContainsFunc(manifests, func(m *pack.Manifest) bool {
+			return group >= m.Slice.First && group-m.Slice.First < m.Terms.Groups && m.Skipped.Has(group-m.Slice.First)
+		})
+	}
 }
 
 func (c *Recount) verdict() Verdict {
@@ -214,16 +280,16 @@ func (c *Recount) countOwner(o owner, capGroups uint32) {
 	}
 }
 
-func (c *Recount) countTask(t *task, quorum int) {
+func (c *Recount) countTask(t *task, place job.Slice, quorum int) {
 	switch {
 	case t.outcome == givenUp:
-		c.GivenUp = append(c.GivenUp, t.id)
+		c.GivenUp = append(c.GivenUp, place.Task(t.id))
 	case t.outcome == disputed:
-		c.Disputed = append(c.Disputed, t.id)
+		c.Disputed = append(c.Disputed, place.Task(t.id))
 	case t.unconfirmed(quorum):
-		c.Dependent = append(c.Dependent, t.id)
+		c.Dependent = append(c.Dependent, place.Task(t.id))
 	case t.doubted:
-		c.Reconfirmed = append(c.Reconfirmed, t.id)
+		c.Reconfirmed = append(c.Reconfirmed, place.Task(t.id))
 	}
 	switch {
 	case !t.hasResult():

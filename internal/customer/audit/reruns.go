@@ -26,8 +26,6 @@ type lineage struct {
 	before  *replay
 	// whole tells that the runs reach back to the one that uploaded the input.
 	whole bool
-	// forbiddenBefore has what those runs gave to owners who turned out to be none of their readers.
-	forbiddenBefore []job.Overrun
 
 	// nextPrior is the lowest group that the next Prior entry may name.
 	nextPrior uint32
@@ -38,12 +36,12 @@ type lineage struct {
 }
 
 // hasCharges reports whether the run knows all that was given out before it. Until then it gives out nothing.
-func (r *replay) hasCharges() bool { return r.manifest.Rerun == nil || r.stored > 0 }
+func (r *replay) hasCharges() bool { return r.manifest.Rerun == nil || r.stored == r.terms.Groups }
 
-// passOn returns the lineage of the run after this one.
-func (r *replay) passOn() lineage {
-	next := lineage{earlier: append(r.earlier, r.manifest.Job), before: r.before, whole: r.whole || r.manifest.Rerun == nil, forbiddenBefore: r.forbiddenSoFar()}
-	if r.hasCharges() {
+// passOn returns the lineage of the run after this one. counts tells that all of this run had its charges.
+func (r *replay) passOn(counts bool) lineage {
+	next := lineage{earlier: append(r.earlier, r.manifest.Job), before: r.before, whole: r.whole || r.manifest.Rerun == nil}
+	if counts {
 		next.before, r.before = r, nil
 	}
 	return next
@@ -78,7 +76,8 @@ func (r *replay) prior(event transcript.Event) error {
 	if r.hasCharges() || t == nil || t.id.IsCombine() || t.id.Index() < r.nextPrior {
 		return violation(Procedure, "the charges of earlier runs for task %v are out of place", event.Task)
 	}
-	if r.nextPrior = t.id.Index() + 1; event.Number != 0 {
+	r.nextPrior = t.id.Index() + 1
+	if event.Number != 0 {
 		t.outcome = retired
 		r.skipped++
 	}
@@ -104,7 +103,8 @@ func (r *replay) inherit(event transcript.Event) error {
 	}
 	if before := r.before; before != nil {
 		switch {
-		case !slices.Contains(r.earlier, after):
+		// A later slice may name a run that ended before the first had inherited. That run gave out nothing, so it need not be at hand.
+		case !slices.Contains(r.earlier, after) && r.manifest.Slice.Index == 0:
 			return api.Errorf(api.Invalid, "job %v follows the run %v, which is missing: give every run between, oldest first", r.manifest.Job, after)
 		case !sameHash(event.List[:hashWords], r.digestOfCharges(before)):
 			return violation(Cap, "the charges that the run inherits are not what the runs up to %v gave out", before.manifest.Job)
@@ -114,6 +114,9 @@ func (r *replay) inherit(event transcript.Event) error {
 	}
 	for owner := range r.owners.list {
 		r.expectOverrun(reader(owner))
+		if record := &r.owners.list[owner]; r.isSlice() && len(record.groups) > 0 {
+			r.noteReading(reader(owner))
+		}
 	}
 	slices.SortFunc(r.step.overruns, func(a, b job.Exposure) int { return cmp.Compare(a.Owner, b.Owner) })
 	r.stored = r.terms.Groups

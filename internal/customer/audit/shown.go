@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -13,7 +14,8 @@ import (
 // so they may be ahead of it, by a merge or while the job runs, but never behind.
 
 func (report *Report) compareStatus(shown job.Status) error {
-	if report.sawStatus = true; job.EndedByRestore(shown.Reason) && !report.restored {
+	report.sawStatus = true
+	if job.EndedByRestore(shown.Reason) && !report.restored {
 		report.noteRestored()
 	}
 	switch {
@@ -27,6 +29,14 @@ func (report *Report) compareStatus(shown job.Status) error {
 		return violation(Results, "the job's status does not show that an owner has read who may not")
 	case len(shown.Overruns) == 0 && len(job.OverCap(report.overWholeCap())) > 0: // Earlier releases show no other.
 		return violation(Results, "the job's status does not show that an owner is over the cap")
+	}
+	return nil
+}
+
+func (report *Report) compareSlices(shown []api.SliceStatus) error {
+	isSame := func(a api.SliceStatus, b Slice) bool { return Slice{a.ID, a.First, a.Groups, a.Cap} == b }
+	if !slices.EqualFunc(shown, report.Slices, isSame) {
+		return violation(Results, "the job's status shows other slices than its manifests")
 	}
 	return nil
 }

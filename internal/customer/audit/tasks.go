@@ -174,7 +174,8 @@ func (r *replay) knows(owner reader, group *task) bool {
 func (r *replay) standing(owner reader, t *task) (first *attempt, n int) {
 	for i := range t.attempts {
 		if a := &t.attempts[i]; a.counts() && r.owners.root(a.reader) == owner {
-			if n++; n == 1 {
+			n++
+			if n == 1 {
 				first = a
 			}
 		}

@@ -12,8 +12,8 @@ const freshDeck, byLot = 0, 1
 // maxReaders is the most cards that a task may ever have had drawn or waiting.
 const maxReaders = 60
 
-// A window is how far the job has been stored, and how far it has been let into the deck of fresh groups.
-type window struct {
+// A stock is how far the job has been stored, and how far it has been let into the deck of fresh groups.
+type stock struct {
 	packs            int
 	stored, frontier uint32
 	// width is how many fresh cards are kept, and narrowest the fewest that one was drawn from while more were to come.
@@ -73,7 +73,8 @@ func (r *replay) withdraw(event transcript.Event, t *task) error {
 	switch from := event.Number; {
 	case from == freshDeck && t.cards > 0 && !t.needsWork(r.quorum):
 		r.decks[freshDeck].Withdraw(t.id)
-		if t.cards--; t.cards == 0 {
+		t.cards--
+		if t.cards == 0 {
 			r.fillWindow()
 		}
 	case r.version > decksVersion && from == byLot && t.extra > 0:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
+	"capline/internal/worker/function"
 )
 
 // The columns that --with adds.
@@ -25,7 +27,7 @@ const (
 
 // layoutOf gives an overlay's ID column the input's name, by which a review platform matches it. Scripts read CSV
 // and JSON Lines, whose names stay the same for every input.
-func (f Options) layoutOf(source Source, chosen Format) (rowLayout, error) {
+func (f Options) layoutOf(source Source, chosen Format, carried ...extra) (rowLayout, error) {
 	l := rowLayout{idName: "id", fields: source.Fields}
 	if f.takesInputsHeading(chosen) {
 		names := strings.Split(source.IDColumn, jobdir.IDColumnSeparator)
@@ -43,9 +45,12 @@ func (f Options) layoutOf(source Source, chosen Format) (rowLayout, error) {
 		l.extras = append(l.extras, extra{name, map[string]func(results.Label) string{WithFamily: source.FamilyOf, withRun: runOf, WithFunction: source.FunctionOf}[name]})
 		names = append(names, name)
 	}
+	for _, e := range carried {
+		l.extras, names = append(l.extras, e), append(names, e.name)
+	}
 	for i, name := range names {
 		if slices.ContainsFunc(names[:i], func(other string) bool { return words.Fold(other) == words.Fold(name) }) {
-			return l, api.Errorf(api.Invalid, "two columns would be named %q: choose others with --id-heading or --with", name)
+			return l, api.Errorf(api.Invalid, "two columns would be named %q: choose others with --id-heading, --with or --carry", name)
 		}
 	}
 	return l, nil
@@ -88,45 +93,53 @@ func FunctionOf(label results.Label, own spec.Spec) string {
 
 // SourceOf reads the labels of one job or of a matter's batches, and the summary of just those.
 func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs ...*jobdir.Job) (source Source, err error) {
-	if flags.Wants(WithFamily) && !slices.ContainsFunc(jobs, func(j *jobdir.Job) bool { return !j.LacksFamilyColumn() }) {
+	if flags.Wants(WithFamily) && !slices.ContainsFunc(jobs, func(j *jobdir.Job) bool { return !j.Reading().LacksFamilyColumn() }) {
 		return source, api.Errorf(api.Invalid, "job %s was read with no family column: leave %s out of --with", words.ShortID(jobs[0].ID()), WithFamily)
 	}
 	origins, idColumns := make([]jobdir.Origin, len(jobs)), []string{}
 	source.IDType, source.ScratchDir = intake.AnyIntegerIDs, jobs[0].Dir()
 	for i, local := range jobs {
-		idType, err := local.IDType()
+		idType, err := local.Reading().IDType()
 		if err != nil {
 			return source, err
-		} else if local.IsInput(flags.Path) {
-			return source, api.Errorf(api.Invalid, "%s is the input of job %s, and this command would overwrite it: write somewhere else", flags.Path, words.ShortID(local.ID()))
+		} else if local.Reading().IsInput(flags.Path) || flags.liesIn(local.Reading().InputObject()) {
+			return source, api.Errorf(api.Invalid, "%s is the input of job %s, and this command would overwrite it: write somewhere else", flags.Name(), words.ShortID(local.ID()))
 		}
 		source.IDType &= idType
-		program, err := local.Program(ctx)
+		program, err := local.Code().Program(ctx)
 		if err != nil {
 			return source, err
 		}
 		fields := program.Fields()
 		if flags.needsOrigin() {
-			if origins[i], err = local.LoadOrigin(flags.Wants(WithFamily)); err != nil {
+			origins[i], err = local.Contents().LoadOrigin(flags.Wants(WithFamily))
+			if err != nil {
 				return source, err
 			}
 		}
 		switch {
 		case i > 0 && !slices.Equal(fields, source.Fields):
-			return source, api.Errorf(api.Invalid, "job %s has the fields %q and job %s has %q, so they cannot share a file", words.ShortID(jobs[0].ID()), source.Fields, words.ShortID(local.ID()), fields)
+			return source, api.Errorf(api.Invalid, "job %s has the fields %q and job %s has %q, so they cannot share a file: read each by itself, or rerun one with the other's function", words.ShortID(jobs[0].ID()), source.Fields, words.ShortID(local.ID()), fields)
 		case program.HasVectors() && local.Terms().Function.Data != jobs[0].Terms().Function.Data && !flags.Wants(WithFunction) && !flags.Wants(withRun):
 			return source, api.Errorf(api.Invalid, "jobs %s and %s ran different models or data, so their vectors cannot be compared: write each apart, or pass --with function to tell their rows apart",
 				words.ShortID(jobs[0].ID()), words.ShortID(local.ID()))
 		case flags.Wants(WithFamily) && origins[i].Families == nil:
 			return source, api.Errorf(api.Invalid, "job %s kept no names of families, since a Go program or an earlier capline submitted it: leave %s out of --with", words.ShortID(local.ID()), WithFamily)
 		}
+		if schema := function.SchemaOf(program); i == 0 {
+			source.Schema = schema
+		} else if !reflect.DeepEqual(schema.Choices, source.Schema.Choices) { // One job's scores are not in the order of the other's labels.
+			source.Schema.Choices = nil
+		}
 		source.Fields, idColumns = fields, append(idColumns, origins[i].IDColumn)
 	}
 	source.IDColumn = strings.Join(idColumns, jobdir.IDColumnSeparator)
 	source.IDs = idsOfJobs(jobs)
+	source.examples = func(needsOne bool) ([]function.Record, error) { return jobs[0].Tester().Examples(ctx, needsOne) }
 	current := 0
 	source.FamilyOf = func(label results.Label) string { return origins[current].DistinctFamilyOf(label.ID) }
 	source.FunctionOf = func(label results.Label) string { return FunctionOf(label, jobs[current].Terms().Function) }
+	source.turnTo = func(job int) { current = job }
 	source.Each = func(report *Report, write func(results.Label) error) error {
 		if len(jobs) > 1 && !flags.Wants(withRun) {
 			write = onceEach(write, jobs, &current)
@@ -138,7 +151,10 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 		var texts []string
 		for i, local := range jobs {
 			current = i
-			summary, err := reader.ReadAmong(ctx, batches, local, write)
+			summary, err := reader.ReadAmong(ctx, batches, local, func(label results.Label) error {
+				report.blame(local.ID(), label)
+				return write(label)
+			})
 			if err == nil && flags.Claimed {
 				var claimed string
 				claimed, err = reader.ClaimedSummary(ctx, local)
@@ -147,15 +163,14 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 			if err != nil {
 				return err
 			}
-			if report.Problems > 0 && report.Unsound == (ident.Job{}) {
-				report.Unsound = local.ID()
-			}
 			texts, report.SummaryProblem = append(texts, summary.Text), cmp.Or(report.SummaryProblem, summary.TextProblem)
 			report.StandIn = report.StandIn || local.Terms().Function.IsBuiltIn()
 			report.CombinesDiffer = report.CombinesDiffer || summary.CombinesDiffer
 		}
-		if report.Renewed, report.RunAgain = batches.Renewed, batches.Missed(); report.SummaryProblem == "" {
-			if report.Summary.Text, err = reader.JoinTexts(ctx, jobs, texts); err != nil {
+		report.Renewed, report.RunAgain = batches.Renewed, batches.Missed()
+		if report.SummaryProblem == "" {
+			report.Summary.Text, err = reader.JoinTexts(ctx, jobs, texts)
+			if err != nil {
 				report.SummaryProblem = err.Error()
 			}
 		}
@@ -170,7 +185,7 @@ func onceEach(write func(results.Label) error, jobs []*jobdir.Job, current *int)
 	return func(label results.Label) error {
 		digest := intake.DigestOfID([]byte(label.ID))
 		if earlier, found := seen[digest]; found && int(earlier) != *current {
-			return api.Errorf(api.Invalid, "document %q is in both job %s and job %s: name one run of each upload, or pass --with run for a row from each",
+			return api.Errorf(api.Invalid, "document %q is in both job %s and job %s: name one run of each upload, pass --one-matter if the later batch corrects the earlier, or pass --with run for a row from each",
 				label.ID, words.ShortID(jobs[earlier].ID()), words.ShortID(jobs[*current].ID()))
 		}
 		seen[digest] = int32(*current)
@@ -181,12 +196,12 @@ func onceEach(write func(results.Label) error, jobs []*jobdir.Job, current *int)
 func idsOfJobs(jobs []*jobdir.Job) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, local := range jobs {
-			for id, err := range local.IDs() {
+			for id, err := range local.Contents().IDs() {
 				if err != nil || !yield(id) {
 					return
 				}
 			}
-			kept, _ := local.KeptIDs() // Reading the rows reports it.
+			kept, _ := local.Contents().KeptIDs() // Reading the rows reports it.
 			if slices.ContainsFunc(slices.Concat(kept...), func(id string) bool { return !yield(id) }) {
 				return
 			}

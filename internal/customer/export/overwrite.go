@@ -1,6 +1,7 @@
 package export
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"hash"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
@@ -18,7 +20,7 @@ import (
 // writtenFolder, in a profile, has an empty file for each output that the profile wrote, named by the hash of its place and bytes.
 const writtenFolder = ".written"
 
-// A Destination is a file that the user asked a command to write.
+// A Destination is a file, or an object in a bucket, that the user asked a command to write.
 type Destination struct {
 	Path      string
 	Overwrite bool
@@ -32,11 +34,16 @@ type Guard struct {
 	Profile string
 	// Streams are the command's standard output and error.
 	Streams []io.Writer
+	// Patience is how long a bucket may go on failing.
+	Patience time.Duration
 }
 
 // Check lets a command replace a file only if this profile wrote those very bytes there, or the user said so.
 // What the bytes look like is never asked: an input can look like anything.
-func (g Guard) Check(d Destination) error {
+func (g Guard) Check(ctx context.Context, d Destination) error {
+	if d.InBucket() {
+		return g.checkObject(ctx, d)
+	}
 	file, err := os.Stat(d.Path)
 	if err != nil || !file.Mode().IsRegular() {
 		return nil // Nothing is lost.
@@ -49,13 +56,20 @@ func (g Guard) Check(d Destination) error {
 	case g.isProfiles(d.Path, file):
 		return api.Errorf(api.Invalid, "%s is among your profile's own files, and this command would overwrite it: write somewhere else", d.Path)
 	case !d.Overwrite:
-		return api.Errorf(api.Invalid, "%s holds something that this profile did not write there, and this command would overwrite it: write somewhere else, or pass --overwrite if it is no input", d.Path)
+		return errNotOurs(d)
 	}
 	return nil
 }
 
+func errNotOurs(d Destination) error {
+	return api.Errorf(api.Invalid, "%s holds something that this profile did not write there, and this command would overwrite it: write somewhere else, or pass --overwrite if it is no input", d.Name())
+}
+
 // Write checks again just before the rename, since the command may have waited for hours.
-func (g Guard) Write(d Destination, fill func(io.Writer) error) error {
+func (g Guard) Write(ctx context.Context, d Destination, fill func(io.Writer) error) error {
+	if d.InBucket() {
+		return g.writeObject(ctx, d, fill)
+	}
 	if stream := g.streamOf(d.Path); stream != nil { // Whoever opened the stream chose whether to empty its file.
 		return fill(stream)
 	}
@@ -65,7 +79,7 @@ func (g Guard) Write(d Destination, fill func(io.Writer) error) error {
 		if unrecorded == nil {
 			_ = safefile.Write(g.recordOf(sum), nil)
 		}
-		return g.Check(d)
+		return g.Check(ctx, d)
 	})
 }
 

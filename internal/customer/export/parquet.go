@@ -15,13 +15,13 @@ import (
 	"capline/internal/customer/intake/parquetrows"
 	"capline/internal/customer/results"
 	"capline/internal/proto/api"
-	"capline/internal/worker/function"
+	"capline/internal/proto/resultfmt"
 )
 
 // rowGroupBytes bounds the rows that the writer holds.
 const rowGroupBytes = 64 << 20
 
-// writeParquet makes two passes, through a scratch file. A module does not declare its fields' types, so only the last row settles them.
+// writeParquet makes two passes, through a scratch file. A module need not declare its fields' types, so only the last row settles them.
 func (l rowLayout) writeParquet(w io.Writer, source Source, each func(write func(results.Label) error) error) error {
 	if terminal.Is(w) {
 		return api.Errorf(api.Invalid, "Parquet is not for a terminal: name a file with -o")
@@ -34,14 +34,17 @@ func (l rowLayout) writeParquet(w io.Writer, source Source, each func(write func
 	}
 	defer discard()
 	columns := []*typedColumn{idColumn(l.idName, source.IDType), textColumn("label"), textColumn("problem")}
-	for _, name := range l.fields {
-		columns = append(columns, &typedColumn{name: name, isField: true})
+	for i, name := range l.fields {
+		columns = append(columns, source.fieldColumn(i, name))
 	}
 	for _, e := range l.extras {
 		columns = append(columns, textColumn(e.name))
 	}
-	spill := &spill{rowLayout: l, out: bufio.NewWriterSize(scratch, writeBytes), typed: columns[3:][:len(l.fields)]}
+	spill := &spill{rowLayout: l, out: bufio.NewWriterSize(scratch, writeBytes), typed: columns[3:][:len(l.fields)], isFixed: source.series.isFixed()}
 	if err := cmp.Or(each(spill.add), spill.out.Flush()); err != nil {
+		return err
+	}
+	if err := source.settleTypes(spill.typed, spill.labelled > 0); err != nil {
 		return err
 	}
 	if _, err := scratch.Seek(0, io.SeekStart); err != nil {
@@ -54,20 +57,29 @@ func (l rowLayout) writeParquet(w io.Writer, source Source, each func(write func
 type spill struct {
 	rowLayout
 	typed []*typedColumn
-	out   *bufio.Writer
-	rows  int
-	cell  []byte
+	// isFixed tells that earlier files have settled those.
+	isFixed        bool
+	out            *bufio.Writer
+	rows, labelled int
+	cell           []byte
 }
 
 func (s *spill) add(label results.Label) error {
 	s.rows++
+	if label.Label != "" {
+		s.labelled++
+	}
 	err := cmp.Or(s.putText(label, label.ID), s.putText(label, label.Label), s.putText(label, problemOf(label)))
 	for i, column := range s.typed {
-		var field function.Field
+		var field resultfmt.Field
 		if i < len(label.Fields) {
 			field = label.Fields[i]
 		}
+		before := column.fieldType
 		s.cell = column.admit(s.cell[:0], field)
+		if s.isFixed && column.fieldType != before && column.String() != before.String() {
+			return errMisfit(label, field, before)
+		}
 		err = cmp.Or(err, s.put())
 	}
 	for _, e := range s.extras {
@@ -108,12 +120,14 @@ func writeTyped(w io.Writer, columns []*typedColumn, rows int, cells *bufio.Read
 			if _, err := io.ReadFull(cells, text[start:]); err != nil {
 				return err
 			}
-			if row[0], err = column.appendValues(row[0], text[start:], i); err != nil {
+			row[0], err = column.appendValues(row[0], text[start:], i)
+			if err != nil {
 				return fmt.Errorf("column %q: %w", column.name, err)
 			}
 		}
 		_, err := out.WriteRows(row)
-		if held += len(text); err == nil && held >= rowGroupBytes {
+		held += len(text)
+		if err == nil && held >= rowGroupBytes {
 			held, err = 0, out.Flush()
 		}
 		if err != nil {

@@ -13,7 +13,6 @@ import (
 	"capline/internal/customer/intake"
 	"capline/internal/customer/intake/parquetrows"
 	"capline/internal/customer/results"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/worker/function"
 )
 
@@ -54,14 +53,4 @@ func TestAFieldGetsTheTypeThatLosesNothing(t *testing.T) {
 			t.Errorf("%s has the type %s, and reads back as\n%s", c.values, leaf.Node.Type(), &got)
 		}
 	}
-}
-
-func TestFilesOfOneJobHaveTheSameTypes(t *testing.T) {
-	typesOf := func(rows ...results.Label) string {
-		var file bytes.Buffer
-		must.Get(0, new(Report).Fill(&file, Options{}, Parquet, sourceOfRows(rows)))
-		return must.Get(parquet.OpenFile(bytes.NewReader(file.Bytes()), int64(file.Len()))).Schema().String()
-	}
-	empty := typesOf()
-	knownbugs.Expect(t, "parquet-types-follow-the-rows", empty != typesOf(rowWith("a", "ok", "text", []float32{1})), "a file with no rows has "+empty)
 }

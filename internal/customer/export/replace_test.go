@@ -18,7 +18,7 @@ func TestAFileBehindALinkIsReplacedWholeOrNotAtAll(t *testing.T) {
 		text, want string
 		failure    error
 	}{{"half", "", io.ErrUnexpectedEOF}, {"first", "first", nil}, {"half", "first", io.ErrUnexpectedEOF}, {"second", "second", nil}} {
-		err := Guard{}.Write(Destination{Path: link, Overwrite: true}, func(w io.Writer) error {
+		err := Guard{}.Write(t.Context(), Destination{Path: link, Overwrite: true}, func(w io.Writer) error {
 			_, err := io.WriteString(w, step.text)
 			return errors.Join(err, step.failure)
 		})

@@ -13,7 +13,7 @@ import (
 	"capline/internal/base/terminal"
 	"capline/internal/customer/results"
 	"capline/internal/proto/api"
-	"capline/internal/worker/function"
+	"capline/internal/proto/resultfmt"
 )
 
 // A Format is a way to write rows.
@@ -66,7 +66,7 @@ func (p *rowPrinter) appendCells(cells []string, label results.Label, extras []s
 	}
 	cells = append(cells, idCell(label.ID), p.cell(label.Label), problemOf(label))
 	for i := range p.fields {
-		var field function.Field
+		var field resultfmt.Field
 		if i < len(label.Fields) {
 			field = label.Fields[i]
 		}
@@ -130,7 +130,10 @@ func (p *rowPrinter) header() ([]byte, error) {
 	}
 	cells := append([]string{p.cell(p.idName), "label", "problem"}, p.fields...)
 	for _, e := range p.extras {
-		cells = append(cells, e.name)
+		if err := checkReadsBack(p.format, e.name); err != nil {
+			return nil, api.Errorf(api.Invalid, "the heading %q %v", e.name, err)
+		}
+		cells = append(cells, p.cell(e.name))
 	}
 	p.format.rowWriter(&text)(cells)
 	return text.Bytes(), nil
@@ -167,7 +170,7 @@ func (p *rowPrinter) cell(text string) string {
 	return p.sheet.cell(text)
 }
 
-func (p *rowPrinter) fieldCell(field function.Field) (cell string, err error) {
+func (p *rowPrinter) fieldCell(field resultfmt.Field) (cell string, err error) {
 	if len(field.Vector) > 0 {
 		p.numbers = field.AppendJSON(p.numbers[:0])
 		return string(p.numbers), nil

@@ -46,7 +46,8 @@ func (in *Input) All(ctx context.Context) iter.Seq2[[]Document, error] {
 		for s := range stretches {
 			<-s.done
 			for _, docs := range s.groups {
-				if next++; !yield(docs, nil) {
+				next++
+				if !yield(docs, nil) {
 					return
 				}
 			}
@@ -96,7 +97,8 @@ func (in *Input) fill(ctx context.Context, s *stretch, first, end int) {
 	reader := in.source.newReader()
 	for group := first; group < end; group++ {
 		var docs []Document
-		if docs, s.err = in.fetch(ctx, reader, in.layout.rowsOf(group)); s.err != nil {
+		docs, s.err = in.fetch(ctx, reader, in.layout.rowsOf(group))
+		if s.err != nil {
 			return
 		}
 		s.groups = append(s.groups, docs)

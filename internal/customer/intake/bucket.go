@@ -52,7 +52,8 @@ func downloadFrom(ctx context.Context, location string, options Options) (_ *dow
 		d.objects, end = append(d.objects, copiedObject{object, end}), end+object.Size
 	}
 	slices.SortFunc(d.objects, func(a, b copiedObject) int { return cmp.Compare(a.Name, b.Name) })
-	if d.file, d.release, err = newScratch(); err != nil {
+	d.file, d.release, err = newScratch()
+	if err != nil {
 		return nil, err
 	}
 	if err := d.fill(ctx, from, options.Copying); err != nil {
@@ -62,8 +63,10 @@ func downloadFrom(ctx context.Context, location string, options Options) (_ *dow
 	return d, nil
 }
 
-func isSkipped(object blob.Object) bool {
-	return slices.ContainsFunc(strings.Split(object.Name, "/"), func(name string) bool { return name != "" && isSystemFile(name) })
+func isSkipped(object blob.Object) bool { return isSkippedPath(object.Name) }
+
+func isSkippedPath(path string) bool {
+	return slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool { return name != "" && isSystemFile(name) })
 }
 
 func (d *download) fill(ctx context.Context, from *blob.Input, progress func(bytes int64)) error {

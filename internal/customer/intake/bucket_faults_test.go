@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -51,7 +53,8 @@ func mockBucket(t *testing.T, objects files, before func(http.ResponseWriter, *h
 func useAWSFiles(t *testing.T, content files) {
 	folder := write(t, ".", content)
 	for name, value := range map[string]string{
-		"AWS_ACCESS_KEY_ID": "", "AWS_PROFILE": "", "AWS_CONFIG_FILE": filepath.Join(folder, "config"), "AWS_SHARED_CREDENTIALS_FILE": filepath.Join(folder, "credentials"),
+		"AWS_ACCESS_KEY_ID": "", "AWS_PROFILE": "", "AWS_DEFAULT_PROFILE": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": filepath.Join(folder, "config"), "AWS_SHARED_CREDENTIALS_FILE": filepath.Join(folder, "credentials"),
 	} {
 		t.Setenv(name, value)
 	}
@@ -76,6 +79,48 @@ func TestOnlyTheBytesThatWereListedAreTaken(t *testing.T) {
 		}), Options{}, changed+": it changed while")
 	}
 	expectGroups(t, scan(t, mockBucket(t, files{"2024": "", "2024-x": "", "2024/a": "one"}, nil), Options{}), "2024-x= 2024/a=one")
+}
+
+func TestAnObjectComesAsItIsStoredWhoeverPacksOrUnpacks(t *testing.T) {
+	accepts := func(r *http.Request) bool { return r.Header.Get("Accept-Encoding") == "gzip" }
+	packs := func(w http.ResponseWriter) bool {
+		w.Header().Set("Content-Range", "bytes 0-2/3")
+		w.WriteHeader(http.StatusPartialContent)
+		w.(http.Flusher).Flush() // The answer then has no length.
+		packer := gzip.NewWriter(w)
+		return must.Get(packer.Write([]byte("one"))) > 0 && packer.Close() == nil
+	}
+	proxy := func(w http.ResponseWriter, r *http.Request) bool { return isRead(r) && accepts(r) && packs(w) }
+	unpacker := func(w http.ResponseWriter, r *http.Request) bool {
+		return isRead(r) && !accepts(r) && must.Get(w.Write([]byte("unpacked"))) > 0
+	}
+	expectGroups(t, scan(t, mockBucket(t, files{"a": "one"}, proxy), Options{}), "a=one")
+	expectGroups(t, scan(t, mockBucket(t, files{"a": "one"}, unpacker), Options{}), "a=one")
+	always := func(w http.ResponseWriter, r *http.Request) bool { return isRead(r) && packs(w) }
+	expectError(t, mockBucket(t, files{"a": "one"}, always), Options{}, "sent other bytes")
+}
+
+func TestAThrottledListingGoesOnFromItsPage(t *testing.T) {
+	var served []int
+	refusals := 0
+	location := mockBucket(t, files{"0": "one", "1": "two"}, func(w http.ResponseWriter, r *http.Request) bool {
+		page, _ := strconv.Atoi(r.FormValue("continuation-token"))
+		switch {
+		case isRead(r):
+			return false
+		case page == 1 && refusals < 4:
+			refusals++
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return true
+		}
+		served = append(served, page)
+		_, _ = fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>1</NextContinuationToken>"+
+			"<Contents><Key>%d</Key><Size>3</Size></Contents></ListBucketResult>", page == 0, page)
+		return true
+	})
+	if expectGroups(t, scan(t, location, Options{Patience: time.Minute}), "0=one 1=two"); !slices.Equal(served, []int{0, 1}) {
+		t.Errorf("the pages that were served are %v", served)
+	}
 }
 
 func TestABucketsPassingFaultIsWaitedOut(t *testing.T) {

@@ -35,7 +35,7 @@ func TestABucketIsReadAsTheSameFilesOnDisk(t *testing.T) {
 		put(key, content)
 	}
 	for name, value := range map[string]string{
-		"TMPDIR": scratch, "AWS_ENDPOINT_URL_S3": endpoint, "AWS_PROFILE": "",
+		"TMPDIR": scratch, "AWS_ENDPOINT_URL_S3": endpoint, "AWS_PROFILE": "", "AWS_DEFAULT_PROFILE": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "", "AWS_EC2_METADATA_DISABLED": "true",
 		"AWS_CONFIG_FILE": filepath.Join(aws, "config"), "AWS_SHARED_CREDENTIALS_FILE": filepath.Join(aws, "credentials"),
 	} {
 		t.Setenv(name, value)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,16 +14,31 @@ type container struct {
 	kind, advice string
 	extensions   []string
 	holds        func(extension string, content []byte) bool
+	role         containerRole
 }
 
+// A containerRole is what one does to a collection.
+type containerRole uint8
+
+const (
+	// A native one is among its files, and makes an input one.
+	nativeContainer containerRole = iota
+	// A table may be one of its files, or the input that was meant.
+	tableContainer
+	// A production has a load file that gives its files their IDs and families, and is refused without it.
+	productionContainer
+)
+
 var containers = []container{
-	{"a mailbox", "export each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), isMailbox},
-	{"an archive", "unpack it", strings.Fields(".zip .7z .rar .tar .tgz .gz .bz2 .xz .zst .lz4 .warc"), hasMagic("\x1f\x8b\x08", "7z\xbc\xaf", "Rar!\x1a")},
-	{"a table of data", "pass it by itself, as Parquet, JSON Lines or CSV", strings.Fields(".avro .orc .arrow .feather .sqlite"), func(_ string, content []byte) bool { return dataFormatOf(content) != "" }},
-	{"a load file for images", "pass the load file that names the texts, with --root for this folder", strings.Fields(".opt .lfp .dii"), nil},
-	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isLoadFile},
-	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList},
-	{"a list of documents in XML", "export them as JSON Lines or CSV, and pass that", nil, isXMLList},
+	{"a mailbox that is no mbox file", "export it as mbox, or each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), hasMagic("!BDN"), nativeContainer},
+	{"a mailbox", "name it .mbox", nil, func(_ string, content []byte) bool { return isMailbox("", content) }, nativeContainer},
+	{"an archive that Capline cannot open", "unpack it", strings.Fields(".zip .7z .rar .tar .tgz .gz .bz2 .xz .zst .lz4 .warc"), hasMagic("\x1f\x8b\x08", "7z\xbc\xaf", "Rar!\x1a"), nativeContainer},
+	{"a table of data", "pass it by itself, as Parquet, JSON Lines or CSV", strings.Fields(".avro .orc .arrow .feather .sqlite"), func(_ string, content []byte) bool { return dataFormatOf(content) != "" }, tableContainer},
+	{"a load file for images", "pass the load file that names the texts, with --root for this folder", strings.Fields(".opt .lfp .dii"), nil, productionContainer},
+	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isConcordance, productionContainer},
+	{"a load file", "pass it in place of the folder, with --root for this folder", nil, isLoadFile, tableContainer},
+	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList, tableContainer},
+	{"a list of documents in XML", "export them as JSON Lines or CSV, and pass that", nil, isXMLList, tableContainer},
 }
 
 // checkIsOneDocument refuses a container.
@@ -32,7 +46,12 @@ func checkIsOneDocument(name string, content []byte, options Options) error {
 	extension := strings.ToLower(path.Ext(name))
 	for _, c := range containers {
 		if slices.Contains(c.extensions, extension) || c.holds != nil && c.holds(extension, content) {
-			return fmt.Errorf("%q is %s, and would get one label for all that is in it: %s, or take every file as one document with --whole-files", name, cmp.Or(dataFormatOf(content), c.kind), c.advice)
+			kind := cmp.Or(dataFormatOf(content), c.kind)
+			refusal := fmt.Errorf("%q is %s, and would get one label for all that is in it: %s, or take every file as one document with --whole-files", name, kind, c.advice)
+			if c.role == productionContainer {
+				return refusal
+			}
+			return &unfit{refusal, kind, c.role == nativeContainer}
 		}
 	}
 	if tablePart.MatchString(path.Base(name)) || options.TextColumn+options.PathColumn+options.IDColumn != "" && isTableWith(options, extension, content) {
@@ -47,28 +66,13 @@ func hasMagic(magics ...string) func(string, []byte) bool {
 	}
 }
 
-// messageStart is what follows "From " between two messages of a mailbox: the rest of that line, in whatever form, and a header.
-var messageStart = regexp.MustCompile(`^[^\n]*\n[\w-]+:[^\n]*\n([ \t][^\n]*\n)*([\w-]+:|\r?\n)`)
-
-// ofMail tells such a start from a sentence that is followed by "PS:" or a link: its line has a time to the second, or a header is one of mail.
-var ofMail = regexp.MustCompile(`^[^\n]*(\d:\d\d:\d\d|\n(([\w-]+:|[ \t])[^\n]*\n)*(?i:From|To|Date|Subject|Received|Return-Path|Message-ID|MIME-Version|Content-Type|X-[\w-]+):)`)
-
-// isMailbox needs a second message, since mail that is saved one message to a file often keeps its "From " line.
-func isMailbox(_ string, content []byte) bool {
-	for more := bytes.HasPrefix(bytes.TrimLeft(headOf(content), "\r\n"), []byte("From ")); more; {
-		if _, content, more = bytes.Cut(bytes.TrimLeft(content, "\r\n"), []byte("\nFrom ")); more && messageStart.Match(headOf(content)) && ofMail.Match(headOf(content)) {
-			return true
-		}
-	}
-	return bytes.HasPrefix(content, []byte("!BDN"))
+func isConcordance(_ string, content []byte) bool {
+	first, _, _ := bytes.Cut(headOf(content), []byte("\n"))
+	return nativeKind(content) == "" && (bytes.Contains(first, []byte("þ\x14þ")) || bytes.Contains(first, []byte("\xfe\x14\xfe")))
 }
 
 // isLoadFile leaves alone a spreadsheet that is itself a document: one with no column of text.
 func isLoadFile(extension string, content []byte) bool {
-	first, _, _ := bytes.Cut(content[:min(len(content), readAhead)], []byte("\n"))
-	if bytes.Contains(first, []byte("þ\x14þ")) || bytes.Contains(first, []byte("\xfe\x14\xfe")) {
-		return true
-	}
 	return isTableWith(Options{}, extension, content) || slices.Contains(tableExtensions, extension) && isTableOfTexts(content)
 }
 

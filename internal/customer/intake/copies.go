@@ -1,13 +1,15 @@
 package intake
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
 	"capline/internal/proto/spec"
 )
 
-func (in *Input) text(row uint32) uint64 { return in.Digest(row).Text }
+// text leaves out other columns, since copies are exposed alike whatever those say.
+func (in *Input) text(row uint32) uint64 { return cmp.Or(in.bare, in).Digest(row).Text }
 
 // findCopies takes room for every row. A blank document has nothing to expose, and is no copy.
 func (in *Input) findCopies(room []uint32) {

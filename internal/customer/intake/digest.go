@@ -25,9 +25,9 @@ type Digest struct {
 // and a file or a program's document by all of it.
 func DigestOfID(id []byte) uint64 { return xxhash.Sum64(id) }
 
-// knownID returns what a document with some ID is known by. A folder's files are its first rows.
+// knownID returns what a document with some ID is known by.
 func (in *Input) knownID(row uint32, id string) string {
-	if int(row) < in.Files {
+	if in.isFile(row) {
 		return id
 	}
 	return strings.TrimSpace(id)
@@ -109,7 +109,8 @@ func (f Finder) Find(ctx context.Context, ids []string) (docs []Document, _ erro
 		} else if found == nil {
 			return nil, fmt.Errorf("%s has no document %q", f.in.source.path, id)
 		}
-		docs = append(docs, Document{id, found.Bytes})
+		found.ID = id
+		docs = append(docs, *found)
 	}
 	return docs, nil
 }

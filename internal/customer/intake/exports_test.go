@@ -47,6 +47,9 @@ func TestExportsReadLikeTheirCleanTwins(t *testing.T) {
 		})
 	}
 	expectGroups(t, export(t, "caret-quotes-bare-header/refused.dat", Options{NoFamilies: true}), "ACME0001=The invoice is late.")
+	if in := export(t, "folder-of-containers/mailbox", Options{}); in.Documents != 6 {
+		t.Errorf("the mailbox gave %d documents", in.Documents)
+	}
 	if in := export(t, "jsonl-nan/docs.jsonl", Options{}); in.Documents != 2 || in.Families != 0 {
 		t.Errorf("NaN gave %d documents and %d families", in.Documents, in.Families)
 	}
@@ -54,7 +57,6 @@ func TestExportsReadLikeTheirCleanTwins(t *testing.T) {
 
 func TestExportsThatWouldBeMisreadAreRefused(t *testing.T) {
 	for name, wants := range map[string][]string{
-		"folder-of-containers/mailbox":              {`"inbox.mbox" is a mailbox`, "--whole-files"},
 		"folder-of-containers/volume":               {`"DATA/export.dat" is a load file`, `"DATA/export.opt"`},
 		"paths-read-as-text/bare-names.dat":         {"missing file `ACME0001.txt`", "--root"},
 		"paths-read-as-text/DATA/spaced-folder.csv": {"missing file `Text Files/ACME0006.txt`"},
@@ -149,7 +151,7 @@ func TestShardsAreReadInEveryPacking(t *testing.T) {
 
 func TestContainersAreKnownByContentAndDocumentsAreLeftAlone(t *testing.T) {
 	const message = "From a@example.com Mon Jan  1 00:00:00 2024\nSubject: x\n\nFrom here on\n\n"
-	for name, content := range (files{"Inbox": message + message, "a.csv": "DocID,Body\n1,x", "part-0": `{"id":1,"text":""}` + "\n{}", "a.json": `[{"id":1,"text":""},{}]`}) {
+	for name, content := range (files{"Inbox": "!BDN", "a.csv": "DocID,Body\n1,x", "part-0": `{"id":1,"text":""}` + "\n{}", "a.json": `[{"id":1,"text":""},{}]`}) {
 		expectError(t, write(t, ".", files{name: content}), Options{}, name, "--whole-files")
 	}
 	if in := scan(t, write(t, ".", files{"1.eml": message, "budget.csv": "year,sum\n1,2", "memo.docx": "PK\x03\x04", "blank": " \n"}), Options{TakesBytes: true}); in.Documents != 4 || in.Empty != 1 {

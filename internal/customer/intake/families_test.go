@@ -101,7 +101,7 @@ func TestMemoryFollowsNeitherFamiliesNamesNorUnusedCells(t *testing.T) {
 		fmt.Fprintf(&csv, "A%d,%01000d,x\n", i, 1+i%(rows/2))
 	}
 	named := loadFile(t, csv.String())
-	if kept := heapOf(func() any { return scan(t, named, Options{}) }); kept > 200*rows {
+	if kept := heapOf(func() any { return scan(t, named, Options{JoinedFamilies: "shared"}) }); kept > 200*rows {
 		t.Errorf("it keeps %d bytes for each row", kept/rows)
 	}
 	in := scan(t, loadFile(t, "id,text,html\nA1,"+strings.Repeat("a", hugeBytes)+",\""+strings.Repeat("b\n", 3*hugeBytes)+"\"\n"), eachAlone)
@@ -141,7 +141,6 @@ func TestAFileOfManyDocumentsIsKnownInAnyForm(t *testing.T) {
 		encoded, _ := json.Marshal(value)
 		return string(encoded)
 	}
-	mail := func(separator string) string { return strings.Repeat(separator+"\nFrom: a\nSubject: b\n\nc\n\n", 2) }
 	for name, content := range (files{
 		"columns.json": text(map[string]any{"id": map[string]int{"0": 0, "1": 1}, "text": byNumber}),
 		"index.json":   text(byWord),
@@ -152,16 +151,17 @@ func TestAFileOfManyDocumentsIsKnownInAnyForm(t *testing.T) {
 		"japanese.csv": "番号,本文\n1,契約は五月に終了します\n2,契約は五月に終了します\n",
 		"one.xml":      "<all>" + strings.Repeat(`<m id="1">`+sentence+`</m>`, 3) + "</all>",
 		"latin.xml":    "<all>" + strings.Repeat("<m id=\"1\" to=\"\xe9\">"+sentence+`</m>`, 3) + "</all>",
-		"list.txt":     mail("From list at example.org  Mon Jan  8 10:00:00 2024"),
-		"bare.txt":     mail("From "),
 	}) {
 		expectError(t, write(t, ".", files{name: content}), Options{}, name, "--whole-files")
 	}
-	scan(t, write(t, ".", files{
+	in := scan(t, write(t, ".", files{
 		"mail.json":  text(map[string]any{"subject": sentence, "body": sentence, "parts": []string{sentence, sentence}}),
 		"page.xml":   "<a>" + strings.Repeat(`<p class="x">`+sentence+`</p>`, 3) + "</a>",
 		"letter.txt": "From Ann, with thanks\n\nFrom May on\nthe lease ends\n",
 		"ps.eml":     "From a@example.org Mon Jan  8 10:00:00 2024\nSubject: b\n\nFrom what I hear, it is fine.\nPS: call me\n\nTo: all\n",
 		"link.txt":   "From Ann\n\nFrom what I hear, it is at 10:30.\nhttps://example.org/x\n\nAnn\n",
 	}), Options{})
+	if in.Documents != 5 {
+		t.Errorf("five files gave %d documents", in.Documents)
+	}
 }

@@ -31,21 +31,6 @@ func (in *Input) NamedFamilies(each func(name []byte, rows []uint32) error) erro
 	return nil
 }
 
-// LoneIDs visits, of the rows that only takes, those that are in no family.
-func (in *Input) LoneIDs(only func(row uint32) bool, each func(id []byte, row uint32)) error {
-	reader := in.source.newReader()
-	for family := range in.families.ends {
-		if rows := in.families.rowsOf(family); len(rows) == 1 && !*in.namesFamily.at(rows[0]) && only(rows[0]) {
-			record, err := in.recordOf(reader, rows[0])
-			if err != nil {
-				return err
-			}
-			each(record.id, rows[0])
-		}
-	}
-	return nil
-}
-
 // topmost goes from the record of rows[i] up to the last one that names another, since an attachment's attachment names no more than its own parent.
 func (in *Input) topmost(reader *reader, rows []uint32, i int, r record) (_ record, err error) {
 	named := DigestOfID(r.family)
@@ -86,10 +71,10 @@ func checkFamilyCell(r *record) error {
 }
 
 // checkFlags refuses families that are only Y and N, or for parents any few letters. One of them alone may be a name.
-func (s *scanner) checkFlags(families []uint64, byID []uint32) {
+func (s *scanner) checkFlags(families []uint64, byID []uint32) (areFlags bool) {
 	const most = 3
 	if len(families) < 2 || len(families) > most || s.options.FamilyColumn != "" {
-		return
+		return false
 	}
 	var found []byte
 	for _, letter := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz") {
@@ -97,9 +82,11 @@ func (s *scanner) checkFlags(families []uint64, byID []uint32) {
 			found = append(found, letter)
 		}
 	}
-	if len(found) == len(families) && (s.byParent || bytes.EqualFold(found, []byte("NY")) || bytes.EqualFold(found, []byte("FT"))) {
+	areFlags = len(found) == len(families) && (s.byParent || bytes.EqualFold(found, []byte("NY")) || bytes.EqualFold(found, []byte("FT")))
+	if areFlags {
 		s.complain(s.in.places.at(uint32(s.in.Files)).offset, fmt.Errorf("column %q has only %c, %s", s.in.Columns.Family[0], found, namesNoFamily))
 	}
+	return areFlags
 }
 
 // nones are how a database that has no empty cells spells "no family".
@@ -139,8 +126,8 @@ func (s *scanner) dropNones(byID []uint32) {
 				s.names.at(row).family, *s.in.namesFamily.at(row) = s.id(row), false
 			}
 		} else if s.options.FamilyColumn == "" && s.isOutsized(hash, len(holders)) {
-			s.complain(s.in.places.at(holders[0]).offset, fmt.Errorf("%d documents have %s for their family, which may mean none: empty those cells, or pass --family-column %q if they are one family",
-				len(holders), none, s.in.Columns.Family[0]))
+			s.ask(s.in.places.at(holders[0]).offset, "%d documents have %s for their family, which may mean none: empty those cells, or pass --family-column %q if they are one family",
+				len(holders), none, s.in.Columns.Family[0])
 		}
 	}
 }

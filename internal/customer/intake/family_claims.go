@@ -66,9 +66,12 @@ func eachIDLike(id, cell []byte, show func([]byte)) {
 	}
 }
 
-// checkClaims comes once every row has its family. Naming the ID as the family key says that the cells are only names.
+// cellsAreOnlyNames is what the customer says by naming the ID as the family key.
+func (s *scanner) cellsAreOnlyNames() bool { return s.options.FamilyKey != "" && !s.in.NamesByKey() }
+
+// checkClaims comes once every row has its family.
 func (s *scanner) checkClaims(byID []uint32) error {
-	if slices.ContainsFunc(s.in.Columns.ID, func(id string) bool { return IsSameName(id, s.options.FamilyKey) }) {
+	if s.cellsAreOnlyNames() {
 		return nil
 	}
 	for i := range s.claims.length {
@@ -89,9 +92,9 @@ func (s *scanner) checkClaims(byID []uint32) error {
 		default:
 			s.askAboutParted(c.row, other)
 		}
-		return nil
+		break
 	}
-	if err := s.checkRanges(); err != nil || len(s.questions) > 0 {
+	if err := s.checkRanges(); err != nil {
 		return err
 	}
 	return s.checkOthers(byID)

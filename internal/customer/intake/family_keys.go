@@ -2,7 +2,6 @@ package intake
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strings"
 )
@@ -33,7 +32,7 @@ func (s *scanner) checkFamilyKeys(byID []uint32) error {
 	allNameAnother := len(families) == len(byID)
 	slices.Sort(families)
 	families = slices.Compact(families)
-	if s.checkFlags(families, byID); len(s.problems) > 0 || allNameAnother && !s.byParent {
+	if s.options.FamilyKey == "" && s.checkFlags(families, byID) || allNameAnother && !s.byParent {
 		return nil
 	}
 	named, allByID := len(families), byID
@@ -50,13 +49,16 @@ func (s *scanner) checkFamilyKeys(byID []uint32) error {
 	for !has(unmatched, s.family(first)) {
 		first++
 	}
+	if s.options.FamilyKey != "" {
+		return s.checkSpellings(unmatched, allByID)
+	}
 	column, err := s.columnHolding(unmatched)
 	at, family, id := s.in.places.at(first).offset, s.in.Columns.Family[0], s.in.Columns.ID[0]
 	switch {
 	case column != "":
-		s.complain(at, fmt.Errorf("column %q names documents by their %q and not by their ID, so families would be split: pass --family-key %[2]q, or --family-key %[3]q if it does not", family, column, id))
+		s.ask(at, "column %q names documents by their %q and not by their ID, so families would be split: pass --family-key %[2]q, or --family-key %[3]q if it does not", family, column, id)
 	case s.byParent && len(unmatched) == named && !allNameAnother:
-		s.complain(at, fmt.Errorf("no parent in column %q is any document's ID, so families would be split: name the column that has these values with --family-key, or pass --family-key %q if no parent is in this input", family, id))
+		s.ask(at, "no parent in column %q is any document's ID, so families would be split: name the column that has these values with --family-key, or pass --family-key %q if no parent is in this input", family, id)
 	case err == nil:
 		return s.checkSpellings(unmatched, allByID)
 	}

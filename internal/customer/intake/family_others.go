@@ -3,13 +3,15 @@ package intake
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"capline/internal/proto/spec"
 )
 
 // A family column that ties some rows may not tie all that belong together. So it must agree with each column that has no
@@ -20,7 +22,7 @@ var (
 	// namesOtherTies matches those of them that are about a conversation or a place, which holds many families.
 	namesOtherTies = regexp.MustCompile(`thread|conv|repl|folder|container|categor`)
 	// measuresRelatives matches those of such headings under which a number is no document's.
-	measuresRelatives = regexp.MustCompile(`count|cnt|size|bytes|pages|total|order|seq|index|level|depth|^(has|is|n|no|num|number)(of)?(att|child|parent)|(attach(ment)?|child)(no|num|number)$`)
+	measuresRelatives = regexp.MustCompile(`count|cnt|size|bytes|pages|total|order|seq|index|idx|position|level|depth|^(has|is|n|no|num|number)(of)?(att|child|parent)|(attach(ment)?|child)(no|num|number)$`)
 )
 
 // otherColumns are those of a header that have no role, and are named for families or for a document's relatives.
@@ -48,8 +50,6 @@ func isForRelatives(plain string) bool {
 type relative struct {
 	id     uint64
 	column string
-	// isNumbered tells that it is an object's key of digits alone, and isNumber that it is such a value.
-	isNumbered, isNumber bool
 }
 
 // readOthers notes what a row says in those columns.
@@ -70,8 +70,8 @@ func (r *record) addOtherFamily(column string, cell []byte) {
 
 func (r *record) addRelatives(column string, cell []byte, isMeasure bool) {
 	note := func(id []byte) {
-		if !isPlaceholder(id) && string(id) != "0" && (!isMeasure || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
-			r.relatives = append(r.relatives, relative{id: nameHash(id), column: column, isNumber: isNumber(id)})
+		if !isPlaceholder(id) && (!isMeasure || !isNumber(bytes.TrimSuffix(id, []byte(".0")))) {
+			r.relatives = append(r.relatives, relative{id: nameHash(id), column: column})
 		}
 	}
 	for item := range bytes.FieldsFuncSeq(cell, func(c rune) bool { return c == ',' || c == ';' || c == '|' || c == '\n' || c == '®' }) {
@@ -88,39 +88,41 @@ func (r *record) addRelatives(column string, cell []byte, isMeasure bool) {
 	}
 }
 
-// listOf spells a value of JSON as a load file's list. Numbers within objects are left out, as sizes or another numbering.
+// measuresAFile matches the keys within an attachment under which a number is no document's.
+var measuresAFile = regexp.MustCompile(`(?i)count|size|bytes|length|pages|width|height|duration|version|order|seq|index|position|level|depth`)
+
+// listOf spells a value of JSON as a load file's list, with its objects' keys, since those may be IDs too.
 func listOf(value jsontext.Value) (list []byte) {
 	if text, ok := scalar(value); ok {
 		return text
 	}
+	key := ""
 	for d := jsontext.NewDecoder(bytes.NewBuffer(value), lenient); ; {
 		token, err := d.ReadToken()
 		if err != nil { // The line has been decoded once, so this is its end.
 			return list
+		} else if token.Kind() != '"' && token.Kind() != '0' {
+			continue
 		}
 		within, members := d.StackIndex(d.StackDepth())
-		if token.Kind() == '"' && (within == '[' || members%2 == 0) || token.Kind() == '0' && within == '[' {
-			list = append(append(list, token.String()...), ';')
-		} else if token.Kind() == '"' && d.StackDepth() == 1 {
-			// A struct has every row's keys, with null under those of the others.
-			if key := token.String(); mayBeAnID(key) && d.PeekKind() != 'n' {
-				list = append(append(list, key...), ';')
+		text := token.String()
+		if within == '{' && members%2 == 1 {
+			if key = text; d.PeekKind() == 'n' { // A struct has every row's keys, with null under those of the others.
+				continue
 			}
+		} else if within == '{' && isNumber([]byte(text)) && measuresAFile.MatchString(key) {
+			continue
 		}
+		list = append(append(list, text...), ';')
 	}
-}
-
-// mayBeAnID tells a key that names an attachment from a word, and from a place in a list.
-func mayBeAnID(key string) bool {
-	return strings.ContainsAny(key, "0123456789.") && !isNumber([]byte(key))
 }
 
 // otherFamilies is what the scan has seen of such columns.
 type otherFamilies struct {
-	relatives, numbered column[claim]
-	keys                keyCounts
-	// numbers has the relatives that are bare numbers, by their columns.
-	numbers map[string][]claim
+	relatives column[claim]
+	// named counts the rows that give each of the first names. A key such as "size" is in every row, and needs keeping only
+	// until it is in more than a group holds.
+	named map[uint64]int
 	// alone has the first row of an export that fills a column that is named for families, if none fills it beside the family column.
 	alone map[exportColumn]int64
 	files []fileColumns
@@ -144,15 +146,17 @@ const filledBeside = -1
 
 // noteOthers takes each sound row in turn.
 func (s *scanner) noteOthers(row uint32, r *record) {
-	s.others.keys.count(r)
-	for _, named := range s.others.keys.relativesOf(r) {
-		switch c := (claim{named.id, row}); {
-		case named.isNumbered:
-			s.others.numbered.add(c)
-		case named.isNumber:
-			s.others.numbers[named.column] = append(s.others.numbers[named.column], c)
-		default:
-			s.others.relatives.add(c)
+	const mostCounted = 1 << 12
+	for i, named := range r.relatives {
+		if slices.Contains(r.relatives[max(0, i-mostUnread):i], named) { // Each attachment has the same keys.
+			continue
+		}
+		count := s.others.named[named.id]
+		if count > 0 || len(s.others.named) < mostCounted {
+			s.others.named[named.id]++
+		}
+		if count <= spec.MaxGroupDocs {
+			s.others.relatives.add(claim{named.id, row})
 		}
 	}
 	if r.section == nil {
@@ -180,31 +184,38 @@ func (s *scanner) checkOthers(byID []uint32) error {
 	for _, c := range slices.SortedFunc(maps.Keys(s.others.alone), func(a, b exportColumn) int { return cmp.Or(a.export-b.export, cmp.Compare(a.name, b.name)) }) {
 		if offset := s.others.alone[c]; offset != filledBeside {
 			s.askAboutOther(offset, c.name, fmt.Sprintf("has a family where column %q has none: give the two one name, pass each export by itself", s.options.FamilyColumn))
-			return nil
+			break
 		}
 	}
-	s.weighNumbered(byID)
-	s.weighNumbers(byID)
-	for i := range s.others.relatives.length {
+	s.checkFilesWithoutFamilies()
+	return errors.Join(s.checkRelatives(byID), s.checkFamiliesAreNotCounted(byID))
+}
+
+// checkRelatives asks about each column in which a row names a document of another family. A count, a place or another
+// numbering can be the same bytes, and nothing but the customer tells which.
+func (s *scanner) checkRelatives(byID []uint32) error {
+	const mostRead = 1000 // A column that is asked about may have such a name in every row.
+	var asked []string
+	for i, read := uint32(0), 0; i < s.others.relatives.length && read < mostRead; i++ {
 		c := s.others.relatives.at(i)
 		other, found := s.rowOf(byID, c.id)
 		if !found || s.family(other) == s.family(c.row) {
 			continue
 		}
 		r, err := s.in.recordOf(s.reader, c.row)
-		relatives, isNamed := s.others.keys.relativesOf(&r), func(named relative) bool { return named.id == c.id }
-		named := slices.IndexFunc(relatives, isNamed)
-		if err == nil && named < 0 && slices.ContainsFunc(r.plainKeys, isNamed) { // A later row had one of its keys.
-			continue
-		} else if err != nil || named < 0 {
-			return cmp.Or(err, ErrChanged)
+		read++
+		if err != nil {
+			return err
 		}
-		s.askAboutOther(r.offset, relatives[named].column, fmt.Sprintf("names the document at %s, which would be parted from this one: export a column that has the family on every row",
-			s.in.source.locate(s.in.places.at(other).offset)))
-		return nil
+		for _, named := range r.relatives {
+			if named.id == c.id && !slices.Contains(asked, named.column) {
+				asked = append(asked, named.column)
+				s.askAboutOther(r.offset, named.column, fmt.Sprintf("names the document at %s, which would be parted from this one: export a column that has the family on every row",
+					s.in.source.locate(s.in.places.at(other).offset)))
+			}
+		}
 	}
-	s.checkFilesWithoutFamilies()
-	return s.checkFamiliesAreNotCounted(byID)
+	return nil
 }
 
 // checkFamiliesAreNotCounted is for a document with no family whose ID is a family's number. That makes it the parent only if
@@ -226,7 +237,7 @@ func (s *scanner) checkFamiliesAreNotCounted(byID []uint32) error {
 	}
 	r, err := s.in.recordOf(s.reader, loose)
 	if err == nil && isNumber(r.name()) {
-		s.askAboutOther(r.offset, s.in.Columns.Family[0], "seems to count families by itself, and this document has none but would join the one with its number: put a letter before each family's number")
+		s.askAboutFamilies(r.offset, s.in.Columns.Family[0], "seems to count families by itself, and this document has none but would join the one with its number: put a letter before each family's number")
 	}
 	return err
 }
@@ -248,9 +259,15 @@ func (s *scanner) checkFilesWithoutFamilies() {
 	}
 }
 
+// askAboutOther is askAboutFamilies for a column that has no role.
 func (s *scanner) askAboutOther(offset int64, column, finding string) {
+	s.askAboutFamilies(offset, column, fmt.Sprintf("%s, pass --ignore-column %q", finding, column))
+}
+
+// askAboutFamilies asks once for each column, if families matter. Otherwise it notes that it has not asked.
+func (s *scanner) askAboutFamilies(offset int64, column, finding string) {
 	if s.familiesMatter() {
-		s.ask(offset, "column %q %s, pass --no-families, or pass --family-key %q to read it so all the same", column, finding, s.in.Columns.ID[0])
+		s.askAbout(column, offset, "column %q %s, pass --no-families, or pass --family-key %q to read it so all the same", column, finding, s.in.Columns.ID[0])
 	} else {
 		s.in.Unasked = withNames(s.in.Unasked, []string{column})
 	}

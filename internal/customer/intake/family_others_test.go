@@ -31,14 +31,16 @@ func TestAFamilyColumnMustAgreeWithListsOfAttachments(t *testing.T) {
 		"keyed by ID":         {files: lines(`"attachments":{"A2":{"size":7}}`), refusal: parted},
 		"names keyed by ID":   {files: lines(`"meta":{"attachments":{"A2":"a.pdf"}}`), refusal: parted},
 		"other rows' keys":    {files: lines(`"attachments":{"A1":null}`), want: asLines},
-		"numbered apart":      {files: lines(`"attachments":{"7":"a.pdf"}`), want: asLines},
+		"numbered apart":      {files: lines(`"attachments":{"7":"a.pdf"}`), options: Options{Ignored: []string{"attachments"}}, answers: parted, want: asLines},
 		"keyed by number":     {files: lines(`"attachments":{"7":"a.pdf","8":"b.pdf"}}` + "\n" + `{"id":8,"family":"M2","text":"f"`), refusal: parted},
 		"keyed by letters":    {files: lines(`"meta":{"attachments":{"abc":{"size":3}}}}` + "\n" + `{"id":"abc","text":"f"`), refusal: parted},
-		"keyed by place":      {files: lines(`"attachments":{"1":"a.pdf","7":"b.pdf"}`), want: asLines},
-		"keyed by part":       {files: lines(`"attachments":{"2":"a.pdf","7":"b.pdf"}}` + "\n" + `{"id":"M3","text":"f","attachments":{"2":"c.pdf"}`), want: "M1=a A1=b / M2=c / M3=f / A2=d / 7=e"},
+		"keyed by place":      {files: lines(`"attachments":{"1":"a.pdf","7":"b.pdf"}`), options: Options{Ignored: []string{"attachments"}}, answers: parted, want: asLines},
+		"keyed by part":       {files: lines(`"attachments":{"2":"a.pdf","7":"b.pdf"}}` + "\n" + `{"id":"M3","text":"f","attachments":{"2":"c.pdf"}`), options: Options{Ignored: []string{"attachments"}}, answers: parted, want: "M1=a A1=b / M2=c / M3=f / A2=d / 7=e"},
 		"texts keyed by ID":   {files: lines(`"attachments":{"A9":"Please see the advice."}`), refusal: "would get no label"},
 		"long names by ID":    {files: lines(`"attachments":{"A9":"Minutes of the board.docx"}`), want: asLines},
-		"objects' sizes":      {files: lines(`"attachments":[{"A2":"x","size":7}]`), want: asLines},
+		"objects' numbers":    {files: lines(`"attachments":[{"id":7}]`), refusal: parted},
+		"keys further in":     {files: lines(`"attachments":{"files":{"A2":{}}}`), refusal: parted},
+		"objects' sizes":      {files: lines(`"attachments":[{"name":"x","size":7}]`), want: asLines},
 	})
 	if in := scan(t, inputOf(t, table("AttachmentIDs", "ATT-2")), eachAlone); !slices.Equal(in.Unasked, []string{"AttachmentIDs"}) {
 		t.Errorf("a rerun would not be asked about the list: %q", in.Unasked)
@@ -86,40 +88,35 @@ func TestAMemberOfAnObjectIsCheckedAgainstTheFamilyColumn(t *testing.T) {
 	}
 }
 
-func TestACountOfAttachmentsIsNoDocumentsID(t *testing.T) {
+func TestANumberThatIsAnotherFamilysIDIsAskedAboutUnlessItsHeadingCounts(t *testing.T) {
 	const parted = "which would be parted from this one"
 	// Rows 1 to 60 are twenty mails with two attachments each.
-	for name, c := range map[string]struct {
-		cells   func(id, mail int) (family, other int)
-		refusal string
-	}{
-		"a count":    {cells: func(id, mail int) (int, int) { return mail, map[bool]int{true: 2}[id == mail] }},
-		"a flag":     {cells: func(id, mail int) (int, int) { return mail, map[bool]int{true: 1}[id == mail] }},
-		"a position": {cells: func(id, mail int) (int, int) { return mail, id - mail }},
-		"parents, and each row is its own family": {func(id, mail int) (int, int) { return id, 1 + mail/30*30 }, parted},
-		"parents, of which one is wrong":          {func(id, mail int) (int, int) { return mail, mail - map[bool]int{true: 3}[id == 60] }, parted},
-		"a logo beside a mail's own attachment":   {func(id, mail int) (int, int) { return mail, []int{mail + 1, 60, 0}[id-mail] }, parted},
+	for name, cells := range map[string]func(id, mail int) (family, other int){
+		"a count":    func(id, mail int) (int, int) { return mail, map[bool]int{true: 2}[id == mail] },
+		"a flag":     func(id, mail int) (int, int) { return mail, map[bool]int{true: 1}[id == mail] },
+		"a position": func(id, mail int) (int, int) { return mail, id - mail },
+		"parents, and each row is its own family": func(id, mail int) (int, int) { return id, 1 + mail/30*30 },
+		"parents, of which one is wrong":          func(id, mail int) (int, int) { return mail, mail - map[bool]int{true: 3}[id == 60] },
+		"a logo beside a mail's own attachment":   func(id, mail int) (int, int) { return mail, []int{mail + 1, 60, 0}[id-mail] },
+		"an attachment that every mail shares":    func(id, mail int) (int, int) { return mail, map[bool]int{true: 60}[id == mail] },
 	} {
-		table := "id,family,Attachments,text\n"
-		for id := 1; id <= 60; id++ {
-			family, other := c.cells(id, id-(id-1)%3)
-			table += fmt.Sprintf("%d,%d,%d,a\n", id, family, other)
-		}
-		in, err := Scan(t.Context(), loadFile(t, table), Options{})
-		if err == nil {
-			err = in.Close()
-		}
-		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
-			t.Errorf("%s: %v", name, err)
-		}
-		// A heading that says so has IDs, however many mails share an attachment.
-		expectError(t, loadFile(t, strings.Replace(table, "Attachments", "AttachmentIDs", 1)), Options{}, parted)
-		if c.refusal == "" {
-			in, err := Scan(t.Context(), inputOf(t, load(strings.Replace(table, "Attachments", "attachment_idx", 1))), Options{})
-			if err != nil {
-				t.Fatalf("%s, as places: %v", name, err)
+		t.Run(name, func(t *testing.T) {
+			under := func(heading string) string {
+				table := "id,family," + heading + ",text\n"
+				for id := 1; id <= 60; id++ {
+					family, other := cells(id, id-(id-1)%3)
+					table += fmt.Sprintf("%d,%d,%d,a\n", id, family, other)
+				}
+				return loadFile(t, table)
 			}
-			_ = in.Close()
-		}
+			for _, heading := range []string{"Attachments", "AttachmentIDs", "attachment_id"} {
+				expectError(t, under(heading), Options{}, parted)
+				scan(t, under(heading), Options{Ignored: []string{heading}})
+				scan(t, under(heading), eachAlone)
+			}
+			if !strings.HasPrefix(name, "parents") {
+				scan(t, under("attachment_idx"), Options{})
+			}
+		})
 	}
 }

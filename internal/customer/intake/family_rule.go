@@ -83,7 +83,9 @@ func (s *scanner) askForFamilies() {
 		switch {
 		case e.ties, e.hasFamilyColumn && len(s.problems) > 0: // The faulty rows may be those that it ties.
 		case named != "" && (e.header == nil || !e.header.lacksNamedFamily):
-			if matter && len(s.in.Columns.Family) > 0 && !familyNames.has(plainName(named)) {
+			if isDoubtful := len(s.in.Columns.Family) > 0 && !familyNames.has(plainName(named)); isDoubtful && !matter {
+				s.in.Unasked = withNames(s.in.Unasked, []string{named})
+			} else if isDoubtful {
 				s.ask(wholeInput, "column %q puts no two rows together, as a list of attachments would not: export a column that has the family on every row, or pass --no-families", named)
 			}
 		case len(e.unread) == 0:

@@ -3,101 +3,117 @@ package intake
 import (
 	"bytes"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strconv"
 )
 
 // If only one of two columns was read as numbers, a parent's ID and its attachments' cells are spelled in different ways.
+// Families that are counted apart from documents can be the same bytes, so every such case is asked about.
 
 var (
 	withExponent  = regexp.MustCompile(`^\d(\.\d+)?[eE]\+\d+$`)
 	mayBeRounded  = regexp.MustCompile(`^\d\.\d{5,}[eE]\+\d+$`)
-	withThousands = regexp.MustCompile(`^\d{1,3}(,\d{3})+$`)
+	withThousands = regexp.MustCompile(`^\d{1,3}(,\d{3})+(\.0+)?$`)
 	isGUID        = regexp.MustCompile(`^\{?[[:xdigit:]-]{32,36}\}?$`)
 )
 
-// checkSpellings refuses families that name a document which is here under another spelling. unmatched are those that are no ID.
-func (s *scanner) checkSpellings(unmatched []uint64, byID []uint32) error {
-	const advice = "export both columns alike, as text, or pass --family-key %q if that is another document"
-	column, idColumn, namesParents := s.in.Columns.Family[0], s.in.Columns.ID[0], s.in.NamesParents()
-	var heads []uint32
-	var firstDoubt func()
-	lowest, idsAreNumbers := uint64(math.MaxUint64), true
-	seen, most := map[uint64]bool{}, sampledParents
-	if !namesParents { // Most such inputs have no family that is an ID, and each one asked costs a read.
-		most /= 20
+// A lettering is what some names have been written with. It spares most inputs a second reading of their families.
+type lettering struct {
+	hasLower, hasUpper bool
+	// hasNumber tells of any number, and hasOddNumber of one that is not just its digits or those and ".0".
+	hasNumber, hasOddNumber bool
+	// widths has a bit for the length of each number that starts with a zero.
+	widths uint64
+}
+
+func (l *lettering) add(name []byte) {
+	name = bytes.TrimSuffix(name, []byte(".0"))
+	isNumeral, isDigits := len(name) > 0 && isDigit(name[0]), true
+	for _, b := range name {
+		l.hasLower, l.hasUpper = l.hasLower || 'a' <= b && b <= 'z', l.hasUpper || 'A' <= b && b <= 'Z'
+		isDigits = isDigits && isDigit(b)
+		isNumeral = isNumeral && (isDigit(b) || b == '.' || b == ',' || b == '+' || b|' ' == 'e')
 	}
-	for row := uint32(0); row < s.names.length && len(seen) < most; row++ {
-		if seen[s.family(row)] || !has(unmatched, s.family(row)) {
+	if !isNumeral {
+		return
+	}
+	isPadded := isDigits && name[0] == '0' && len(name) > 1
+	l.hasNumber, l.hasOddNumber = true, l.hasOddNumber || isPadded || !isDigits
+	if isPadded {
+		l.widths |= 1 << len(name)
+	}
+}
+
+func isDigit(b byte) bool { return '0' <= b && b <= '9' }
+
+func (l lettering) mayRespell(ids lettering) bool {
+	return l.hasOddNumber || l.hasNumber && ids.widths != 0 || l.hasLower && ids.hasUpper || l.hasUpper && ids.hasLower
+}
+
+// checkSpellings asks about a family that names a document which is here under another spelling. unmatched are those that are no ID.
+func (s *scanner) checkSpellings(unmatched []uint64, byID []uint32) error {
+	if !s.familyLettering.mayRespell(s.idLettering) {
+		return nil
+	}
+	column, namesParents := s.in.Columns.Family[0], s.in.NamesParents()
+	seen := make([]bool, len(unmatched))
+	for row := range s.names.length {
+		i, isUnmatched := slices.BinarySearch(unmatched, s.family(row))
+		if !isUnmatched || seen[i] {
 			continue
 		}
-		seen[s.family(row)] = true
+		seen[i] = true
 		r, err := s.in.recordOf(s.reader, row)
 		if err != nil {
 			return err
 		} else if mayBeRounded.Match(r.family) {
-			s.complain(r.offset, fmt.Errorf("column %q has %q, a number that may have lost digits, so families would be split or joined: export that column as text, or pass --family-key %q if it is only a name", column, r.family, idColumn))
+			s.ask(r.offset, "column %q has %q, a number that may have lost digits, so families would be split or joined: export that column as text, or pass --family-key %q if it is only a name",
+				column, r.family, s.in.Columns.ID[0])
 			return nil
 		}
-		for _, name := range spellingsOf(r.family, s.byParent) {
+		for _, name := range spellingsOf(r.family, s.idLettering.widths) {
 			parent, found := s.rowOf(byID, nameHash(name))
 			if !found || parent == row || s.family(parent) == s.family(row) {
 				continue
 			}
-			at, doubt := r.offset, fmt.Errorf("column %q has %q, and the ID %q is spelled another way, so their family would be split: "+advice, column, r.family, name, idColumn)
+			finding := fmt.Sprintf("has %q, and the ID %q is spelled another way, so their family would be split: export both columns alike, as text", r.family, name)
 			if namesParents || isGUID.Match(name) && !isNumber(name) {
-				s.complain(at, doubt)
+				s.ask(r.offset, "column %q %s, or pass --family-key %q if that is another document", column, finding, s.in.Columns.ID[0])
 				return nil
-			} else if s.family(parent) == s.id(parent) {
-				number, err := strconv.ParseUint(string(name), 10, 64)
-				lowest, idsAreNumbers = min(lowest, number), idsAreNumbers && err == nil && len(bytes.Trim(r.id, "0123456789")) == 0
-				if heads = append(heads, parent); firstDoubt == nil {
-					firstDoubt = func() { s.complain(at, doubt) }
-				}
+			} else if s.family(parent) == s.id(parent) { // Otherwise its own cell says that it heads no family.
+				s.askAboutFamilies(r.offset, column, finding)
+				return nil
 			}
-			break
-		}
-	}
-	// Families that are merely counted have the numbers of some documents too. But those stand together, with no attachments between them.
-	if len(heads) > 1 && 10*len(heads) > 9*len(seen) && int(slices.Max(heads)-slices.Min(heads)) >= 2*(len(heads)-1) {
-		// In an export that is not sorted by ID, only their numbers show that. Parents of 17.1 and 18.1 have such numbers too.
-		if !idsAreNumbers || !countFrom(lowest, unmatched) {
-			firstDoubt()
 		}
 	}
 	return nil
 }
 
-// countFrom reports whether nine in ten families have the numbers from first on, which leaves none for attachments between them.
-func countFrom(first uint64, families []uint64) bool {
-	counted := 0
-	for n := range uint64(len(families)) {
-		if slices.ContainsFunc(spellingsOf(strconv.AppendUint(nil, first+n, 10), false), func(name []byte) bool { return has(families, nameHash(name)) }) {
-			counted++
-		}
-	}
-	return 10*counted > 9*len(families)
-}
-
-// spellingsOf gives a number each count of leading zeros, and a parent or a GUID either letter case.
-func spellingsOf(name []byte, isParent bool) (all [][]byte) {
-	const widest = 20
+// spellingsOf gives a number as its digits, and padded with zeros to each of some widths. It gives any other name in either case.
+func spellingsOf(name []byte, widths uint64) (all [][]byte) {
 	switch {
 	case withThousands.Match(name):
 		name = bytes.ReplaceAll(name, []byte(","), nil)
+	case bytes.HasSuffix(name, []byte(",0")) && isNumber(name[:len(name)-2]):
+		name = name[:len(name)-2]
 	case withExponent.Match(name):
 		number, _ := strconv.ParseFloat(string(name), 64) // One that is too large is no ID.
 		name = strconv.AppendFloat(nil, number, 'f', -1, 64)
-	case isNumber(name):
-	case isParent || isGUID.Match(name):
+	case !isNumber(name):
 		return [][]byte{bytes.ToLower(name), bytes.ToUpper(name)}
-	default:
-		return nil
 	}
-	for name = bytes.TrimLeft(bytes.TrimSuffix(name, []byte(".0")), "0"); len(name) > 0 && len(name) <= widest; name = append([]byte{'0'}, name...) {
-		all = append(all, name)
+	if whole, fraction, _ := bytes.Cut(name, []byte(".")); len(bytes.Trim(fraction, "0")) == 0 {
+		name = whole
+	}
+	if name = bytes.TrimLeft(name, "0"); len(name) == 0 {
+		name = []byte("0")
+	}
+	all = append(all, name)
+	for width := len(name) + 1; widths>>width != 0; width++ {
+		if widths>>width&1 != 0 {
+			all = append(all, append(bytes.Repeat([]byte("0"), width-len(name)), name...))
+		}
 	}
 	return all
 }

@@ -19,9 +19,13 @@ import (
 // openFolder lists the folder's files, each ending in a zero byte, and then copies the lines of its shards.
 // A listed file's ID is its path within the folder.
 func (s *source) openFolder(ctx context.Context) error {
-	s.newParser = func() parser { return folderParser{s, &jsonParser{options: s.options}} }
+	s.opened.mailboxes, s.opened.archives = map[string]*mailbox{}, map[string]*unpacked{}
+	s.newParser = func() parser { return folderParser{s, s.newJSONParser()} }
 	err := s.useScratch(func(w io.Writer) error {
 		if err := s.list(ctx, w, ""); err != nil {
+			return err
+		}
+		if err := s.listStrayTables(w); err != nil {
 			return err
 		}
 		s.isParquet = len(s.shards) > 0 && s.shards[0].isParquet
@@ -35,7 +39,8 @@ func (s *source) openFolder(ctx context.Context) error {
 		for i := range s.shards {
 			s.shards[i].start = offset
 			n, err := s.copyShard(ctx, w, s.shards[i])
-			if offset += n; err != nil {
+			offset += n
+			if err != nil {
 				return err
 			}
 		}
@@ -49,7 +54,8 @@ func (s *source) openFolder(ctx context.Context) error {
 
 func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 	entries, skipped, err := s.readFolder(ctx, prefix)
-	if s.skipped += skipped; err != nil {
+	s.skipped += skipped
+	if err != nil {
 		return err
 	}
 	if entries.tableLog != "" {
@@ -62,23 +68,32 @@ func (s *source) list(ctx context.Context, w io.Writer, prefix string) error {
 	if prefix == "" && s.takeAsTable(entries) {
 		return nil
 	}
+	holders := s.glanceAt(ctx, prefix, entries)
 	for _, start := range entries.starts {
-		if path := prefix + string(entries.name(start)); strings.HasSuffix(path, "/") {
-			err = s.list(ctx, w, path)
-		} else if file := s.asShard(path); file.rows == notRows {
-			err = s.listFile(w, path)
-		} else if !s.isOwnFile(path, s.fileHead(path)) || !s.leavesOut(path) {
-			s.shards = append(s.shards, file)
-		}
-		if err != nil {
+		path := prefix + string(entries.name(start))
+		if err := s.listEntry(ctx, w, path, holders[path]); err != nil {
 			return err
 		}
+	}
+	return ctx.Err()
+}
+
+func (s *source) listEntry(ctx context.Context, w io.Writer, path string, g glance) error {
+	if strings.HasSuffix(path, "/") {
+		return s.list(ctx, w, path)
+	} else if isOpened, err := s.listWithin(ctx, w, path, g); isOpened || err != nil {
+		return err
+	}
+	if file := s.asShard(path); file.rows == notRows {
+		return s.listFile(w, path)
+	} else if !s.isOwnFile(path, s.fileHead(path)) || !s.leavesOut(path) {
+		s.shards = append(s.shards, file)
 	}
 	return nil
 }
 
 func (s *source) listFile(w io.Writer, path string) error {
-	s.firstListed = cmp.Or(s.firstListed, path)
+	s.firstListed, s.namesNatives = cmp.Or(s.firstListed, path), s.namesNatives || isNamedAsNative(path)
 	s.listingEnd += int64(len(path)) + 1
 	_, err := io.WriteString(w, path+"\x00")
 	return err
@@ -125,15 +140,19 @@ func (e *folderEntries) has(name string) bool {
 
 func (e *folderEntries) add(name string, isFolder bool) {
 	e.starts = append(e.starts, len(e.names))
-	if e.names = append(e.names, name...); isFolder {
+	e.names = append(e.names, name...)
+	if isFolder {
 		e.names = append(e.names, '/')
 	}
 	e.names = append(e.names, 0)
 }
 
 func (s *source) readFolder(ctx context.Context, prefix string) (entries folderEntries, skipped int, err error) {
-	if s.bucket != nil {
-		return s.bucket.readFolder(prefix)
+	if s.holder != nil && prefix == "" {
+		entries.add(s.holderName(), false)
+		return entries, 0, nil
+	} else if copied := s.copyOf(prefix); copied != nil {
+		return copied.readFolder(prefix)
 	}
 	return readFolder(ctx, filepath.Join(s.path, prefix))
 }
@@ -156,7 +175,8 @@ func readFolder(ctx context.Context, path string) (entries folderEntries, skippe
 			if isSystemFile(entry.Name()) {
 				entries.leaveOut(entry.Name())
 				files, err := countLeftOut(filepath.Join(path, entry.Name()))
-				if skipped += files; err != nil {
+				skipped += files
+				if err != nil {
 					return entries, skipped, err
 				}
 				continue
@@ -207,6 +227,8 @@ type folderParser struct {
 }
 
 func (p folderParser) cells() iter.Seq2[string, []byte] { return p.shards.cells() }
+
+func (p folderParser) cell(name string) ([]byte, bool) { return p.shards.cell(name) }
 
 func (p folderParser) next(lines *lineReader) (record, error) {
 	offset := lines.offset

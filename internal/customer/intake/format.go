@@ -26,8 +26,15 @@ func (in *Input) Format() string {
 		}
 	case in.Shards > 0:
 		parts[0] = fmt.Sprintf("a folder with %s of JSON Lines, and %s taken as one document each", words.Count(in.Shards, "shard"), words.Count(in.Files, "other file"))
+	case s.holder != nil && len(s.opened.archives) == 0:
+		parts[0] = "a mailbox"
+	case s.holder != nil:
+		parts[0] = "an archive with one document in each file"
 	case s.isFolder:
 		parts[0] = "a folder with one document in each file"
+	}
+	if mailboxes, archives := len(s.opened.mailboxes), len(s.opened.archives); mailboxes+archives > 0 && s.holder == nil {
+		parts = append(parts, fmt.Sprintf("with %d of its files read as folders, since they are mailboxes or archives", mailboxes+archives))
 	}
 	switch {
 	case s.options.Encoding == RawEncoding:

@@ -37,7 +37,8 @@ func (in *Input) Regroup(g Grouping) *Input {
 	var looseDocs, looseBytes int64
 	for rows, isFamily := range in.units(g) {
 		size := in.sizeOf(rows)
-		if out.Documents, out.Bytes = out.Documents+len(rows), out.Bytes+size; !isFamily {
+		out.Documents, out.Bytes = out.Documents+len(rows), out.Bytes+size
+		if !isFamily {
 			looseDocs, looseBytes = looseDocs+1, looseBytes+size
 		}
 	}

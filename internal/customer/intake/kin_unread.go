@@ -17,8 +17,6 @@ type UnreadCell struct {
 	*Heading
 	// Name is as in a Kin.
 	Name uint64
-	// MayBeCount tells that any column of figures could have it by chance.
-	MayBeCount bool
 }
 
 // A Heading is what a column's name says of it.
@@ -58,8 +56,9 @@ type unreadCells struct {
 
 // of returns those of the record that a parser has just read. They last until the next call.
 func (u *unreadCells) of(p parser, r *record) []UnreadCell {
-	const mostHeadings, longestCount = 1 << 12, 8 // JSON Lines may have new keys on every line.
-	if u.cells = u.cells[:0]; len(r.unread) == 0 {
+	const mostHeadings = 1 << 12 // JSON Lines may have new keys on every line.
+	u.cells = u.cells[:0]
+	if len(r.unread) == 0 {
 		return nil
 	} else if u.headings == nil || len(u.headings) > mostHeadings {
 		u.headings = map[string]*Heading{}
@@ -73,8 +72,7 @@ func (u *unreadCells) of(p parser, r *record) []UnreadCell {
 		if cell = bytes.TrimSpace(cell); u.headings[column].IsParent && slices.Contains(nones, string(cell)) {
 			continue
 		}
-		digits := bytes.TrimLeft(bytes.TrimSuffix(cell, []byte(".0")), "0")
-		u.cells = append(u.cells, UnreadCell{u.headings[column], kinName(cell), len(cell) == 1 || isNumber(cell) && len(digits) <= longestCount})
+		u.cells = append(u.cells, UnreadCell{u.headings[column], kinName(cell)})
 	}
 	return u.cells
 }

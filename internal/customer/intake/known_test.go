@@ -1,50 +1,74 @@
 package intake
 
 import (
+	"encoding/csv"
 	"fmt"
+	"strings"
 	"testing"
 
+	"capline/internal/base/must"
 	"capline/internal/lab/knownbugs"
 )
 
-// readAs returns a load file's groups, with each loose document in its own, or none if it is refused.
+// These are limits of the model. In each, two exports with different right answers are the same bytes, and one of the two is
+// what ordinary programs write, so a refusal would stop ordinary use. See journal/reading-asks.md.
+
+// readAs returns a load file's groups, with each loose document in its own.
 func readAs(t *testing.T, content string) [][]Document {
-	in, err := Scan(t.Context(), loadFile(t, content), Options{DocsPerGroup: 1})
-	if err != nil {
-		t.Log(err)
-		return nil
-	}
-	defer func() { _ = in.Close() }()
-	return groupsOf(t, in)
-}
-
-func TestKnownExportsJoinedWithNoHeaderShareTheirFamilies(t *testing.T) {
-	found := len(readAs(t, "id,Family,text\nA1,1,a\nA2,2,b\nB1,1,c\nB2,2,d\n"))
-	knownbugs.Expect(t, "exports-joined-with-no-seam", found == 2, fmt.Sprint("four families are read as ", found))
-}
-
-func TestKnownARowWithAnotherSeparatorAndNoEndIsLostInALineOfUTF16(t *testing.T) {
-	found := len(readAs(t, encode(littleEndian, "\ufeffid\ttext\nA1\ta")+"B1;b"))
-	knownbugs.Expect(t, "exports-joined-with-no-seam", found == 1, fmt.Sprint("two documents are read as ", found))
+	return groupsOf(t, scan(t, loadFile(t, content), Options{DocsPerGroup: 1}))
 }
 
 func TestKnownBrokenQuotingThatReadsAsSoundIsTaken(t *testing.T) {
-	for content, documents := range map[string]int{
-		"id,text\nA1,a\nA2,see the plan\nA3,And sign it\nA4,b\n":                   3,
-		"id\ttext\n" + rowsOf("A%d\t\"one\ntwo\"", 1, 9) + "ann\t\"a\nbob\t12\"\n": 10,
+	sound := func(separator rune, rows ...[]string) string {
+		var file strings.Builder
+		w := csv.NewWriter(&file)
+		w.Comma = separator
+		must.Get(0, w.WriteAll(rows))
+		return file.String()
+	}
+	unquoted := func(separator string, rows ...[]string) (file string) {
+		for _, row := range rows {
+			file += strings.Join(row, separator) + "\n"
+		}
+		return file
+	}
+	header, above := []string{"id", "text"}, [][]string{}
+	for i := range 8 {
+		above = append(above, []string{fmt.Sprint("A", i), "one\ntwo"})
+	}
+	quotedAbove := sound('\t', append([][]string{header}, above...)...)
+	for name, c := range map[string]struct {
+		sound, broken string
+		// These count the documents that each was written from.
+		inSound, inBroken int
+	}{
+		"a bare line break": {
+			sound(',', header, []string{"A2", "see the plan"}, []string{"A3", "And sign it"}),
+			unquoted(",", header, []string{"A2", "see the plan\nA3,And sign it"}), 2, 1,
+		},
+		"two bare quotes": {
+			quotedAbove + sound('\t', []string{"ann", "a\nbob\t12"}),
+			quotedAbove + unquoted("\t", []string{"ann", `"a`}, []string{"bob", `12"`}), 9, 10,
+		},
 	} {
-		t.Run(fmt.Sprint(documents), func(t *testing.T) {
-			found := len(readAs(t, content))
-			knownbugs.Expect(t, "broken-quoting-reads-as-sound", found > 0 && found != documents, fmt.Sprint(documents, " documents are read as ", found))
+		t.Run(name, func(t *testing.T) {
+			found := len(readAs(t, c.sound))
+			if c.sound != c.broken || found != c.inSound {
+				t.Fatalf("%q is read as %d documents, and the broken file is %q", c.sound, found, c.broken)
+			}
+			knownbugs.Expect(t, "broken-quoting-reads-as-sound", found != c.inBroken, fmt.Sprint(c.inBroken, " documents are read as ", found))
 		})
 	}
 }
 
-func TestKnownADatabasesEscapesAreTextInSoundCSVAndJSON(t *testing.T) {
-	for name, content := range map[string]string{"CSV": "id,text\n" + `1,one\ntwo`, "JSON": `{"id":1,"text":"one\\ntwo and three"}`} {
-		t.Run(name, func(t *testing.T) {
-			found := readAs(t, content)
-			knownbugs.Expect(t, "database-escapes-in-csv-or-json", found != nil && string(found[0][0].Bytes[:4]) == `one\`, fmt.Sprintf("it is read as %q", found))
-		})
+func TestKnownExportsInNoOrderThatAreJoinedWithNoHeaderShareTheirFamilies(t *testing.T) {
+	const header = "id,Family,text\n"
+	first, second := "8,3,a\n2,1,b\n5,4,c\n7,2,d\n", "1,4,e\n6,3,f\n3,1,g\n4,2,h\n"
+	joined, shuffled := header+first+second, header+"8,3,a\n2,1,b\n5,4,c\n7,2,d\n1,4,e\n6,3,f\n3,1,g\n4,2,h\n"
+	found := len(readAs(t, shuffled))
+	if joined != shuffled || found != 4 {
+		t.Fatalf("one export of four families is read as %d", found)
 	}
+	apart := len(readAs(t, header+first)) + len(readAs(t, header+second))
+	knownbugs.Expect(t, "exports-joined-with-no-seam", found != apart, fmt.Sprint(apart, " families are read as ", found))
 }

@@ -75,7 +75,8 @@ func membersOf(value jsontext.Value) (m members) {
 			m.containers++
 		}
 		if hasProse(member) {
-			if m.texts++; len(member) > len(m.largest) {
+			m.texts++
+			if len(member) > len(m.largest) {
 				m.largest = value[values.InputOffset()-int64(len(member)) : values.InputOffset()]
 			}
 		}
@@ -156,11 +157,13 @@ func isXMLList(extension string, content []byte) bool {
 				return false
 			}
 			parent, k := &open[len(open)-1], kind{len(open), token.Name.Local}
-			if parent.hasProse = parent.hasProse || e.hasProse; parent.ownText == 0 {
+			parent.hasProse = parent.hasProse || e.hasProse
+			if parent.ownText == 0 {
 				parent.parts++
 			}
 			if e.hasProse && (e.parts > 1 || e.parts == 1 && !slices.Contains(paragraphs, k.name)) && k.depth <= 3 {
-				if counts[k], sizes[k] = counts[k]+1, sizes[k]+tokens.InputOffset()-e.start; counts[k] > 1 && sizes[k] > int64(len(content))/2 {
+				counts[k], sizes[k] = counts[k]+1, sizes[k]+tokens.InputOffset()-e.start
+				if counts[k] > 1 && sizes[k] > int64(len(content))/2 {
 					return true
 				}
 			}

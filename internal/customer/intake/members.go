@@ -31,10 +31,9 @@ func (p *jsonParser) readRelativesWithin(r *record, name string, value jsontext.
 	for _, key := range slices.Sorted(maps.Keys(members)) {
 		plain, path := plainName(key), name+"."+key
 		switch isForFamilies := familyNames.has(plain); {
-		case slices.Contains(named[:], path): // It has a role.
+		case slices.Contains(named, path), p.options.ignores(path): // It has a role, or is to have none.
 		case isForRelatives(plain), isForFamilies && namesRelatives.MatchString(plain):
 			r.addRelatives(path, listOf(members[key]), measuresRelatives.MatchString(plain))
-			r.addPlainKeys(path, members[key], measuresRelatives.MatchString(plain))
 		case isForFamilies && p.options.FamilyColumn != "" && members[key].Kind() != '{':
 			r.addOtherFamily(path, listOf(members[key]))
 		case !namesOtherTies.MatchString(plain):

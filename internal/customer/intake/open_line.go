@@ -2,7 +2,6 @@ package intake
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -13,31 +12,28 @@ import (
 // Read as UTF-16 or UTF-32, an export in another encoding has no line's end. Joined to a line that has none either, it would
 // all be part of the file's last cell. Two bytes of ASCII are also a letter of Chinese, so such a line has two readings.
 
-var errJoinedToOpenLine = errors.New("the last line has no end, and its last letters could be an export in another encoding: pass each export by itself, or --joined no if the line is sound")
+const joinedToOpenLine = "the last line has no end, and its last letters could be an export in another encoding: pass each export by itself, or --joined no if the line is sound"
 
-// checkOpenLine takes a file that was converted from UTF-16 or UTF-32, and its separator.
-func checkOpenLine(file *os.File, separator []byte) error {
+// mayHideAnExport takes a file that was converted from UTF-16 or UTF-32, and its separator. Any export has some separator.
+func mayHideAnExport(file *os.File, separator []byte) (bool, error) {
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return false, err
 	}
 	tail := make([]byte, min(info.Size(), maxHeaderBytes))
 	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
-		return err
+		return false, err
 	}
 	line := string(tail[bytes.LastIndexByte(tail, '\n')+1:])
 	last, _ := utf8.DecodeLastRuneInString(line)
 	if line == "" || 0 < last && last < utf8.RuneSelf { // An export that follows would hide a closing quote, or any other ASCII.
-		return nil
+		return false, nil
 	}
 	// No text has these, which are a line's end and a byte-order mark in the other order of bytes.
 	const swapped = "\u0a00\ufffe"
 	narrow := narrowEnd(line)
-	hasRows := bytes.Contains(narrow, []byte("\n")) && bytes.ContainsAny(narrow, strings.Join(separators, ""))
-	if last == utf8.RuneError || strings.ContainsAny(line, swapped) || hasRows || bytes.Contains(narrow, separator[len(separator)-1:]) {
-		return errJoinedToOpenLine
-	}
-	return nil
+	hasSeparator := slices.ContainsFunc(append(slices.Clone(separators), string(separator)), func(s string) bool { return bytes.IndexByte(narrow, s[len(s)-1]) >= 0 })
+	return last == utf8.RuneError || strings.ContainsAny(line, swapped) || hasSeparator, nil
 }
 
 // narrowEnd returns, in no order, the bytes of a line in UTF-16 that follow the last which no export has.

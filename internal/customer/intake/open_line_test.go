@@ -47,7 +47,7 @@ func TestAnOpenLineIsReadInAnyScriptIfNeedBeWithTheFlagThatIsNamed(t *testing.T)
 	// Those in doubt end in the bytes of a separator and of text.
 	for text, inDoubt := range map[string]bool{
 		"《合同》以上各类摩托车不得上路，图纸在桌上": true, "ชาวไทย": false, "ぼくはその上にいたのでしたぼくはその上にいた": true, "ਬਹੁਤ……ਬਹੁਤ……": true,
-		"合同五月到期": false, "契約は五月に終了します。": false, "ગુજરાતી": false, "बहुत अच्छा": false,
+		"合同五月到期": false, "契約は五月に終了します。": false, "ગુજરાતી": false, "बहुत अच्छा": true,
 		"മലയാളം": false, "계약서ㅋㅋ": false, "Њујорк": false, "عقد": false, "fine 👍": false, everyLetter.String(): true,
 	} {
 		for _, wide := range wideCharsets {

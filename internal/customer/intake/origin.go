@@ -40,11 +40,13 @@ func locateInput(ctx context.Context, path string, options Options) (o origin, e
 		}
 		o.path, o.stream = "standard input", untilDone(ctx, options.Stdin)
 	case blob.IsInput(path):
-		if o.bucket, err = downloadFrom(ctx, path, options); err == nil {
+		o.bucket, err = downloadFrom(ctx, path, options)
+		if err == nil {
 			o.path, o.isFolder = blob.InputName(path), o.bucket.content("") == nil
 		}
 	default:
-		if o.info, err = os.Stat(path); err == nil {
+		o.info, err = os.Stat(path)
+		if err == nil {
 			o.path, o.isFolder, o.folder = path, o.info.IsDir(), folderOf(path, o.info)
 		}
 	}

@@ -90,13 +90,15 @@ func (s *source) hasColumn(names []string, roles ...int) bool {
 // mayBeOwn has a file left out for now, and the folder refused unless --is-document names the file.
 func (s *source) mayBeOwn(name string) bool {
 	if !s.options.WholeFiles { // No table is then read as documents, so no row can be lost.
+		s.doubting.Lock()
+		defer s.doubting.Unlock()
 		s.doubtedOwn = append(s.doubtedOwn, name)
 	}
 	return true
 }
 
 func (s *source) checkOwnIsCertain() error {
-	for _, name := range s.doubtedOwn {
+	for _, name := range slices.Sorted(slices.Values(s.doubtedOwn)) {
 		if slices.Contains(s.own, name) {
 			return fmt.Errorf("in %s, %q could be documents, or what Capline wrote about other documents: move it out of the folder, or pass --is-document %[2]q", s.path, name)
 		}

@@ -41,6 +41,11 @@ func (s *source) copyParquet(ctx context.Context, w io.Writer, content *io.Secti
 	for _, i := range slices.Concat(h.columns[:]...) {
 		needed = append(needed, names[i])
 	}
+	for _, name := range slices.Concat(s.options.Included, s.options.LookedUp) {
+		if i := indexOfName(names, name); i >= 0 {
+			needed = append(needed, names[i])
+		}
+	}
 	return file.WriteLines(ctx, w, needed)
 }
 
@@ -51,7 +56,7 @@ func (s *source) convertParquet(ctx context.Context) error {
 		return err
 	}
 	content := io.NewSectionReader(s.file, 0, info.Size())
-	s.isParquet, s.newParser = true, func() parser { return &jsonParser{options: s.options} }
+	s.isParquet, s.newParser = true, s.newJSONParser
 	return s.convert(func(w io.Writer) (int64, error) { return s.copyParquet(ctx, w, content, "") })
 }
 

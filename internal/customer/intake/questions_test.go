@@ -121,7 +121,7 @@ func TestOrdinaryFilesRaiseNoQuestion(t *testing.T) {
 		"a database's spaces": {files: load("id,text\n1,a\n2, b\n"), options: Options{Escapes: "all"}, want: "1=a / 2= b"},
 		"a long reply":        {files: load("id,body,reply\n1,why so," + long + "\n"), want: "1=why so"},
 		"but not a stand-in":  {files: load("id,text,OCR\n1,no text," + long + "\n"), refusal: `--text-column "OCR"`},
-		"code in a CSV":       {files: load("id,text\n1,print a \\n here\n"), want: `1=print a \n here`},
+		"code in a CSV":       {files: load("id,text\n1,print a \\n here\\d\n"), want: `1=print a \n here\d`},
 		"Spark's parts":       {files: files{"_SUCCESS": "", "part-00000-c000.csv": "id,family,text\n1,F,a", "part-00001-c000.csv": "", "part-00002-c000.csv": "id,family,text\n" + `2,F,"\"b\" c"`}, want: `1=a 2="b" c`},
 		"and a fault in one":  {files: files{"part-0.csv": "id,text\n1,a\n", "part-1.csv": "id,text\n1,b\n"}, refusal: "part-1.csv line 2: duplicate ID"},
 		"a long answer":       {files: load("id,text,answer\n1,why so," + long + "\n"), want: "1=why so"},

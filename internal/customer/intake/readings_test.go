@@ -19,6 +19,8 @@ type reading struct {
 	files         files
 	options       Options
 	want, refusal string
+	// answers is a part of the refusal that the input gets without its options.
+	answers string
 	// seesGroups is for a function that does not declare each.
 	seesGroups bool
 }
@@ -36,6 +38,9 @@ func expectReadings(t *testing.T, all map[string]reading) {
 			if test.refusal != "" {
 				expectError(t, path, test.options, test.refusal)
 				return
+			}
+			if test.answers != "" {
+				expectError(t, path, Options{Each: test.options.Each}, test.answers)
 			}
 			if unanswered := test.options; unanswered.Joined != "" {
 				unanswered.Joined = ""

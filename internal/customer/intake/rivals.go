@@ -44,13 +44,15 @@ func (s *scanner) weigh(rows []uint32, enough int) error {
 			return fmt.Errorf("%w: %w", ErrChanged, err)
 		}
 		if isPointer(record.text) {
-			if pointers++; pointers == enough {
+			pointers++
+			if pointers == enough {
 				s.ask(record.offset, "column %q holds links such as %#.100q, and not the texts: give the texts' files in a column of paths, with --path-column, or label the links with --text-column %[1]q",
 					record.columns[textRole], bytes.TrimSpace(record.text))
 			}
 		}
 		for _, r := range rivals {
-			if claims[r]++; claims[r] == enough {
+			claims[r]++
+			if claims[r] == enough {
 				s.ask(record.offset, "%v", r.conflictWith(record))
 			}
 		}

@@ -55,7 +55,7 @@ type scout struct {
 	reading    sync.WaitGroup
 	reader     *reader
 	again      *lineReader
-	window     window
+	cutFile    cutFile
 	start, end int64
 	// isSettled is what the scanner's spans said when the scout set out.
 	isSettled bool
@@ -66,19 +66,19 @@ type scout struct {
 	cells []byte
 }
 
-// A window is a file that seems to end early.
-type window struct {
+// A cutFile is a file that seems to end early.
+type cutFile struct {
 	file io.ReaderAt
 	end  int64
 }
 
-func (w *window) ReadAt(p []byte, offset int64) (int, error) {
+func (w *cutFile) ReadAt(p []byte, offset int64) (int, error) {
 	return io.NewSectionReader(w.file, 0, w.end).ReadAt(p, offset)
 }
 
 func newScout(source *source) *scout {
-	s := &scout{reader: source.newReader(), window: window{file: source.file}}
-	s.reader.lines = &lineReader{file: &s.window, buffer: bufio.NewReaderSize(nil, scoutBuffer)}
+	s := &scout{reader: source.newReader(), cutFile: cutFile{file: source.file}}
+	s.reader.lines = &lineReader{file: &s.cutFile, buffer: bufio.NewReaderSize(nil, scoutBuffer)}
 	s.again = newLineReader(source.file, 0)
 	return s
 }
@@ -88,12 +88,12 @@ func (s *scout) read(pace pace) {
 	lines := s.reader.lines
 	s.rows, s.cells, s.tried = s.rows[:0], s.cells[:0], 0
 	defer func() { s.covered = lines.offset - s.start }()
-	s.window.end = s.end
+	s.cutFile.end = s.end
 	lines.restart(s.start - 1)
 	if _, err := lines.next(); err != nil {
 		return
 	}
-	s.window.end += pace.reach
+	s.cutFile.end += pace.reach
 	lines.restart(lines.offset)
 	table, isTable := s.reader.parser.(*tableParser)
 	if isTable {
@@ -105,7 +105,8 @@ func (s *scout) read(pace pace) {
 		var err error
 		row.record, err = s.reader.next()
 		r := &row.record
-		if row.to, above = lines.offset, -1; row.to == row.from || row.to >= s.window.end { // The row may have been cut short.
+		row.to, above = lines.offset, -1
+		if row.to == row.from || row.to >= s.cutFile.end { // The row may have been cut short.
 			return
 		} else if err != nil {
 			continue
@@ -138,8 +139,8 @@ func (s *scout) detach(r *record) {
 	}
 	r.text, r.path, r.idCell = nil, nil, nil
 	r.id, r.key, r.family, r.familyEnd, r.secondFamily = keep(r.id), keep(r.key), keep(r.family), keep(r.familyEnd), keep(r.secondFamily)
-	for i, id := range r.nested {
-		r.nested[i] = keep(id)
+	for i, n := range r.nested {
+		r.nested[i].id = keep(n.id)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestAttachmentsTextsAreToldFromTheirDescriptions(t *testing.T) {
+func TestAnyProseWithinAnAttachmentIsAskedAbout(t *testing.T) {
 	const refusal = "a line of its own"
 	long := strings.Repeat("the board met again ", 20)
 	mail := func(attachments string) files {
@@ -18,7 +18,13 @@ func TestAttachmentsTextsAreToldFromTheirDescriptions(t *testing.T) {
 		all[shape] = reading{files: mail(shape), refusal: refusal}
 	}
 	for _, shape := range []string{
-		`{"a.xls":"Microsoft Excel 97-2003 Worksheet"}`, `["Minutes of the board of Smith and Co."]`, `[["A1","*"]]`, `[{"description":"*","alt_text":"*"}]`,
+		`{"a.xls":"Microsoft Excel 97-2003 Worksheet"}`, `["Minutes of the board of Smith and Co."]`, `[{"description":"*","alt_text":"*"}]`,
+		`[{"scan_result":"Please see the advice of our counsel."}]`, `[{"pages":[{"lines":["Please see the advice"]}]}]`, `"Please see the advice."`,
+	} {
+		all[shape] = reading{files: mail(shape), options: Options{Ignored: []string{"attachments"}}, answers: `--ignore-column "attachments"`, want: "M1=a A1=b"}
+	}
+	for _, shape := range []string{
+		`[["A1","*"]]`, `{"A1":{"scan_result":"*"}}`, `["Minutes of the board.docx"]`, `"Minutes of the board.docx; The second draft of it.pdf"`, `[{"filename":"Are we still on for lunch?"}]`,
 		`[{"content_disposition":"attachment; filename=*","content_type":"Microsoft Excel 97-2003 Worksheet"}]`,
 	} {
 		all[shape] = reading{files: mail(shape), want: "M1=a A1=b"}
@@ -42,12 +48,12 @@ func TestAParentThatIsSpelledAnotherWayIsNotPartedFromItsAttachment(t *testing.T
 		"in another case":   {files: table("family_id", "0F8FAD5B-D9CB-469F-A165-70867728950E", "0f8fad5b-d9cb-469f-a165-70867728950e"), refusal: refusal},
 		"a parent's case":   {files: table("parent_id", "AB12", "ab12"), refusal: refusal},
 		"as families":       {files: load("id,family_id,text\n017,,a\n018,17.0,b\n019,,c\n020,19.0,d\n"), refusal: refusal},
-		"counted families":  {files: load("id,family_id,text\n001,,a\n002,,b\n003,1,c\n004,1,d\n005,2,e\n006,2,f\n"), want: "001=a / 003=c 004=d / 005=e 006=f / 002=b"},
-		"counted, by date":  {files: load("id,family_id,text\n001,,a\n003,1,c\n004,1,d\n005,2,e\n006,2,f\n002,,b\n"), want: "003=c 004=d / 005=e 006=f / 001=a / 002=b"},
-		"counted as floats": {files: load("id,family_id,text\n001,,a\n003,1.0,c\n004,1.0,d\n005,2.0,e\n006,2.0,f\n002,,b\n"), want: "003=c 004=d / 005=e 006=f / 001=a / 002=b"},
+		"counted families":  {files: load("id,family_id,text\n001,,a\n002,,b\n003,1,c\n004,1,d\n005,2,e\n006,2,f\n"), options: Options{FamilyKey: "id"}, answers: refusal, want: "001=a / 003=c 004=d / 005=e 006=f / 002=b"},
+		"counted, by date":  {files: load("id,family_id,text\n001,,a\n003,1,c\n004,1,d\n005,2,e\n006,2,f\n002,,b\n"), options: Options{FamilyKey: "id"}, answers: refusal, want: "003=c 004=d / 005=e 006=f / 001=a / 002=b"},
+		"counted as floats": {files: load("id,family_id,text\n001,,a\n003,1.0,c\n004,1.0,d\n005,2.0,e\n006,2.0,f\n002,,b\n"), options: Options{FamilyKey: "id"}, answers: refusal, want: "003=c 004=d / 005=e 006=f / 001=a / 002=b"},
 		"counted parents":   {files: load("id,family_id,text\n001,,a\n001.1,1.0,b\n002,,c\n002.1,2.0,d\n"), refusal: refusal},
 		"one that is away":  {files: table("parent_id", "0900", "901"), want: apart},
-		"a family's number": {files: table("family", "0900", "900"), want: apart},
+		"a family's number": {files: table("family", "0900", "900"), options: Options{FamilyKey: "id"}, answers: refusal, want: apart},
 	})
 }
 

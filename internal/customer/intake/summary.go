@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"unicode/utf8"
+
+	"capline/internal/proto/included"
 )
 
 // What is found here depends on one row alone, so any core may find it.
@@ -25,6 +27,8 @@ func (r *reader) check(record *record) error {
 	case r.source.options.Encoding != RawEncoding && !utf8.Valid(record.text):
 		// Passed on, the same words would get another label than in a UTF-8 file.
 		return fmt.Errorf("the text %w", errFileNotUTF8)
+	case included.IsMarked(record.text):
+		return errors.New("the text begins with the bytes that mark included columns, so it would be read as those")
 	case len(record.path) > 0 && !record.isListed && r.source.listingEnd > 0:
 		return errors.New("the row names a file, and the folder's files are documents too: pass this file in place of the folder")
 	case r.source.options.TextColumn == "" && r.standsForAFile(*record):
@@ -39,6 +43,8 @@ type summary struct {
 	digest Digest
 	names  names
 	sum    [sha256.Size]byte
+	// isExtracted tells that an extractor takes it.
+	isExtracted bool
 }
 
 func summarize(r *record, content []byte) summary {
@@ -48,5 +54,7 @@ func summarize(r *record, content []byte) summary {
 		digest: digestOf(r.id, content, sum),
 		names:  names{nameHash(r.id), nameHash(r.familyName())},
 		sum:    sum,
+
+		isExtracted: extractorOf(r.fileName(), content) != nil,
 	}
 }

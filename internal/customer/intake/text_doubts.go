@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"fmt"
 	"math/bits"
 	"unicode"
 	"unicode/utf8"
@@ -48,6 +49,8 @@ const (
 	markedBreakSign
 	// A text runs on if it goes on with the sentence that the one above left open.
 	runOnSign
+	// A mark that also stands between joined files may begin a row, and so its text.
+	leadingMarkSign
 	openSign
 )
 
@@ -88,6 +91,7 @@ func (p *tableParser) signs() (s signs) {
 	s.note(escapedQuoteSign, p.row.hasEscapedQuote)
 	s.note(escapedBreakSign, p.row.hasEscapedBreak)
 	s.note(escapedSign, bytes.Contains(p.id, []byte(`\\`)) && bytes.Count(p.id, backslash) == 2*bytes.Count(p.id, []byte(`\\`)))
+	s.note(leadingMarkSign, p.beginsWithMark())
 	s.addBackslashes(text, p.dialect.separator)
 	s.addMarks(text, p.newlineMark)
 	word, isSpaced := bytes.CutPrefix(text, []byte(" "))
@@ -135,12 +139,20 @@ func endsInWord(text []byte) bool {
 func (s *scanner) askAboutTexts() {
 	t, d, o := s.in.source.table, &s.doubts, s.options
 	if t == nil {
+		s.askAboutJSONEscapes()
 		return
 	}
-	// RFC 4180 has no backslashes, and prose has a space after just these separators.
+	if o.Joined == "" && d.has(leadingMarkSign) {
+		s.ask(d.first[leadingMarkSign], "the row begins with a byte-order mark or an end mark, as where files were joined: pass --joined yes to drop it, or --joined no if it is part of the text")
+	}
+	// Prose has a space after just these separators.
 	isCSV := bytes.ContainsAny(t.dialect.separator, ",;")
-	if o.Escapes == "" && !isCSV && !t.isDAT() && !s.in.source.textIsPaths && d.has(escapedSign) && !d.has(unescapedSign) && !d.has(brokenSign) {
-		s.ask(d.first[escapedSign], `the row has a backslash, as in the \n that a database writes for a line break: pass --escapes all if this is a database's export, or --escapes none if backslashes are only text`)
+	if o.Escapes == "" && (!isCSV || t.dialect.escapes == "") && !t.isDAT() && !s.in.source.textIsPaths && d.has(escapedSign) && !d.has(unescapedSign) && !d.has(brokenSign) {
+		quote := "" // With escapes a file has no quotes, unless its header or the flag says so.
+		if isCSV && d.has(quotedSign) {
+			quote = fmt.Sprintf(" --quote '%s'", t.dialect.quote)
+		}
+		s.ask(d.first[escapedSign], `the row has a backslash, as in the \n that a database writes for a line break: pass --escapes all%s if this is a database's export, or --escapes none if backslashes are only text`, quote)
 	}
 	if t.escapesBothWays && d.has(escapedQuoteSign) {
 		s.ask(d.first[escapedQuoteSign], "a backslash stands before a quote: pass --escapes quotes if it escapes that, as in Spark's CSV, or --escapes none if it is only text")

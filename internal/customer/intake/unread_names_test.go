@@ -4,7 +4,7 @@ import "testing"
 
 func TestAnAttachmentsNameIsNoText(t *testing.T) {
 	expectReadings(t, map[string]reading{
-		"under file": {files: load(`{"id":"M1","text":"a","attachments":[{"file":"Fw: Agreement with Acme Holdings Inc.","attachment":"Are we still on for lunch?"}]}`), want: "M1=a"},
+		"under file": {files: load(`{"id":"M1","text":"a","attachments":[{"file":"Fw: Agreement with Acme Holdings Inc.","attachment_name":"Are we still on for lunch?"}]}`), want: "M1=a"},
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // Offered reports whether a cluster was ever asked to open the job. Until then nobody can have read any of it.
@@ -41,14 +42,15 @@ func (j *Job) Discard() error {
 	} else {
 		err = os.Remove(j.Path(RecordFile))
 	}
-	if unlock(); err != nil { // Windows removes no file that is locked.
+	unlock()
+	if err != nil { // Windows removes no file that is locked.
 		return err
 	}
 	return os.RemoveAll(j.dir)
 }
 
 // IDs yields the ID of every document that was sealed, and stops after an error.
-func (j *Job) IDs() iter.Seq2[string, error] {
+func (j Contents) IDs() iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		for g, err := range j.Groups() {
 			if err != nil {
@@ -68,6 +70,8 @@ type Course struct {
 	Incarnation ident.Hash `json:"incarnation,omitzero"`
 	// Manifests are the hashes of those offered to the cluster. Only a folder of the first version may have several.
 	Manifests []ident.Hash `json:"manifests,omitempty"`
+	// Cut is the cluster's choice of slices, which is saved before anything is sealed.
+	Cut job.Cut `json:"cut,omitempty"`
 	// Account stands for the customer and the cluster that it was offered to, and Opened tells that they took it.
 	Account ident.Hash `json:"account,omitzero"`
 	Opened  bool       `json:"opened,omitempty"`
@@ -112,7 +116,7 @@ var ErrOfferedBefore = api.Errorf(api.Conflict, "the job was offered to another 
 	"and running it here could let an owner read past its cap")
 
 // CheckOfferable says why an incarnation of a cluster may not be asked to open the job.
-func (j *Job) CheckOfferable(incarnation ident.Hash) error {
+func (j Packer) CheckOfferable(incarnation ident.Hash) error {
 	if offered := j.Course().Incarnation; offered != (ident.Hash{}) && offered != incarnation {
 		return ErrOfferedBefore
 	}
@@ -131,7 +135,8 @@ func (j *Job) Settle() error {
 // NoteOffer comes before the manifest leaves the machine. The folder must be locked.
 func (j *Job) NoteOffer(incarnation, manifest ident.Hash) error {
 	course := j.Course()
-	if course.Incarnation = incarnation; !slices.Contains(course.Manifests, manifest) {
+	course.Incarnation = incarnation
+	if !slices.Contains(course.Manifests, manifest) {
 		course.Manifests = append(course.Manifests, manifest)
 	}
 	return j.Save(course)

@@ -16,10 +16,10 @@ import (
 )
 
 // ModuleFile is the path of the job's copy of its module. A job of the built-in classifier has none.
-func (j *Job) ModuleFile() string { return j.Path(moduleFile) }
+func (j Code) ModuleFile() string { return j.Path(moduleFile) }
 
 // keepData links the copy that another job's folder has, which never changes, and otherwise makes one.
-func (j *Job) keepData(data function.DataFile, before *Job) error {
+func (j Code) keepData(data function.DataFile, before *Job) error {
 	if data.IsZero() || before != nil && data.Path == before.Path(dataFile) && os.Link(data.Path, j.Path(dataFile)) == nil {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (j *Job) keepData(data function.DataFile, before *Job) error {
 
 // findTwin returns the path of a sound copy of some large data in a job's folder beside this one, if there is any.
 // Models of one shape have one size, so the middle part is compared before all are.
-func (j *Job) findTwin(data function.DataFile) string {
+func (j Code) findTwin(data function.DataFile) string {
 	if len(data.PartHashes) <= 1 {
 		return ""
 	}
@@ -78,7 +78,7 @@ func hasPart(path string, data function.DataFile, number int) bool {
 }
 
 // Data returns the file that the job's terms pin, if they pin one. It reads that once.
-func (j *Job) Data() (function.DataFile, error) {
+func (j Code) Data() (function.DataFile, error) {
 	pinned := j.record.Terms.Function.Data
 	if pinned.IsZero() {
 		return function.DataFile{}, nil
@@ -96,7 +96,7 @@ func (j *Job) Data() (function.DataFile, error) {
 }
 
 // Module returns the WASI module that the job's terms pin.
-func (j *Job) Module(context.Context) ([]byte, error) {
+func (j Code) Module(context.Context) ([]byte, error) {
 	wasm, err := os.ReadFile(j.Path(moduleFile))
 	if err == nil && function.ModuleSpec(wasm).Module != j.record.Terms.Function.Module {
 		return nil, damagedFile(j.Path(moduleFile))

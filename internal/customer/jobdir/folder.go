@@ -31,7 +31,7 @@ func (j *Job) IsFor(in Input, terms job.Terms, options Options) bool {
 }
 
 // Furnish writes all that the folder has from the job's input and function, but for what Submit adds.
-func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
+func (j Packer) Furnish(ctx context.Context, in Input, options Options) error {
 	if in.Fingerprint != j.record.Fingerprint {
 		return ErrInputChanged
 	}
@@ -41,15 +41,16 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 			return err
 		}
 		group, ids := len(kept.Groups), make([]string, len(docs))
-		for i, stamp := range in.Scanned.Kept.AppendStamps(nil, group) {
-			if ids[i] = docs[i].ID; in.Scanned.Fates[stamp.Row] == sent.Leave {
+		for i, descriptor := range in.Scanned.Kept.AppendDescriptors(nil, group) {
+			ids[i] = docs[i].ID
+			if in.Scanned.Fates[descriptor.Row] == sent.Leave {
 				kept.Beside[group] = append(kept.Beside[group], i)
 			}
 		}
 		kept.Groups = append(kept.Groups, ids)
 	}
 	return j.locked(func() error {
-		if err := errors.Join(j.saveRoll(in.Scanned), j.SaveSizes(SizesOf(in.Scanned.Sent)), j.restoreFunction(ctx, options)); err != nil {
+		if err := errors.Join(j.Contents().saveRoll(in.Scanned), j.Contents().SaveSizes(SizesOf(in.Scanned.Sent)), j.Code().restoreFunction(ctx, options)); err != nil {
 			return err
 		}
 		if len(kept.Groups) > 0 {
@@ -61,7 +62,7 @@ func (j *Job) Furnish(ctx context.Context, in Input, options Options) error {
 	})
 }
 
-func (j *Job) restoreFunction(ctx context.Context, options Options) error {
+func (j Code) restoreFunction(ctx context.Context, options Options) error {
 	pinned := j.record.Terms.Function
 	if wasm, _ := j.Module(ctx); !bytes.Equal(wasm, options.Module) && function.ModuleSpec(options.Module).Module == pinned.Module {
 		if err := safefile.Write(j.Path(moduleFile), options.Module); err != nil {
@@ -74,7 +75,7 @@ func (j *Job) restoreFunction(ctx context.Context, options Options) error {
 	return j.keepData(options.Data, nil)
 }
 
-func (j *Job) saveRoll(s *Scanned) error {
+func (j Contents) saveRoll(s *Scanned) error {
 	return safefile.WriteWith(j.Path(rollFile), func(w io.Writer) error { return roll.Write(w, j.id, s.Sent, s.Kept) })
 }
 
@@ -82,8 +83,8 @@ func (j *Job) saveRoll(s *Scanned) error {
 func (j *Job) HasRoll() bool { return j.Input().Course().Rolled }
 
 // Roll is nil for a job that a program or an earlier release made.
-func (j *Job) Roll() (roll.Roll, error) {
-	j = j.Input()
+func (j Contents) Roll() (roll.Roll, error) {
+	j.Job = j.Input()
 	data, err := os.ReadFile(j.Path(rollFile))
 	if errors.Is(err, fs.ErrNotExist) && !j.HasRoll() {
 		return nil, nil
@@ -100,19 +101,19 @@ func (j *Job) Roll() (roll.Roll, error) {
 }
 
 // CheckFiles reads the folder of a job that was uploaded, and returns the first file that it lacks or that is damaged.
-func (j *Job) CheckFiles(ctx context.Context) error {
-	_, err := j.Roll()
+func (j Packer) CheckFiles(ctx context.Context) error {
+	_, err := j.Contents().Roll()
 	if err == nil {
-		err = j.checkParts()
+		err = j.Contents().checkParts()
 	}
 	if err == nil && !j.record.Terms.Function.IsBuiltIn() {
-		_, err = j.Module(ctx)
+		_, err = j.Code().Module(ctx)
 	}
 	if err == nil {
-		_, err = j.Data()
+		_, err = j.Code().Data()
 	}
 	if err == nil {
-		_, err = j.checkedReading()
+		_, err = j.Reading().checkedReading()
 	}
 	var sizes Sizes
 	if err == nil {
@@ -120,13 +121,13 @@ func (j *Job) CheckFiles(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
-	} else if sizes.Documents == nil && j.HasRoll() {
+	} else if sizes.Documents == nil && j.HasRoll() && j.record.Terms.Groups > 0 {
 		return j.ErrLacks("the sizes of its groups")
 	}
 	return nil
 }
 
-func (j *Job) checkParts() error {
+func (j Contents) checkParts() error {
 	o, err := j.Outline()
 	if err != nil {
 		return err
@@ -138,7 +139,7 @@ func (j *Job) checkParts() error {
 		}
 		groups += p.Groups
 	}
-	if groups < j.record.Terms.Groups || j.record.Version > UnshuffledVersion && (len(o.Packs) == 0 || !j.Offered()) {
+	if groups < j.record.Terms.Groups || j.record.Version > UnshuffledVersion && (len(o.Packs) == 0 && groups > 0 || !j.Offered()) {
 		return j.ErrUnsealed()
 	}
 	return nil

@@ -20,7 +20,7 @@ type Folder struct {
 	needs []ident.Job
 }
 
-// Folders lists those under root that have a job's record, even a damaged one. It leaves out one that has another job's.
+// Folders lists those under root that have a job's record, even a damaged one, or whose fetching broke off. It leaves out one that has another job's.
 func Folders(root string) (folders []Folder, _ error) {
 	entries, err := os.ReadDir(root)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -30,7 +30,8 @@ func Folders(root string) (folders []Folder, _ error) {
 		dir := filepath.Join(root, entry.Name())
 		id, notJob := ident.ParseJob(entry.Name())
 		data, unread := os.ReadFile(filepath.Join(dir, RecordFile))
-		if notJob != nil || errors.Is(unread, fs.ErrNotExist) {
+		_, neverFetched := os.Stat(filepath.Join(dir, arrivalLockFile))
+		if notJob != nil || errors.Is(unread, fs.ErrNotExist) && neverFetched != nil {
 			continue
 		}
 		var stored storedJob

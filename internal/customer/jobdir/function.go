@@ -69,7 +69,7 @@ func (f Function) Load(ctx context.Context) (function.Program, error) {
 }
 
 // Revise returns the job's function, but for what is given. Whatever is left zero stays as in the job.
-func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data function.DataFile, params []byte) (r Function, err error) {
+func (j Code) Revise(ctx context.Context, given *spec.Spec, module []byte, data function.DataFile, params []byte) (r Function, err error) {
 	own := j.record.Terms.Function
 	asked := *cmp.Or(given, &own)
 	forModule := len(module)+len(params) > 0 || !data.IsZero() || !asked.IsBuiltIn() || asked.MemoryMiB|asked.Seconds|asked.SummaryBytes != 0 ||
@@ -91,7 +91,8 @@ func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data 
 		if len(params) == 0 {
 			r.Params = j.record.Params
 		}
-		if r.Module, err = j.Module(ctx); err == nil && data.IsZero() {
+		r.Module, err = j.Module(ctx)
+		if err == nil && data.IsZero() {
 			r.Data, err = j.Data()
 		}
 		if err != nil {
@@ -100,8 +101,10 @@ func (j *Job) Revise(ctx context.Context, given *spec.Spec, module []byte, data 
 	}
 	f := &r.Spec
 	f.MemoryMiB, f.Seconds = cmp.Or(asked.MemoryMiB, own.MemoryMiB), cmp.Or(asked.Seconds, own.Seconds)
-	if f.Module = function.ModuleSpec(r.Module).Module; len(module) > 0 || r.Data.Data != own.Data || len(params) > 0 {
-		if *f, err = r.declared(ctx); err != nil {
+	f.Module = function.ModuleSpec(r.Module).Module
+	if len(module) > 0 || r.Data.Data != own.Data || len(params) > 0 {
+		*f, err = r.declared(ctx)
+		if err != nil {
 			return r, err
 		}
 		if !own.IsBuiltIn() {
@@ -122,7 +125,7 @@ func (f Function) declared(ctx context.Context) (spec.Spec, error) {
 }
 
 // declared has no sizes if the job's own module does not load, so that the job's count as its customer's choice.
-func (j *Job) declared(ctx context.Context) spec.Spec {
+func (j Code) declared(ctx context.Context) spec.Spec {
 	module, err := j.Module(ctx)
 	data, dataErr := j.Data()
 	if err == nil && dataErr == nil {
@@ -146,7 +149,7 @@ func carrySize(own, before, now uint32, isNamed bool) uint32 {
 }
 
 // Program loads the job's own function.
-func (j *Job) Program(ctx context.Context) (function.Program, error) {
+func (j Code) Program(ctx context.Context) (function.Program, error) {
 	data, err := j.Data()
 	if err != nil {
 		return nil, err
@@ -155,7 +158,7 @@ func (j *Job) Program(ctx context.Context) (function.Program, error) {
 }
 
 // FittingProgram loads a function whose results go beside the job's.
-func (j *Job) FittingProgram(ctx context.Context, r Function) (function.Program, error) {
+func (j Code) FittingProgram(ctx context.Context, r Function) (function.Program, error) {
 	own, err := j.Program(ctx)
 	if err != nil {
 		return nil, err

@@ -41,16 +41,16 @@ func nextIDs(dst []string, r *codec.Reader) []string {
 }
 
 // eachIDs shows visit what appendIDs wrote for each group that has been sealed, under the cluster's numbers and in their order.
-func (j *Job) eachIDs(visit func(number uint32, encoded []byte) error) error {
+func (j Contents) eachIDs(visit func(number uint32, encoded []byte) error) error {
 	return j.eachIDsNear(everyGroup, visit)
 }
 
 // eachIDsNear is eachIDs for the parts that have a wanted group.
-func (j *Job) eachIDsNear(wants groupFilter, visit func(number uint32, encoded []byte) error) error {
+func (j Contents) eachIDsNear(wants groupFilter, visit func(number uint32, encoded []byte) error) error {
 	if j.record.DiscardIDs {
 		return api.Errorf(api.Invalid, "the job was sealed without its documents' IDs: read its results by group")
 	}
-	for p, err := range j.Input().partsWith(wants) {
+	for p, err := range j.Input().Contents().partsWith(wants) {
 		if err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func (j *Job) eachIDsNear(wants groupFilter, visit func(number uint32, encoded [
 }
 
 // Groups is groupsSoFar for a caller that needs every ID.
-func (j *Job) Groups() iter.Seq2[Group, error] {
+func (j Contents) Groups() iter.Seq2[Group, error] {
 	return func(yield func(Group, error) bool) {
 		for g, err := range j.GroupsSoFar() {
 			if err == nil && g.Unsealed {
@@ -87,7 +87,7 @@ func (j *Job) Groups() iter.Seq2[Group, error] {
 }
 
 // GroupsSoFar yields the IDs of every group, in the order of the input. It reuses their slice.
-func (j *Job) GroupsSoFar() iter.Seq2[Group, error] {
+func (j Contents) GroupsSoFar() iter.Seq2[Group, error] {
 	return func(yield func(Group, error) bool) {
 		ordered, err := j.InInputOrder(j.eachIDs)
 		if err != nil {
@@ -99,7 +99,8 @@ func (j *Job) GroupsSoFar() iter.Seq2[Group, error] {
 		var encoded []byte
 		for ; g.Place < j.record.Terms.Groups; g.Place++ {
 			encoded, err = ordered.Get(encoded, g.Place)
-			if g.IDs, g.Unsealed = readIDs(g.IDs[:0], encoded), len(encoded) == 0; !yield(g, err) || err != nil {
+			g.IDs, g.Unsealed = readIDs(g.IDs[:0], encoded), len(encoded) == 0
+			if !yield(g, err) || err != nil {
 				return
 			}
 		}
@@ -108,7 +109,7 @@ func (j *Job) GroupsSoFar() iter.Seq2[Group, error] {
 
 // DocumentIDs returns the IDs of the documents in each of the groups that the cluster knows by these numbers,
 // such as those that an overrun names.
-func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
+func (j Contents) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
 	found := make(map[uint32][]string, len(groups))
 	for _, number := range groups {
 		if number >= j.record.Terms.Groups {
@@ -134,7 +135,7 @@ func (j *Job) DocumentIDs(groups []uint32) (map[uint32][]string, error) {
 }
 
 // BareOrNamedGroups is groupsSoFar for a caller that can do without the IDs, if they were not kept.
-func (j *Job) BareOrNamedGroups() iter.Seq2[Group, error] {
+func (j Contents) BareOrNamedGroups() iter.Seq2[Group, error] {
 	if !j.record.DiscardIDs {
 		return j.GroupsSoFar()
 	}

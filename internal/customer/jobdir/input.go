@@ -6,8 +6,8 @@ import (
 	"iter"
 	"strconv"
 
+	"capline/internal/base/words"
 	"capline/internal/customer/intake"
-	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -94,7 +94,7 @@ func (o Options) Terms(groups int) (job.Terms, error) {
 	case len(o.Module) > spec.MaxModuleBytes:
 		return job.Terms{}, api.Errorf(api.Invalid, "the module has %d bytes, and the limit is %d", len(o.Module), spec.MaxModuleBytes)
 	}
-	if err := directory.CheckName(o.Name); err != nil && o.Name != "" {
+	if err := words.CheckName(o.Name); err != nil && o.Name != "" {
 		return job.Terms{}, api.Errorf(api.Invalid, "%v", err)
 	}
 	terms := job.Terms{
@@ -108,7 +108,8 @@ func (o Options) Terms(groups int) (job.Terms, error) {
 	// For any other function a combine only counts labels, which Summary does from the rows anyway.
 	terms.Function, terms.Combine = pinned, !o.NoCombine && (o.Combine || pinned.IsBuiltIn() || program.HasOwnCombine())
 	terms.PlaceResults()
-	if terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups); err == nil {
+	terms.Cap, err = job.CapGroups(o.Cap.Fraction(), terms.Groups)
+	if err == nil {
 		err = terms.Validate()
 	}
 	if err != nil {

@@ -36,10 +36,10 @@ const (
 	PartsDir    = "parts"
 	SpoolDir    = "spool"
 
-	recordFormat  = "capline-job"
-	RecordVersion = 3
-	// ReadersVersion is that of a job which says who may read it. Earlier releases refuse it, since they would pass over that.
-	ReadersVersion = 4
+	recordFormat = "capline-job"
+	// RecordVersion is that of a job which may be in slices, and whose folder says in which form it has its mail.
+	// Earlier releases wrote 3, or 4 for a job that says who may read it.
+	RecordVersion = 5
 	// UncheckedVersion is the last whose record may have no checksum, and whose course does not say what the folder should hold.
 	UncheckedVersion = 2
 	// UnshuffledVersion is that of a folder whose groups have the same numbers in the input and at the cluster.
@@ -105,13 +105,37 @@ func checksumOf(record []byte) string {
 }
 
 func (s *storedJob) isSound(data []byte) bool {
-	return s.Format == recordFormat && keys.JobSecret(s.Secret).ID() == s.ID && s.Terms.Validate() == nil &&
+	return s.Format == recordFormat && keys.JobSecret(s.Secret).ID() == s.ID && s.Terms.Validate() == nil && checkCut(s.Terms, s.Cut) == nil &&
 		(s.Checksum == checksumOf(data) || s.Checksum == "" && s.Version <= UncheckedVersion)
+}
+
+func (s storedJob) encode() ([]byte, error) {
+	s.Checksum = ""
+	data, err := json.Marshal(s)
+	if err == nil {
+		s.Checksum = checksumOf(data)
+		data, err = json.MarshalIndent(s, "", "  ")
+	}
+	return append(data, '\n'), err
+}
+
+func decodeRecord(path string, data []byte) (stored storedJob, _ error) {
+	err := json.Unmarshal(data, &stored)
+	if stored.Format == recordFormat && (stored.Version > RecordVersion || stored.Version < UnshuffledVersion) {
+		return stored, api.Errorf(api.Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, RecordVersion)
+	}
+	if err != nil || !stored.isSound(data) {
+		return stored, damagedFile(path)
+	}
+	return stored, nil
 }
 
 // NewJob makes a job's secret and saves it, durably and for this user alone, in a new folder under root
 // that is named by the job's ID. It does not read the input.
 func NewJob(root string, in Input, options Options) (*Job, error) {
+	if in.Groups == 0 && in.Scanned == nil { // Only the command's job may send nothing, since it then has rows of its own.
+		return nil, api.Errorf(api.Invalid, "the job has no documents")
+	}
 	terms, err := options.Terms(in.Groups)
 	if err != nil {
 		return nil, err
@@ -135,9 +159,6 @@ func (j *Job) NewRerun(record Record, module []byte, data function.DataFile) (*J
 func newJob(root string, record Record, course Course, module []byte, data function.DataFile, before *Job) (*Job, error) {
 	secret := keys.NewJobSecret()
 	record.Format, record.Version = recordFormat, RecordVersion
-	if !record.Terms.Readers.IsZero() {
-		record.Version = ReadersVersion
-	}
 	record.ID, record.Secret, record.Nonce = secret.ID(), api.Secret(secret), ident.Hash(api.NewSecret())
 	j := &Job{dir: filepath.Join(root, record.ID.String()), id: record.ID, record: record}
 	j.record.Terms = cmp.Or(before, j).WithParams(record.Terms, record.Params)
@@ -146,7 +167,7 @@ func newJob(root string, record Record, course Course, module []byte, data funct
 			return nil, fmt.Errorf("saving the job's module: %w", err)
 		}
 	}
-	if err := j.keepData(data, before); err != nil {
+	if err := j.Code().keepData(data, before); err != nil {
 		return nil, errors.Join(fmt.Errorf("saving the job's data: %w", err), os.RemoveAll(j.dir))
 	}
 	if err := j.Save(course); err != nil {
@@ -160,17 +181,14 @@ func OpenJob(dir string) (*Job, error) {
 	path := filepath.Join(dir, RecordFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, api.Errorf(api.NotFound, "%s does not hold the job's secret, without which its results cannot be opened: copy the job's folder from the machine that submitted it", dir)
+		return nil, api.Errorf(api.NotFound, "%s does not hold the job's secret, without which its results cannot be opened: copy the job's folder from the machine that submitted it, "+
+			"or, if the job is deposited, log in with what `capline login --share` prints there", dir)
 	} else if err != nil {
 		return nil, err
 	}
-	var stored storedJob
-	err = json.Unmarshal(data, &stored)
-	if stored.Format == recordFormat && (stored.Version > ReadersVersion || stored.Version < UnshuffledVersion) {
-		return nil, api.Errorf(api.Invalid, "%s is in format version %d, and this capline reads version %d: upgrade it", path, stored.Version, ReadersVersion)
-	}
-	if err != nil || !stored.isSound(data) {
-		return nil, damagedFile(path)
+	stored, err := decodeRecord(path, data)
+	if err != nil {
+		return nil, err
 	}
 	j := &Job{dir: dir, id: stored.ID, record: stored.Record, course: stored.Course}
 	if err := j.openEarlierRuns(); err != nil {
@@ -255,7 +273,7 @@ func (j *Job) Terms() job.Terms { return j.record.Terms }
 
 // WithParams completes the terms of any run of the job's input, whose secret keys the digest of their parameters.
 func (j *Job) WithParams(terms job.Terms, params []byte) job.Terms {
-	terms.Params = j.Keys().Params(params)
+	terms.Params = j.Keys().Whole().Params(params)
 	return terms
 }
 
@@ -266,21 +284,11 @@ func (j *Job) Path(names ...string) string {
 	return filepath.Join(append([]string{j.dir}, names...)...)
 }
 
-// Keys has the run's keys for results, and its upload's for groups.
-func (j *Job) Keys() *keys.Job {
-	return keys.JobSecret(j.record.Secret).RerunKeys(keys.JobSecret(j.Input().record.Secret))
-}
-
 // Save writes the record with a course. The folder must be locked.
 func (j *Job) Save(course Course) error {
-	stored := storedJob{Record: j.record, Course: course}
-	data, err := json.Marshal(stored)
+	data, err := storedJob{Record: j.record, Course: course}.encode()
 	if err == nil {
-		stored.Checksum = checksumOf(data)
-		data, err = json.MarshalIndent(stored, "", "  ")
-	}
-	if err == nil {
-		err = safefile.Write(j.Path(RecordFile), append(data, '\n'))
+		err = safefile.Write(j.Path(RecordFile), data)
 	}
 	if err != nil {
 		return fmt.Errorf("saving the job's secret: %w", err)
@@ -291,6 +299,13 @@ func (j *Job) Save(course Course) error {
 
 // Input returns the job that uploaded this one's documents, which is itself unless it is a rerun.
 func (j *Job) Input() *Job { return cmp.Or(j.input, j) }
+
+// EarlierRuns names the jobs whose folders must be beside one that is a rerun's. It names none for a folder that cannot be read.
+func EarlierRuns(dir string) []ident.Job {
+	data, _ := os.ReadFile(filepath.Join(dir, RecordFile)) // OpenJob reports it.
+	stored, err := decodeRecord(dir, data)
+	return slices.DeleteFunc(slices.Compact([]ident.Job{stored.Input, stored.Completes}), func(id ident.Job) bool { return err != nil || id == ident.Job{} })
+}
 
 // openEarlierRuns opens the folders that a rerun needs.
 func (j *Job) openEarlierRuns() (err error) {
@@ -304,7 +319,8 @@ func (j *Job) openEarlierRuns() (err error) {
 		}
 		return OpenJob(dir)
 	}
-	if j.input, err = beside(j.record.Input); err == nil {
+	j.input, err = beside(j.record.Input)
+	if err == nil {
 		j.completes, err = beside(j.record.Completes)
 	}
 	return err

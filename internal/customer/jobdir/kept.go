@@ -17,17 +17,17 @@ import (
 // Keep makes groups of documents, given by their IDs, part of the job's results although they are never sent.
 // They are Pending until FinishKept or Finish has run them. It replaces those of an earlier call.
 // Submit puts them on record, so that no later job sends them. They must be run before that, and cannot change afterwards.
-func (j *Job) Keep(groups [][]string) error {
+func (j Listing) Keep(groups [][]string) error {
 	if j.input != nil {
-		return api.Errorf(api.Invalid, "%s is a rerun, and has the groups that %s keeps: call Keep on that", j, j.input)
+		return api.Errorf(api.Invalid, "%s is a rerun, and has the groups that %s keeps: call Keep on that", j.Job, j.input)
 	} else if slices.ContainsFunc(groups, func(ids []string) bool { return len(ids) == 0 }) {
 		return api.Errorf(api.Invalid, "a group that is kept needs a document")
 	}
 	return j.locked(func() error {
 		if j.isListed() {
-			listed, err := j.KeptIDs()
+			listed, err := j.Contents().KeptIDs()
 			if err == nil && !slices.EqualFunc(listed, groups, slices.Equal) {
-				err = api.Errorf(api.Invalid, "what %s keeps is on record already, so a later job could send these: call Keep before Submit", j)
+				err = api.Errorf(api.Invalid, "what %s keeps is on record already, so a later job could send these: call Keep before Submit", j.Job)
 			}
 			return err
 		}
@@ -86,10 +86,10 @@ func (k *KeptIDs) UnmarshalJSON(data []byte) error {
 }
 
 // KeptIDs returns those of each group that was never sent.
-func (j *Job) KeptIDs() (ids [][]string, _ error) {
+func (j Contents) KeptIDs() (ids [][]string, _ error) {
 	kept, err := j.KeptGroups(nil)
 	if err == nil && len(kept) == 0 && !j.HasRoll() {
-		err = j.Input().checkNoneKept()
+		err = j.Input().Listing().checkNoneKept()
 	}
 	for _, g := range kept {
 		ids = append(ids, g.IDs)
@@ -98,24 +98,24 @@ func (j *Job) KeptIDs() (ids [][]string, _ error) {
 }
 
 // checkNoneKept is for a job of an earlier release, which did not count its kept groups, but ran them before any others.
-func (j *Job) checkNoneKept() error {
-	files, err := j.LocalFiles()
+func (j Listing) checkNoneKept() error {
+	files, err := j.Local().LocalFiles()
 	if len(files) == 0 {
 		return err
 	}
 	var first []LocalResult
 	if err = j.LoadValue(&first, LocalDir, files[0]); slices.ContainsFunc(first, func(l LocalResult) bool { return l.Group >= j.record.Terms.Groups }) {
-		return j.errLacksKept()
+		return j.Contents().errLacksKept()
 	}
 	return err
 }
 
-func (j *Job) errLacksKept() error {
+func (j Contents) errLacksKept() error {
 	return j.ErrLacks("the IDs of the documents that were kept from the cluster")
 }
 
 // KeptGroups returns those that were never sent. local may be nil.
-func (j *Job) KeptGroups(local LocalResults) (groups []Group, _ error) {
+func (j Contents) KeptGroups(local LocalResults) (groups []Group, _ error) {
 	var kept KeptIDs
 	if err := j.Input().LoadValue(&kept, KeptFile); err != nil {
 		return nil, err
@@ -149,8 +149,9 @@ func digestsOfKept(docs []intake.Document) (ids, texts string) {
 }
 
 // SaveKeptTexts must be called within WhileSaving, since any run may be the first to see a group.
-func (j *Job) SaveKeptTexts(seen KeptTexts) error {
-	if j = j.Input(); len(seen) == 0 {
+func (j Listing) SaveKeptTexts(seen KeptTexts) error {
+	j.Job = j.Input()
+	if len(seen) == 0 {
 		return nil
 	}
 	kept := KeptIDs{Texts: KeptTexts{}}

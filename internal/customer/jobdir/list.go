@@ -28,7 +28,7 @@ func ListKept(ctx context.Context, root string, book *sent.Book) error {
 		var groups [][]string
 		if j, err := OpenUnder(root, id); err == nil {
 			// A damaged folder stops the submits that need it, and no login.
-			if groups, err = j.KeptIDs(); err == nil && len(groups) == 0 {
+			if groups, err = j.Contents().KeptIDs(); err == nil && len(groups) == 0 {
 				book.NoteKeptNothing(id)
 			}
 		}
@@ -43,19 +43,19 @@ func ListKept(ctx context.Context, root string, book *sent.Book) error {
 
 // EnterIn gives a job of an earlier release the best list that its folder allows,
 // unless it has one, here or in the profile that sent it.
-func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
+func (j Listing) EnterIn(ctx context.Context, book *sent.Book) error {
 	if book.Has(j.id) || !j.Offered() || j.input != nil {
 		return nil
 	}
 	if j.record.Terms.Function.Format == 0 && !j.record.DiscardIDs {
 		// A list of only some would pass for the whole. With none, the job stops every submit until its folder is restored.
-		for _, err := range j.IDs() {
+		for _, err := range j.Contents().IDs() {
 			if err != nil && api.CodeOf(err) != api.Incomplete {
 				return nil
 			}
 		}
 		return book.AddIDs(ctx, j.id, func(yield func(string) bool) {
-			for id, err := range j.IDs() {
+			for id, err := range j.Contents().IDs() {
 				if err != nil || !yield(id) {
 					return
 				}
@@ -70,7 +70,7 @@ func (j *Job) EnterIn(ctx context.Context, book *sent.Book) error {
 }
 
 // List fixes what the record will say of a job that has yet to open. A job that has a list keeps it.
-func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, contents sent.Contents) (sent.List, error) {
+func (j Listing) List(ctx context.Context, book *sent.Book, index *sent.Index, contents sent.Contents) (sent.List, error) {
 	if !j.HasList() {
 		contents.Readers = j.record.Terms.Readers
 		if err := book.WriteList(ctx, j.Path(listFile), j.id, index, contents); err != nil {
@@ -78,6 +78,16 @@ func (j *Job) List(ctx context.Context, book *sent.Book, index *sent.Index, cont
 		}
 	}
 	return sent.ReadList(j.Path(listFile), j.id)
+}
+
+// DropUnofferedList removes a list that cannot have left the machine. Other batches may have come since it was made.
+func (j Listing) DropUnofferedList() error {
+	return j.locked(func() error {
+		if j.Offered() || !j.HasList() {
+			return nil
+		}
+		return os.Remove(j.Path(listFile))
+	})
 }
 
 // A keptGroup has the documents of a group that a program keeps. It lies in the spool from when it is run until the job is uploaded.
@@ -103,7 +113,7 @@ func (j *Job) HasList() bool {
 func (j *Job) isListed() bool { return j.HasList() || j.Offered() }
 
 // NoteKept saves the texts of a group that a program keeps, if the job's list has yet to be made of them.
-func (j *Job) NoteKept(g Group, texts [][]byte) error {
+func (j Listing) NoteKept(g Group, texts [][]byte) error {
 	if !g.Kept || j.HasRoll() || j.Input().isListed() {
 		return nil
 	}
@@ -111,17 +121,17 @@ func (j *Job) NoteKept(g Group, texts [][]byte) error {
 }
 
 // ListWithKept has what the job sends, and what a program has kept of it. The command has made its job's list already.
-func (j *Job) ListWithKept(ctx context.Context, book *sent.Book, index *sent.Index, documents sent.Source) (sent.List, error) {
+func (j Listing) ListWithKept(ctx context.Context, book *sent.Book, index *sent.Index, documents sent.Source) (sent.List, error) {
 	if j.HasList() || j.HasRoll() || j.Course().Kept == 0 {
 		return j.List(ctx, book, index, sent.Contents{})
 	}
-	groups, err := j.KeptGroups(nil)
+	groups, err := j.Contents().KeptGroups(nil)
 	if err != nil {
 		return sent.List{}, err
 	}
 	kept := j.keptDocuments(groups)
 	all := joined(kept, documents)
-	texts, err := all.StampedTexts(ctx)
+	texts, err := all.EndorsedTexts(ctx)
 	if err != nil {
 		return sent.List{}, err
 	}
@@ -140,13 +150,13 @@ func (j *Job) ListWithKept(ctx context.Context, book *sent.Book, index *sent.Ind
 	return j.List(ctx, book, sent.NewIndex(all), sent.Contents{Fates: fates})
 }
 
-func (j *Job) keptDocuments(groups []Group) sent.Source {
+func (j Listing) keptDocuments(groups []Group) sent.Source {
 	return sourceOfGroups(len(groups), func(i int) (int, int64) { return len(groups[i].IDs), 0 }, func(context.Context) groupReader {
 		return func(i int) ([][]byte, []byte, error) {
 			var saved keptGroup
 			err := j.LoadValue(&saved, SpoolDir, keptGroupFile(groups[i].Place))
 			if err == nil && !slices.Equal(saved.IDs, groups[i].IDs) {
-				err = api.Errorf(api.Invalid, "%s keeps document %q, which cannot go on record before it is seen: call FinishKept before Submit", j, groups[i].IDs[0])
+				err = api.Errorf(api.Invalid, "%s keeps document %q, which cannot go on record before it is seen: call FinishKept before Submit", j.Job, groups[i].IDs[0])
 			}
 			docs := make([]intake.Document, len(saved.IDs))
 			for i, id := range saved.IDs {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -79,11 +80,19 @@ type LocalResult struct {
 	Marked bool `json:"marked,omitempty"`
 	// StandsIn is set if the cluster had lost the job's results.
 	StandsIn bool `json:"stands_in,omitempty"`
+	// Taken has, by a record's index, the volunteers' result that it is a copy of. A merge that puts that in doubt puts the copy in doubt too.
+	Taken map[int]ResultOf `json:"taken,omitempty"`
+}
+
+// A ResultOf names a run's result for a group, by the cluster's number.
+type ResultOf struct {
+	Run   ident.Job `json:"run"`
+	Group uint32    `json:"group"`
 }
 
 // SaveLocal must be called with the folder locked. A file's name is its number, which follows all that are there,
 // and random digits, so that two copies of a folder can be joined.
-func (j *Job) SaveLocal(results []LocalResult) error {
+func (j Local) SaveLocal(results []LocalResult) error {
 	const numberDigits = 8
 	files, err := j.LocalFiles()
 	if err != nil {
@@ -94,26 +103,34 @@ func (j *Job) SaveLocal(results []LocalResult) error {
 		number, _ := strconv.Atoi(name[:min(len(name), numberDigits)]) // It has only digits.
 		next = max(next, number+1)
 	}
-	return j.SaveValue(results, LocalDir, fmt.Sprintf("%0*d%09d", numberDigits, next, rand.N(1_000_000_000)))
+	// Rows of kept groups have files of their own, since a deposit takes those only on request.
+	for _, ofKept := range []bool{false, true} {
+		some := slices.DeleteFunc(slices.Clone(results), func(r LocalResult) bool { return r.Group >= j.record.Terms.Groups != ofKept })
+		if len(some) > 0 && err == nil {
+			err = j.SaveValue(some, LocalDir, fmt.Sprintf("%0*d%09d", numberDigits, next, rand.N(1_000_000_000)))
+			next++
+		}
+	}
+	return err
 }
 
 // NoteStandIns records that every group was run here, or had its rows, while the cluster had lost the job's results.
-func (j *Job) NoteStandIns() error { return safefile.Write(j.Path(LocalDir, standInsFile), nil) }
+func (j Local) NoteStandIns() error { return safefile.Write(j.Path(LocalDir, standInsFile), nil) }
 
 // HasStandIns reports whether NoteStandIns was called.
-func (j *Job) HasStandIns() bool {
+func (j Local) HasStandIns() bool {
 	_, err := os.Stat(j.Path(LocalDir, standInsFile))
 	return err == nil
 }
 
 // HasLocalResults reports whether any of the job's groups has been run on this machine.
-func (j *Job) HasLocalResults() (bool, error) {
+func (j Local) HasLocalResults() (bool, error) {
 	files, err := j.LocalFiles()
 	return len(files) > 0, err
 }
 
 // LocalFiles names the files of local results, oldest first.
-func (j *Job) LocalFiles() (names []string, err error) {
+func (j Local) LocalFiles() (names []string, err error) {
 	entries, err := os.ReadDir(j.Path(LocalDir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -127,9 +144,9 @@ func (j *Job) LocalFiles() (names []string, err error) {
 }
 
 // EarlierSaves counts the files of local results in the runs that a job completes.
-func (j *Job) EarlierSaves() (count int, _ error) {
+func (j Local) EarlierSaves() (count int, _ error) {
 	for run := j.completes; run != nil; run = run.completes {
-		files, err := run.LocalFiles()
+		files, err := run.Local().LocalFiles()
 		if err != nil {
 			return 0, err
 		}

@@ -39,7 +39,7 @@ func (s SavedResult) Read() (result LocalResult, _ error) {
 }
 
 // LocalResults finds all that this machine has computed for the job.
-func (j *Job) LocalResults() (LocalResults, error) {
+func (j Local) LocalResults() (LocalResults, error) {
 	files, err := j.LocalFiles()
 	if err != nil {
 		return nil, err

@@ -96,7 +96,8 @@ func (o Origin) add(b familyBatch) {
 			o.sizes[Family{digest, o.uses[digest]}] = uint32(b.Sizes[i])
 		}
 		for _, id := range ids[:b.Sizes[i]] {
-			if o.Families[id] = name; o.uses[digest] > 1 {
+			o.Families[id] = name
+			if o.uses[digest] > 1 {
 				o.namesakes[id] = o.uses[digest]
 			}
 		}
@@ -139,7 +140,7 @@ func (o Origin) keyOf(id string) uint64 {
 }
 
 // SaveOrigin must come before the input is settled.
-func (j *Job) SaveOrigin(in *intake.Input) error {
+func (j Contents) SaveOrigin(in *intake.Input) error {
 	return safefile.WriteWith(j.Path(originFile), func(w io.Writer) error {
 		sum := crc32.NewIEEE()
 		values := gob.NewEncoder(io.MultiWriter(w, sum))
@@ -155,7 +156,7 @@ func (j *Job) SaveOrigin(in *intake.Input) error {
 }
 
 // LoadOrigin returns no families, not even an empty map, for a job that kept none.
-func (j *Job) LoadOrigin(withFamilies bool) (o Origin, err error) {
+func (j Contents) LoadOrigin(withFamilies bool) (o Origin, err error) {
 	data, err := j.Input().readChecked(originFile)
 	if api.CodeOf(err) == api.Damaged {
 		return o, fmt.Errorf("%w, or remove that file", err)
@@ -176,7 +177,7 @@ func (j *Job) LoadOrigin(withFamilies bool) (o Origin, err error) {
 }
 
 // CheckedOrigin is loadOrigin, but fails for a job that had one and lacks it.
-func (j *Job) CheckedOrigin(withFamilies bool) (Origin, error) {
+func (j Contents) CheckedOrigin(withFamilies bool) (Origin, error) {
 	o, err := j.LoadOrigin(withFamilies)
 	if err == nil && j.HasRoll() && o.Families == nil {
 		err = j.ErrLacks("the names of its families")

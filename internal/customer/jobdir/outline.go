@@ -2,7 +2,9 @@ package jobdir
 
 import (
 	"context"
+	"iter"
 	"slices"
+	"sync"
 
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -18,10 +20,12 @@ type Outline struct {
 	Documents uint64     `json:"documents"`
 	Digest    ident.Hash `json:"digest"`
 	Packs     []pack.Ref `json:"packs"`
+	// SliceDocuments counts those of each slice. It is empty for a job in one piece.
+	SliceDocuments []uint64 `json:"slice_documents,omitempty"`
 }
 
 // Outline is zero until the job has been packed.
-func (j *Job) Outline() (o Outline, err error) {
+func (j Contents) Outline() (o Outline, err error) {
 	err = j.LoadValue(&o, OutlineFile)
 	return o, err
 }
@@ -32,6 +36,9 @@ var ErrInputChanged error = &api.Error{Code: api.Conflict, Message: "the input i
 // A Packing is a job's outline and, unless the caller gave no input, the source of its groups.
 type Packing struct {
 	Outline
+	// Depositor is nil if the folder is not kept in the cluster.
+	Depositor Depositor
+
 	job    *Job
 	source *source
 	spares spares
@@ -39,26 +46,28 @@ type Packing struct {
 
 // StartPacking reads the input as far as its outline needs, and holds it to the outline of any earlier run.
 // A folder that has lost that is held to the job that the cluster has open, unless a fingerprint vouches for the input.
-func (j *Job) StartPacking(ctx context.Context, in Input, prepared api.Prepared) (*Packing, error) {
-	k := &Packing{job: j, spares: make(spares, WorkingPacks)}
+func (j Packer) StartPacking(ctx context.Context, in Input, prepared api.Prepared) (*Packing, error) {
+	k := &Packing{job: j.Job, spares: make(spares, MostWorkingPacks)}
 	err := j.LoadValue(&k.Outline, OutlineFile)
-	saved := len(k.Packs) > 0
+	saved := k.Digest != ident.Hash{}
 	switch {
 	case err != nil && (api.CodeOf(err) != api.Damaged || in.All == nil && in.Index == nil):
 		return nil, err
 	case in.All == nil && in.Index == nil && saved:
 		return k, nil
 	case in.All == nil && in.Index == nil:
-		return nil, api.Errorf(api.Incomplete, "%s has not been sealed, so it needs its input", j)
+		return nil, api.Errorf(api.Incomplete, "%s has not been sealed, so it needs its input", j.Job)
 	}
-	if k.source, err = j.openSource(ctx, in); err != nil {
+	k.source, err = j.openSource(ctx, in)
+	if err != nil {
 		return nil, err
 	}
 	fresh, err := j.outlineOf(k.source)
 	switch {
 	case err != nil:
 	case !saved:
-		if k.Outline = fresh; prepared.Submitted != (ident.Hash{}) && in.Fingerprint == [32]byte{} && !k.isOpenAs(prepared) {
+		k.Outline = fresh
+		if prepared.Submitted != (ident.Hash{}) && in.Fingerprint == [32]byte{} && !k.isOpenAs(prepared) {
 			err = ErrInputChanged
 		} else {
 			err = j.SaveValue(fresh, OutlineFile)
@@ -74,8 +83,8 @@ func (j *Job) StartPacking(ctx context.Context, in Input, prepared api.Prepared)
 }
 
 func (k *Packing) isOpenAs(prepared api.Prepared) bool {
-	_, hash, err := k.Manifest(prepared.Incarnation).Encode()
-	return err == nil && hash == prepared.Submitted
+	offer, err := k.Offer(prepared.Incarnation)
+	return err == nil && offer[0].Hash == prepared.Submitted
 }
 
 // Close frees any scratch file.
@@ -85,15 +94,21 @@ func (k *Packing) Close() {
 	}
 }
 
-func (j *Job) outlineOf(s *source) (Outline, error) {
-	o := Outline{Digest: j.Keys().Digest(s.digest)}
-	packed := packDocuments
-	for group := range j.record.Terms.Groups {
-		place := int(j.InputGroup(group))
-		documents, bytes := s.measure(place)
+func (j Packer) outlineOf(s *source) (Outline, error) {
+	o := Outline{Digest: j.Keys().Whole().Digest(s.digest)}
+	cut, packed, sliceEnd := j.Cut(), packDocuments, uint32(0)
+	for group, size := range j.measured(s) {
+		place, documents, bytes := j.InputGroup(group), size.documents, size.bytes
 		if documents < 1 || documents > spec.MaxGroupDocs || bytes < 0 || bytes > spec.MaxGroupBytes {
 			return o, api.Errorf(api.Invalid, "group %d has %d documents and %d bytes, and a group holds 1 to %d documents and at most %d MiB",
 				place, documents, bytes, spec.MaxGroupDocs, spec.MaxGroupBytes>>20)
+		}
+		if len(cut) > 0 && group == sliceEnd { // No pack spans two slices.
+			packed, sliceEnd = packDocuments, sliceEnd+cut[len(o.SliceDocuments)]
+			o.SliceDocuments = append(o.SliceDocuments, 0)
+		}
+		if len(cut) > 0 {
+			o.SliceDocuments[len(o.SliceDocuments)-1] += uint64(documents)
 		}
 		if packed >= packDocuments || o.Packs[len(o.Packs)-1].Size >= pack.TargetBytes {
 			o.Packs, packed = append(o.Packs, pack.Ref{Size: pack.EmptyBytes}), 0
@@ -105,7 +120,42 @@ func (j *Job) outlineOf(s *source) (Outline, error) {
 	return o, nil
 }
 
-// Manifest is what an incarnation of a cluster is asked to open.
+type groupSize struct {
+	documents int
+	bytes     int64
+}
+
+// measured yields the size of each group in the order of the upload. Each is several misses of the cache, so all cores look them up.
+func (j Packer) measured(s *source) iter.Seq2[uint32, groupSize] {
+	const atOnce, share = 1 << 16, 1 << 12
+	return func(yield func(uint32, groupSize) bool) {
+		groups := j.record.Terms.Groups
+		for first, sizes := uint32(0), make([]groupSize, min(groups, atOnce)); first < groups; first += atOnce {
+			sizes = sizes[:min(groups-first, atOnce)]
+			var measuring sync.WaitGroup
+			for from := 0; from < len(sizes); from += share {
+				measuring.Go(func() {
+					for i := from; i < min(from+share, len(sizes)); i++ {
+						sizes[i].documents, sizes[i].bytes = s.measure(int(j.InputGroup(first + uint32(i))))
+					}
+				})
+			}
+			measuring.Wait()
+			for i, size := range sizes {
+				if !yield(first+uint32(i), size) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Offer is what an incarnation of a cluster is asked to open.
+func (k *Packing) Offer(incarnation ident.Hash) (Offer, error) {
+	return k.job.Slicer().Offer(k.Manifest(incarnation), k.Outline, api.JobStatus{})
+}
+
+// Manifest is the one that the job has in one piece.
 func (k *Packing) Manifest(incarnation ident.Hash) *pack.Manifest {
 	record := &k.job.record
 	m := &pack.Manifest{Job: record.ID, Terms: record.Terms, Incarnation: incarnation, Nonce: record.Nonce, Digest: k.Digest, Packs: k.Packs}

@@ -23,7 +23,7 @@ type overlap struct {
 }
 
 // identityOf knows a blank document by its ID.
-func identityOf(s intake.Stamp) uint64 { return cmp.Or(s.Text, uint64(s.Checksum)) }
+func identityOf(s intake.Descriptor) uint64 { return cmp.Or(s.Text, uint64(s.Checksum)) }
 
 // OverlapOf goes by the jobs' rolls.
 func OverlapOf(jobs []*Job) (*overlap, error) {
@@ -36,9 +36,9 @@ func OverlapOf(jobs []*Job) (*overlap, error) {
 		upload, size uint32
 	}
 	var all []document
-	var stamps []intake.Stamp
+	var descriptors []intake.Descriptor
 	for i, j := range jobs {
-		groups, err := j.Roll()
+		groups, err := j.Contents().Roll()
 		if err != nil {
 			return nil, err
 		} else if o.rolls[i] = groups; groups == nil {
@@ -46,8 +46,8 @@ func OverlapOf(jobs []*Job) (*overlap, error) {
 			return o, err
 		}
 		for group := range int(j.Terms().Groups) {
-			stamps = groups.AppendStamps(stamps[:0], group)
-			for _, s := range stamps {
+			descriptors = groups.AppendDescriptors(descriptors[:0], group)
+			for _, s := range descriptors {
 				all = append(all, document{identityOf(s), uint32(i), s.Size})
 			}
 		}
@@ -76,7 +76,7 @@ func mayShare(jobs []*Job) (bool, error) {
 	}
 	seen := map[uint64]int32{}
 	for i, j := range jobs {
-		for id, err := range j.IDs() {
+		for id, err := range j.Contents().IDs() {
 			digest := intake.DigestOfID(bytes.TrimSpace([]byte(id))) // Earlier releases trimmed the IDs of rows.
 			if earlier, found := seen[digest]; err != nil || found && int(earlier) != i {
 				return true, err
@@ -93,13 +93,14 @@ func (o *overlap) RepeatsIn(given [][]uint32) (repeats Size) {
 		return repeats
 	}
 	copies := map[uint64]int32{}
-	var stamps []intake.Stamp
+	var descriptors []intake.Descriptor
 	for i, groups := range given {
 		for _, group := range groups {
-			stamps = o.rolls[i].AppendStamps(stamps[:0], int(o.jobs[i].InputGroup(group)))
-			for _, s := range stamps {
+			descriptors = o.rolls[i].AppendDescriptors(descriptors[:0], int(o.jobs[i].InputGroup(group)))
+			for _, s := range descriptors {
 				if most, isShared := o.shared[identityOf(s)]; isShared {
-					if copies[identityOf(s)]++; copies[identityOf(s)] > most {
+					copies[identityOf(s)]++
+					if copies[identityOf(s)] > most {
 						repeats = Plus(repeats, Size{Documents: 1, Bytes: int64(s.Size)})
 					}
 				}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -15,13 +16,22 @@ import (
 const (
 	// usualBytes is the size of the buffers that are reused: a full pack, and one more group of a usual size.
 	usualBytes = pack.TargetBytes + 1<<20
-	// WorkingPacks bounds the usual packs being worked on at once.
-	WorkingPacks = 12
-	workingBytes = WorkingPacks * usualBytes
+	// WorkingPacks bounds the usual packs being worked on at once. Each slice past the first adds packsOfSlice, up to MostWorkingPacks.
+	WorkingPacks, packsOfSlice, MostWorkingPacks = 12, 4, 36
 )
 
-// inParallel calls work for each item, on as many at a time as fit in workingBytes, and stops at the first error.
-func inParallel[T any](ctx context.Context, items iter.Seq2[T, error], size func(T) int, work func(context.Context, T) error) error {
+// packsAtOnce lets sealing keep ahead of several shards, although a pack spends most of its time waiting for disks.
+// Huge groups take so much memory that a job with any gets no more.
+func (k *Packing) packsAtOnce() int {
+	if slices.ContainsFunc(k.Packs, func(p pack.Ref) bool { return p.Size > usualBytes }) {
+		return WorkingPacks
+	}
+	return min(WorkingPacks+packsOfSlice*max(0, len(k.SliceDocuments)-1), MostWorkingPacks)
+}
+
+// inParallel calls work for each item, on as many at a time as take the memory of so many usual packs, and stops at the first error.
+func inParallel[T any](ctx context.Context, packs int, items iter.Seq2[T, error], size func(T) int, work func(context.Context, T) error) error {
+	workingBytes := int64(packs) * usualBytes
 	workers, working := errgroup.WithContext(ctx)
 	memory := semaphore.NewWeighted(workingBytes)
 	for item, err := range items {

@@ -30,10 +30,10 @@ func HashOfParams(params []byte) ident.Hash {
 // GuardParams refuses the job's parameters if they quote a document. Every owner who gets a task reads them, so that passage would
 // be outside the cap. It checks all rows that were scanned, even those that are kept at home, or else all that a program sends or keeps.
 // It then saves what the parameters of reruns are checked against.
-func (j *Job) GuardParams(ctx context.Context, in Input, documents sent.Source) error {
+func (j Listing) GuardParams(ctx context.Context, in Input, documents sent.Source) error {
 	if in.Scanned != nil {
 		documents = sent.SourceOf(in.Scanned.Sent)
-	} else if groups, err := j.KeptGroups(nil); err != nil {
+	} else if groups, err := j.Contents().KeptGroups(nil); err != nil {
 		return err
 	} else if len(groups) > 0 {
 		// A program that has yet to run them is refused for its list, and an earlier release's folder has no such texts.
@@ -46,10 +46,13 @@ func (j *Job) GuardParams(ctx context.Context, in Input, documents sent.Source) 
 	} else if err != nil {
 		return err
 	}
+	if _, err := os.Stat(j.Path(imprintFile)); err == nil && in.Scanned == nil && j.HasList() {
+		return nil // It was saved just before the list, which has fixed the job's documents.
+	}
 	return j.saveImprint(imprintFile, func(w io.Writer) error { return documents.WriteImprint(ctx, w) })
 }
 
-func (j *Job) saveImprint(name string, write func(io.Writer) error) error {
+func (j Listing) saveImprint(name string, write func(io.Writer) error) error {
 	return safefile.WriteWith(j.Path(name), func(w io.Writer) error {
 		sum := crc32.NewIEEE()
 		if err := write(io.MultiWriter(w, sum)); err != nil {
@@ -64,7 +67,7 @@ func (j *Job) saveImprint(name string, write func(io.Writer) error) error {
 var ErrNoImprint = errors.New("the job's folder has no imprint of its documents")
 
 // FindInImprint returns the passage that find does, and reports whether the imprint has the documents that were not sent too.
-func (j *Job) FindInImprint(find func(io.Reader) (string, error)) (passage string, isWhole bool, _ error) {
+func (j Listing) FindInImprint(find func(io.Reader) (string, error)) (passage string, isWhole bool, _ error) {
 	file, err := os.Open(j.Path(imprintFile))
 	if isWhole = !errors.Is(err, fs.ErrNotExist); !isWhole {
 		file, err = os.Open(j.Path(readBackFile))

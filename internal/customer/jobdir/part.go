@@ -67,18 +67,19 @@ func (p *Part) Decode(job ident.Job, data []byte) error {
 	p.First, p.Groups, p.Size = codec.Uint[uint32](&r), codec.Uint[uint32](&r), codec.Uint[uint32](&r)
 	r.Fill(p.Hash[:])
 	r.Fill(p.digest[:])
-	if p.IDs = r.Rest(); owner != job || p.Groups == 0 {
+	p.IDs = r.Rest()
+	if owner != job || p.Groups == 0 {
 		r.Fail()
 	}
 	return r.Done()
 }
 
-func (j *Job) savePart(p *Part) error {
+func (j Contents) savePart(p *Part) error {
 	return safefile.Write(j.Path(PartsDir, PartName(p.number)), p.Encode(j.id))
 }
 
 // LoadPart returns nil for a part that was never saved.
-func (j *Job) LoadPart(number int) (*Part, error) {
+func (j Contents) LoadPart(number int) (*Part, error) {
 	path := j.Path(PartsDir, PartName(number))
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -96,7 +97,7 @@ func (j *Job) LoadPart(number int) (*Part, error) {
 }
 
 // parts yields the parts that have been sealed. Only a job whose upload is unfinished may lack some.
-func (j *Job) parts() iter.Seq2[*Part, error] { return j.partsWith(everyGroup) }
+func (j Contents) parts() iter.Seq2[*Part, error] { return j.partsWith(everyGroup) }
 
 // A groupFilter reports whether any of so many groups, from the first on, is wanted.
 type groupFilter func(first, groups uint32) bool
@@ -104,7 +105,7 @@ type groupFilter func(first, groups uint32) bool
 func everyGroup(_, _ uint32) bool { return true }
 
 // partsWith is parts, but need not read those that have no wanted group.
-func (j *Job) partsWith(wants groupFilter) iter.Seq2[*Part, error] {
+func (j Contents) partsWith(wants groupFilter) iter.Seq2[*Part, error] {
 	return func(yield func(*Part, error) bool) {
 		o, err := j.Outline()
 		if err != nil {

@@ -12,11 +12,12 @@ import (
 
 // Refill puts back the IDs that the folder lacks, if its roll shows an input to be the job's. It sends nothing.
 // If the job isStranded, a few documents may have changed.
-func (j *Job) Refill(ctx context.Context, scanned *intake.Input, isStranded bool) error {
-	if j = j.Input(); !j.HasRoll() || j.checkParts() == nil {
+func (j Packer) Refill(ctx context.Context, scanned *intake.Input, isStranded bool) error {
+	j.Job = j.Input()
+	if !j.HasRoll() || j.Contents().checkParts() == nil {
 		return nil
 	}
-	groups, err := j.Roll()
+	groups, err := j.Contents().Roll()
 	if err != nil {
 		return err
 	}
@@ -50,45 +51,46 @@ func IsStranded(status api.JobStatus) bool {
 // isMostlyUnchanged is false for another input, and for one whose rows have moved.
 func (r rolled) isMostlyUnchanged() bool {
 	const oneIn = 10
-	var stamps []intake.Stamp
+	var descriptors []intake.Descriptor
 	all, lost, found := 0, map[uint32]bool{}, []uint32(nil)
 	for group := range r.groups {
-		stamps = r.groups.AppendStamps(stamps[:0], group)
-		for _, stamp := range stamps {
-			if all++; stamp.Row >= r.input.Rows() {
+		descriptors = r.groups.AppendDescriptors(descriptors[:0], group)
+		for _, descriptor := range descriptors {
+			all++
+			if descriptor.Row >= r.input.Rows() {
 				return false
-			} else if now := r.input.Stamp(stamp.Row); now != stamp {
-				lost[stamp.Checksum], found = true, append(found, now.Checksum)
+			} else if now := r.input.Descriptor(descriptor.Row); now != descriptor {
+				lost[descriptor.Checksum], found = true, append(found, now.Checksum)
 			}
 		}
 	}
 	return oneIn*len(found) <= all && !slices.ContainsFunc(found, func(sum uint32) bool { return lost[sum] })
 }
 
-func (r rolled) blanks(stamps []intake.Stamp) (docs []intake.Document, _ error) {
-	for _, stamp := range stamps {
-		id, err := r.input.GivenID(stamp.Row)
+func (r rolled) blanks(descriptors []intake.Descriptor) (docs []intake.Document, _ error) {
+	for _, descriptor := range descriptors {
+		id, err := r.input.GivenID(descriptor.Row)
 		if err != nil {
 			return nil, err
 		}
-		docs = append(docs, intake.Document{ID: id, Bytes: bytes.Repeat([]byte(" "), int(stamp.Size))})
+		docs = append(docs, intake.Document{ID: id, Bytes: bytes.Repeat([]byte(" "), int(descriptor.Size))})
 	}
 	return docs, nil
 }
 
 func (r rolled) Measure(group int) (documents int, bytes int64) {
-	for _, stamp := range r.groups.AppendStamps(nil, group) {
-		documents, bytes = documents+1, bytes+int64(stamp.Size)
+	for _, descriptor := range r.groups.AppendDescriptors(nil, group) {
+		documents, bytes = documents+1, bytes+int64(descriptor.Size)
 	}
 	return documents, bytes
 }
 
 func (r rolled) Reader(ctx context.Context) func(group int) ([]intake.Document, error) {
-	read := r.input.StampReader(ctx)
+	read := r.input.DescribedReader(ctx)
 	return func(group int) ([]intake.Document, error) {
-		docs, fit, err := read(r.groups.AppendStamps(nil, group))
+		docs, fit, err := read(r.groups.AppendDescriptors(nil, group))
 		if !fit && r.standsIn {
-			return r.blanks(r.groups.AppendStamps(nil, group))
+			return r.blanks(r.groups.AppendDescriptors(nil, group))
 		} else if !fit {
 			err = api.Errorf(api.Invalid, "the job's folder lacks some of the documents' IDs, and the input is not as it was when the job was submitted: give that input, in the same order")
 		}
@@ -97,13 +99,13 @@ func (r rolled) Reader(ctx context.Context) func(group int) ([]intake.Document, 
 }
 
 // RestoreParts holds an input to a job that takes no more of it, and completes the folder.
-func (j *Job) RestoreParts(ctx context.Context, in Input, prepared api.Prepared) error {
+func (j Packer) RestoreParts(ctx context.Context, in Input, prepared api.Prepared) error {
 	switch {
 	case in.All == nil && in.Index == nil:
 		return nil
 	case !j.mayBeOf(in):
 		return ErrInputChanged
-	case j.record.Version == UnshuffledVersion, in.Fingerprint != [32]byte{} && j.checkParts() == nil:
+	case j.record.Version == UnshuffledVersion, in.Fingerprint != [32]byte{} && j.Contents().checkParts() == nil:
 		return nil
 	}
 	k, err := j.StartPacking(ctx, in, prepared)

@@ -1,6 +1,7 @@
 package jobdir
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -8,8 +9,7 @@ import (
 	"capline/internal/customer/intake"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
-	"capline/internal/proto/ident"
-	"capline/internal/proto/pack"
+	"capline/internal/proto/included"
 	"capline/internal/worker/function"
 )
 
@@ -48,13 +48,13 @@ func (k *Packing) Sent(in Input) (sent.Source, error) {
 		}
 		return sent.SourceOf(in.Scanned.Sent).Only(rows), nil
 	case in.Index != nil:
-		return sourceOfGroups(groups, in.Index.Measure, func(ctx context.Context) groupReader {
+		return j.Reading().withSources(func(place int) int { return place }, groups, in.Index.Measure, func(ctx context.Context) groupReader {
 			read := in.Index.Reader(ctx)
 			return func(place int) ([][]byte, []byte, error) {
 				docs, err := read(place)
 				return ContentsOf(docs), digestIDs(docs), err
 			}
-		}), nil
+		})
 	}
 	var ids idDigests
 	records, largest := k.spoolReader, int64(0)
@@ -67,7 +67,8 @@ func (k *Packing) Sent(in Input) (sent.Source, error) {
 		largest = max(largest, int64(ref.Size))
 	}
 	measure := func(number int) (int, int64) { return len(ids[j.InputGroup(uint32(number))]) / idDigestBytes, largest }
-	return sourceOfGroups(groups, measure, func(ctx context.Context) groupReader {
+	placeOf := func(number int) int { return int(j.InputGroup(uint32(number))) }
+	return j.Reading().withSources(placeOf, groups, measure, func(ctx context.Context) groupReader {
 		read, open := records(ctx), j.opener()
 		var record []byte
 		return func(number int) (texts [][]byte, _ []byte, err error) {
@@ -76,7 +77,7 @@ func (k *Packing) Sent(in Input) (sent.Source, error) {
 			}
 			return texts, ids[j.InputGroup(uint32(number))], err
 		}
-	}), nil
+	})
 }
 
 // ContentsOf leaves out the IDs.
@@ -88,7 +89,19 @@ func ContentsOf(docs []intake.Document) [][]byte {
 	return contents
 }
 
-func sourceOfGroups(groups int, measure func(group int) (int, int64), newReader func(context.Context) groupReader) (s sent.Source) {
+// withSources is sourceOfGroups for the groups that the job sends, whose extracted mail is also known by its source.
+func (j Reading) withSources(placeOf func(group int) int, groups int, measure func(group int) (int, int64), newReader func(context.Context) groupReader) (sent.Source, error) {
+	sourcesAt, err := j.sourcesReader()
+	return sourceOfMail(groups, measure, newReader, func(group int) ([][]byte, error) { return sourcesAt(placeOf(group)) }), err
+}
+
+func sourceOfGroups(groups int, measure func(group int) (int, int64), newReader func(context.Context) groupReader) sent.Source {
+	return sourceOfMail(groups, measure, newReader, func(int) ([][]byte, error) { return nil, nil })
+}
+
+// sourceOfMail gives each document its other forms: what would be extracted from it, or else the source that sourcesOf has for it.
+func sourceOfMail(groups int, measure func(group int) (int, int64), newReader func(context.Context) groupReader, sourcesOf func(group int) ([][]byte, error)) (s sent.Source) {
+	s.HasOthers = true
 	starts := make([]uint32, groups+1)
 	for group := range groups {
 		documents, bytes := measure(group)
@@ -96,7 +109,7 @@ func sourceOfGroups(groups int, measure func(group int) (int, int64), newReader 
 	}
 	s.Rows, s.Reader = int(starts[groups]), func(ctx context.Context) func(uint32) (sent.Document, error) {
 		read, first := newReader(ctx), uint32(0)
-		var texts [][]byte
+		var texts, sources [][]byte
 		var ids []byte
 		return func(row uint32) (_ sent.Document, err error) {
 			if row < first || int(row-first) >= len(texts) {
@@ -104,12 +117,32 @@ func sourceOfGroups(groups int, measure func(group int) (int, int64), newReader 
 				first = starts[next-1]
 				if texts, ids, err = read(next - 1); err == nil && len(texts) != int(starts[next]-first) {
 					err = ErrInputChanged
+				} else if err == nil {
+					sources, err = sourcesOf(next - 1)
 				}
 			}
 			if err != nil {
 				return sent.Document{}, err
 			}
-			return sent.Document{ID: binary.BigEndian.Uint64(ids[idDigestBytes*(row-first):]), Text: texts[row-first]}, nil
+			i := int(row - first)
+			doc := sent.Document{ID: binary.BigEndian.Uint64(ids[idDigestBytes*i:]), Text: texts[i]}
+			doc.MayBeAttachment = slices.ContainsFunc(sources[:min(i, len(sources))], func(source []byte) bool { return len(source) > 0 })
+			if i < len(sources) && len(sources[i]) > 0 {
+				source := sources[i]
+				_, text := included.Split(doc.Text)
+				doc.Unread = intake.UnreadMarks(text, source)
+				if doc.Unread != nil {
+					return doc.Apart(), nil
+				} else if doc.Others = [][]byte{intake.FormOfSource(source)}; !bytes.Equal(doc.Others[0], source) {
+					doc.Source = func() ([]byte, error) { return source, nil }
+				} else {
+					doc.MayBeAttachment = false
+				}
+			} else {
+				_, text := included.Split(doc.Text)
+				doc.Others = intake.OtherForms(text)
+			}
+			return doc.Apart(), nil
 		}
 	}
 	return s
@@ -129,27 +162,27 @@ func (j *Job) opener() func(number uint32, record []byte) ([][]byte, error) {
 
 // spoolReader is like a source's sealer, and gives the records that Seal left.
 func (k *Packing) spoolReader(context.Context) func(dst []byte, group uint32, _ *Part) ([]byte, error) {
-	layouts := k.Manifest(ident.Hash{}).Layouts()
-	var l pack.Layout
+	layouts := k.layouts()
+	var l layout
 	var data []byte
 	return func(dst []byte, group uint32, _ *Part) ([]byte, error) {
-		if group < l.First || group >= l.First+l.Groups {
-			number := slices.IndexFunc(layouts, func(l pack.Layout) bool { return group < l.First+l.Groups })
-			p, err := k.job.LoadPart(number)
+		if first := l.offset + l.First; group < first || group >= first+l.Groups {
+			number := slices.IndexFunc(layouts, func(l layout) bool { return group < l.offset+l.First+l.Groups })
+			p, err := k.job.Contents().LoadPart(number)
 			if err != nil {
 				return nil, err
 			} else if p == nil {
 				return nil, k.errNoPack(number)
 			}
-			if l, data = layouts[number], k.job.readSpool(slices.Grow(data[:0], int(p.Size)), p); data == nil {
+			if l, data = layouts[number], k.job.Packer().readSpool(slices.Grow(data[:0], int(p.Size)), p); data == nil {
 				return nil, k.errNoPack(number)
 			}
 		}
-		entry, err := l.Entry(l.Offsets(group).Of(data))
+		entry, err := l.Entry(l.Offsets(group - l.offset).Of(data))
 		if err != nil {
 			return nil, err
 		}
-		record, err := l.Record(group, entry.Of(data))
+		record, err := l.Record(group-l.offset, entry.Of(data))
 		return append(dst, record...), err
 	}
 }

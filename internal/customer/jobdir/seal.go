@@ -6,11 +6,11 @@ import (
 	"crypto/sha256"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"capline/internal/base/safefile"
 	"capline/internal/proto/api"
-	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
 
@@ -23,8 +23,8 @@ type Progress struct {
 
 // Seal seals the input into the job's folder, without the cluster, so that Submit needs no input and has only
 // to upload. It is optional, and takes as much disk as the compressed input until the job is submitted.
-// progress may be nil. It is never called concurrently.
-func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error {
+// The job stays in one piece, unless ChooseCut came first. progress may be nil. It is never called concurrently.
+func (j Packer) Seal(ctx context.Context, in Input, progress func(Progress)) error {
 	unlock, err := j.Lock()
 	if err != nil {
 		return err
@@ -59,9 +59,9 @@ func (j *Job) Seal(ctx context.Context, in Input, progress func(Progress)) error
 	})
 }
 
-func (j *Job) checkSealable() error {
+func (j Packer) checkSealable() error {
 	if j.record.Version == UnshuffledVersion {
-		return api.Errorf(api.Conflict, "%s was sealed by an earlier version of capline and never opened, so nobody has read any of it: submit the documents again", j)
+		return api.Errorf(api.Conflict, "%s was sealed by an earlier version of capline and never opened, so nobody has read any of it: submit the documents again", j.Job)
 	}
 	return nil
 }
@@ -71,24 +71,24 @@ type wanting func(context.Context, *Part) (bool, error)
 
 func wants(all bool) wanting { return func(context.Context, *Part) (bool, error) { return all, nil } }
 
-// EachPack calls use, in parallel and in about their order, with the packs that are wanted. The others are sealed
-// only if the folder lacks sound parts for them. Each pack's part is saved before anyone sees it.
+// EachPack calls use, in parallel, with the packs that are wanted. The slices take turns, and each one's come in about their order.
+// The others are sealed only if the folder lacks sound parts for them. Each pack's part is saved before anyone sees it.
 func (k *Packing) EachPack(ctx context.Context, isWanted wanting, use func(ctx context.Context, p *Part, data []byte) error) error {
-	layouts := k.Manifest(ident.Hash{}).Layouts()
-	numbers := func(yield func(int, error) bool) {
-		for number := 0; number < len(layouts) && yield(number, nil); number++ {
+	layouts := k.layouts()
+	slices.SortStableFunc(layouts, func(a, b layout) int { return cmp.Compare(a.First, b.First) })
+	inTurn := func(yield func(layout, error) bool) {
+		for i := 0; i < len(layouts) && yield(layouts[i], nil); i++ {
 		}
 	}
-	return inParallel(ctx, numbers, func(number int) int { return int(layouts[number].Size) }, func(ctx context.Context, number int) error {
-		l := layouts[number]
-		p, err := k.job.LoadPart(number)
+	return inParallel(ctx, k.packsAtOnce(), inTurn, func(l layout) int { return int(l.Size) }, func(ctx context.Context, l layout) error {
+		p, err := k.job.Contents().LoadPart(l.number)
 		if err != nil && (api.CodeOf(err) != api.Damaged || k.source == nil) {
 			return err
 		}
 		return k.spares.lend(l.Size, func(buffer []byte) error {
 			var data []byte
 			if p == nil {
-				if p, data, err = k.seal(ctx, buffer, number, l, nil); err != nil {
+				if p, data, err = k.seal(ctx, buffer, l, nil); err != nil {
 					return err
 				}
 			}
@@ -96,12 +96,15 @@ func (k *Packing) EachPack(ctx context.Context, isWanted wanting, use func(ctx c
 				return err
 			}
 			if data == nil {
-				data = k.job.readSpool(buffer, p)
+				data = k.job.Packer().readSpool(buffer, p)
 			}
 			if data == nil {
-				if p, data, err = k.seal(ctx, buffer, number, l, p); err != nil {
+				if p, data, err = k.seal(ctx, buffer, l, p); err != nil {
 					return err
 				}
+			}
+			if err := k.deposit(ctx, p); err != nil {
+				return err
 			}
 			return use(ctx, p, data)
 		})
@@ -109,16 +112,17 @@ func (k *Packing) EachPack(ctx context.Context, isWanted wanting, use func(ctx c
 }
 
 // seal builds a pack over buffer and saves its part. earlier is the part of a run that sealed it before, or nil.
-func (k *Packing) seal(ctx context.Context, buffer []byte, number int, l pack.Layout, earlier *Part) (p *Part, data []byte, err error) {
+func (k *Packing) seal(ctx context.Context, buffer []byte, l layout, earlier *Part) (p *Part, data []byte, err error) {
+	number := l.number
 	if k.source == nil {
 		return nil, nil, k.errNoPack(number)
 	}
-	p, seal := &Part{number: number, First: l.First}, k.source.sealer(ctx)
+	p, seal := &Part{number: number, First: l.offset + l.First}, k.source.sealer(ctx)
 	sample := sampler{job: k.job}
 	data = pack.Build(buffer, l.Job, l.First, l.Groups, func(dst []byte, group uint32) []byte {
 		start := len(dst)
 		if err == nil {
-			dst, err = seal(dst, group, p)
+			dst, err = seal(dst, l.offset+group, p)
 		}
 		if err == nil && number == 0 {
 			err = sample.add(group, dst[start:])
@@ -137,7 +141,7 @@ func (k *Packing) seal(ctx context.Context, buffer []byte, number int, l pack.La
 		}
 	}
 	p.Ref = pack.Ref{Hash: sha256.Sum256(data), Size: uint32(len(data)), Groups: l.Groups}
-	return p, data, k.job.savePart(p)
+	return p, data, k.job.Contents().savePart(p)
 }
 
 func (k *Packing) errNoPack(number int) error {
@@ -145,7 +149,7 @@ func (k *Packing) errNoPack(number int) error {
 }
 
 // readSpool reads a part's pack over buffer, or returns nil if the spool has no sound copy.
-func (j *Job) readSpool(buffer []byte, p *Part) []byte {
+func (j Packer) readSpool(buffer []byte, p *Part) []byte {
 	if int(p.Size) > cap(buffer) {
 		return nil
 	}

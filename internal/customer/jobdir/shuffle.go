@@ -10,8 +10,13 @@ func (j *Job) InputGroup(number uint32) uint32 {
 	if j.record.Version == UnshuffledVersion || number >= j.record.Terms.Groups {
 		return number
 	}
-	j.shuffleOnce.Do(func() { j.places = j.Keys().Shuffle(j.record.Terms.Groups) })
+	j.Shuffle()
 	return j.places[number]
+}
+
+// Shuffle works out the order, which takes seconds for a large job. InputGroup does that by itself, so it is only for getting ahead.
+func (j *Job) Shuffle() {
+	j.shuffleOnce.Do(func() { j.places = j.Keys().Whole().Shuffle(j.record.Terms.Groups) })
 }
 
 // ClusterGroups returns the cluster's number for each place in the input.
@@ -24,12 +29,12 @@ func (j *Job) ClusterGroups() []uint32 {
 }
 
 // InInputOrder collects entries that come under the cluster's numbers, to be read by their places in the input.
-func (j *Job) InInputOrder(each func(put func(number uint32, entry []byte) error) error) (*reorder, error) {
+func (j *Job) InInputOrder(each func(put func(number uint32, entry []byte) error) error) (*sorter, error) {
 	dir := ""
 	if j.record.Terms.Function.Large { // The system's temporary folder is often in memory.
 		dir = j.Path()
 	}
-	ordered, err := newReorder(dir, j.record.Terms.Groups)
+	ordered, err := newSorter(dir, j.record.Terms.Groups)
 	if err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ type Sizes struct {
 
 // SizesOf measures a scanned input.
 func SizesOf(in *intake.Input) (sizes Sizes) {
+	sizes.Documents, sizes.Bytes = slices.Grow(sizes.Documents, in.Groups), slices.Grow(sizes.Bytes, in.Groups)
 	for group := range in.Groups {
 		sizes.Add(in.Measure(group))
 	}
@@ -44,25 +45,27 @@ func (s Sizes) Bounds() func(groups uint32) Size {
 	largest := func(sizes []uint32) func(uint32) int64 {
 		sizes = slices.Clone(sizes)
 		slices.Sort(sizes)
-		return func(groups uint32) (sum int64) {
-			for _, size := range sizes[max(0, len(sizes)-int(groups)):] {
-				sum += int64(size)
-			}
-			return sum
-		}
+		return func(groups uint32) int64 { return sum(sizes[max(0, len(sizes)-int(groups)):]) }
 	}
 	documents, bytes := largest(s.Documents), largest(s.Bytes)
 	return func(groups uint32) Size { return Size{int64(groups), documents(groups), bytes(groups)} }
 }
 
 // Whole returns the size of all groups together.
-func (s Sizes) Whole() Size { return s.Most(uint32(len(s.Documents))) }
+func (s Sizes) Whole() Size { return Size{int64(len(s.Documents)), sum(s.Documents), sum(s.Bytes)} }
+
+func sum(sizes []uint32) (total int64) {
+	for _, size := range sizes {
+		total += int64(size)
+	}
+	return total
+}
 
 // SaveSizes keeps the sizes of the job's groups in its folder.
-func (j *Job) SaveSizes(sizes Sizes) error { return j.SaveValue(sizes, sizesFile) }
+func (j Contents) SaveSizes(sizes Sizes) error { return j.SaveValue(sizes, sizesFile) }
 
 // Sizes returns what SaveSizes kept, or else the documents of each group without their bytes.
-func (j *Job) Sizes() (sizes Sizes, err error) {
+func (j Contents) Sizes() (sizes Sizes, err error) {
 	if err := j.Input().LoadValue(&sizes, sizesFile); err != nil || len(sizes.Documents) == int(j.record.Terms.Groups) {
 		return sizes, err
 	}
@@ -77,11 +80,12 @@ func (j *Job) Sizes() (sizes Sizes, err error) {
 }
 
 // SizeOf adds up some groups of the job, which are given by the cluster's numbers. sizes must be the job's.
-func (j *Job) SizeOf(sizes Sizes, groups []uint32) Size {
+func (j Contents) SizeOf(sizes Sizes, groups []uint32) Size {
 	size := Size{Groups: int64(len(groups))}
 	for _, group := range groups {
 		group = j.InputGroup(group)
-		if size.Documents += int64(sizes.Documents[group]); sizes.Bytes != nil {
+		size.Documents += int64(sizes.Documents[group])
+		if sizes.Bytes != nil {
 			size.Bytes += int64(sizes.Bytes[group])
 		}
 	}

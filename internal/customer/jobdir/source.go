@@ -1,6 +1,7 @@
 package jobdir
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"iter"
@@ -17,7 +18,7 @@ import (
 
 // An Index reads an input's groups in any order. They are numbered from 0, in the order of Input.All.
 type Index interface {
-	// Measure returns a group's count of documents, and the sum of their sizes.
+	// Measure returns a group's count of documents, and the sum of their sizes. Several goroutines may call it at once.
 	Measure(group int) (documents int, bytes int64)
 	// Reader returns a function for one goroutine. Its documents need last only until it is called again.
 	Reader(context.Context) func(group int) ([]intake.Document, error)
@@ -36,16 +37,23 @@ type source struct {
 }
 
 // mayBeOf compares what can be compared without reading an input.
-func (j *Job) mayBeOf(in Input) bool {
+func (j Packer) mayBeOf(in Input) bool {
 	return in.Fingerprint == j.record.Fingerprint && in.Groups == int(j.record.Terms.Groups)
 }
 
-func (j *Job) openSource(ctx context.Context, in Input) (*source, error) {
-	switch {
-	case !j.mayBeOf(in):
+func (j Packer) openSource(ctx context.Context, in Input) (*source, error) {
+	if !j.mayBeOf(in) {
 		return nil, ErrInputChanged
+	}
+	check, takesExtracted, err := j.Reading().newFormCheck(ctx)
+	if err == nil && takesExtracted && !j.Course().Opened {
+		err = j.Reading().surveyExtracted(ctx, in, check)
+	}
+	switch {
+	case err != nil:
+		return nil, err
 	case in.Index == nil:
-		return j.stage(ctx, in)
+		return j.stage(ctx, in, check)
 	case in.Fingerprint == [32]byte{}:
 		return nil, api.Errorf(api.Invalid, "an input with an Index needs a Fingerprint")
 	}
@@ -55,7 +63,7 @@ func (j *Job) openSource(ctx context.Context, in Input) (*source, error) {
 			place := int(j.InputGroup(group))
 			docs, err := read(place)
 			if err == nil {
-				err = j.draw(d, place, docs)
+				err = cmp.Or(check(docs), j.draw(d, place, docs))
 			}
 			if err != nil {
 				return dst, err
@@ -81,7 +89,7 @@ type draft struct {
 }
 
 // draw checks the group at a place in the input, and writes it over d.
-func (j *Job) draw(d *draft, place int, docs []intake.Document) (err error) {
+func (j Packer) draw(d *draft, place int, docs []intake.Document) (err error) {
 	*d = draft{documents: len(docs), plaintext: d.plaintext[:0], ids: d.ids[:0], contents: d.contents[:0]}
 	for _, doc := range docs {
 		if len(doc.ID) > intake.MaxIDBytes {
@@ -89,7 +97,8 @@ func (j *Job) draw(d *draft, place int, docs []intake.Document) (err error) {
 		}
 		d.contents, d.bytes = append(d.contents, doc.Bytes), d.bytes+int64(len(doc.Bytes))
 	}
-	if d.plaintext, err = function.AppendGroup(d.plaintext, d.contents); err != nil {
+	d.plaintext, err = function.AppendGroup(d.plaintext, d.contents)
+	if err != nil {
 		return api.Errorf(api.Invalid, "group %d: %v", place, err)
 	}
 	if !j.record.DiscardIDs {
@@ -100,7 +109,7 @@ func (j *Job) draw(d *draft, place int, docs []intake.Document) (err error) {
 }
 
 // stage makes a source of an input that can only be read in order, by sealing all of it into a scratch file first.
-func (j *Job) stage(ctx context.Context, in Input) (*source, error) {
+func (j Packer) stage(ctx context.Context, in Input, check formCheck) (*source, error) {
 	staged, err := newReorder(j.dir, j.record.Terms.Groups)
 	if err != nil {
 		return nil, err
@@ -108,12 +117,12 @@ func (j *Job) stage(ctx context.Context, in Input) (*source, error) {
 	documents, sizes := make([]uint16, in.Groups), make([]uint32, in.Groups)
 	numbers, whole := j.ClusterGroups(), sha256.New()
 	ids := make(idDigests, in.Groups)
-	batches := j.batches(in, func(place int, docs []intake.Document, d *draft) {
+	batches := j.batches(in, check, func(place int, docs []intake.Document, d *draft) {
 		ids[place] = digestIDs(docs)
 		documents[place], sizes[place] = uint16(d.documents), uint32(d.bytes)
 		whole.Write(d.digest[:])
 	})
-	err = inParallel(ctx, batches, func(b batch) int { return len(b.drafts) }, func(_ context.Context, b batch) error {
+	err = inParallel(ctx, WorkingPacks, batches, func(b batch) int { return len(b.drafts) }, func(_ context.Context, b batch) error {
 		var entry []byte
 		jobKeys := j.Keys()
 		for r, place := codec.NewReader(b.drafts), b.first; r.More(); place++ {
@@ -162,7 +171,7 @@ type batch struct {
 }
 
 // batches copies the input, whose buffers last only until its next group, and shows each group to seen in turn.
-func (j *Job) batches(in Input, seen func(place int, docs []intake.Document, d *draft)) iter.Seq2[batch, error] {
+func (j Packer) batches(in Input, check formCheck, seen func(place int, docs []intake.Document, d *draft)) iter.Seq2[batch, error] {
 	const batchBytes = 1 << 20
 	return func(yield func(batch, error) bool) {
 		var b batch
@@ -174,7 +183,7 @@ func (j *Job) batches(in Input, seen func(place int, docs []intake.Document, d *
 				err = api.Errorf(api.Invalid, "the input has more than the %d groups that the job was made for", in.Groups)
 			}
 			if err == nil {
-				err = j.draw(&d, place, docs)
+				err = cmp.Or(check(docs), j.draw(&d, place, docs))
 			}
 			if err != nil {
 				yield(batch{}, err)
@@ -183,7 +192,8 @@ func (j *Job) batches(in Input, seen func(place int, docs []intake.Document, d *
 			seen(place, docs, &d)
 			start = codec.AppendBytes(append(start[:0], d.digest[:]...), d.ids)
 			b.drafts = codec.AppendBytes(codec.AppendBytes(b.drafts, start), d.plaintext)
-			if place++; len(b.drafts) >= batchBytes {
+			place++
+			if len(b.drafts) >= batchBytes {
 				if !yield(b, nil) {
 					return
 				}

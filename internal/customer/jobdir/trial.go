@@ -6,7 +6,6 @@ import (
 	"errors"
 
 	"capline/internal/proto/api"
-	"capline/internal/proto/ident"
 	"capline/internal/worker/function"
 )
 
@@ -32,8 +31,9 @@ func (s *sampler) add(group uint32, record []byte) error {
 		return nil
 	}
 	one := sampledGroup{group, bytes.Clone(record)}
-	docs, err := s.job.openSampled(one)
-	if s.isFull = !s.opened.Add(docs); len(s.opened) > len(s.sealed) {
+	docs, err := s.job.Tester().openSampled(one)
+	s.isFull = !s.opened.Add(docs)
+	if len(s.opened) > len(s.sealed) {
 		s.sealed = append(s.sealed, one)
 	}
 	return err
@@ -41,15 +41,15 @@ func (s *sampler) add(group uint32, record []byte) error {
 
 // SampleEarly seals the first pack ahead of the upload, since a module is tried on its sample before the job opens.
 func (k *Packing) SampleEarly(ctx context.Context) error {
-	if k.source == nil || k.job.record.Terms.Function.IsBuiltIn() {
+	if k.source == nil || len(k.Packs) == 0 || k.job.record.Terms.Function.IsBuiltIn() {
 		return nil
 	}
-	earlier, _ := k.job.LoadPart(0) // A damaged part is written again.
-	_, _, err := k.seal(ctx, nil, 0, k.Manifest(ident.Hash{}).Layouts()[0], earlier)
+	earlier, _ := k.job.Contents().LoadPart(0) // A damaged part is written again.
+	_, _, err := k.seal(ctx, nil, k.layouts()[0], earlier)
 	return err
 }
 
-func (j *Job) openSampled(one sampledGroup) ([][]byte, error) {
+func (j Tester) openSampled(one sampledGroup) ([][]byte, error) {
 	plaintext, _, err := j.Keys().Group(one.Group).Open(nil, one.Record)
 	if err != nil {
 		return nil, damagedFile(j.Path(sampleFile))
@@ -57,8 +57,8 @@ func (j *Job) openSampled(one sampledGroup) ([][]byte, error) {
 	return function.DecodeGroup(nil, plaintext)
 }
 
-// sample is empty if the folder has no sound one. Nothing else depends on that file, and nothing can make it again once the upload is whole.
-func (j *Job) sample() (sample function.Sample, _ error) {
+// sample is empty if the folder has no sound one.
+func (j Tester) sample() (sample function.Sample, _ error) {
 	var sealed []sampledGroup
 	if err := j.LoadValue(&sealed, sampleFile); err != nil && api.CodeOf(err) != api.Damaged {
 		return nil, err
@@ -74,7 +74,7 @@ func (j *Job) sample() (sample function.Sample, _ error) {
 }
 
 // Try gives a module its trial on the sample of an upload, and then on any other groups that are at hand.
-func (j *Job) Try(ctx context.Context, program function.Program, atHand function.Sample, tried func(documents int)) (function.Trial, error) {
+func (j Tester) Try(ctx context.Context, program function.Program, atHand function.Sample, tried func(documents int)) (function.Trial, error) {
 	sample, err := j.sample()
 	if err != nil {
 		return function.Trial{}, err
@@ -83,7 +83,7 @@ func (j *Job) Try(ctx context.Context, program function.Program, atHand function
 }
 
 // TryRoom is [function.TryRoom] on the sample of an upload.
-func (j *Job) TryRoom(ctx context.Context, program function.Program) (fits, shown bool, _ error) {
+func (j Tester) TryRoom(ctx context.Context, program function.Program) (fits, shown bool, _ error) {
 	sample, err := j.sample()
 	fits, shown = function.TryRoom(ctx, program, sample)
 	return fits, shown, errors.Join(err, ctx.Err())
@@ -92,7 +92,7 @@ func (j *Job) TryRoom(ctx context.Context, program function.Program) (fits, show
 // TryOn refuses a module whose compiled code differs from an interpreter on a sample. tried, if set, is told on how many documents they agreed.
 func TryOn(ctx context.Context, program function.Program, sample function.Sample, tried func(documents int)) (function.Trial, error) {
 	trial, err := function.Try(ctx, program, sample)
-	if errors.Is(err, function.ErrEnginesDiffer) {
+	if errors.Is(err, function.ErrEnginesDiffer) || errors.Is(err, function.ErrBadOutput) {
 		return trial, api.Errorf(api.Invalid, "%v", err)
 	} else if err == nil && tried != nil {
 		tried(trial.Documents)

@@ -1,6 +1,7 @@
 package jobdir
 
 import (
+	"context"
 	"fmt"
 	"sort"
 	"sync"
@@ -16,7 +17,11 @@ import (
 type Check func(Group) ([]intake.Document, error)
 
 // NewCheck goes by the job's roll, or else by its parts. The groups that a program keeps have digests of their own.
-func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Document, error)) (Check, error) {
+func (j Packer) NewCheck(documents func(group uint32, ids []string) ([]intake.Document, error)) (Check, error) {
+	formCheck := sync.OnceValues(func() (formCheck, error) {
+		check, _, err := j.Reading().newFormCheck(context.Background())
+		return check, err
+	})
 	fetch := func(g Group) ([]intake.Document, error) {
 		given, err := documents(g.Place, g.IDs)
 		if err == nil && len(given) != len(g.IDs) {
@@ -30,11 +35,19 @@ func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Docu
 			if doc.ID != "" && doc.ID != g.IDs[i] {
 				return nil, api.Errorf(api.Invalid, "document %q was given in the place of %q", doc.ID, g.IDs[i])
 			}
-			docs[i] = intake.Document{ID: g.IDs[i], Bytes: doc.Bytes}
+			docs[i] = doc
+			docs[i].ID = g.IDs[i]
 		}
-		return docs, nil
+		if !g.Kept || j.HasRoll() || j.isListed() {
+			return docs, nil
+		}
+		check, err := formCheck()
+		if err != nil {
+			return nil, err
+		}
+		return docs, j.Reading().checkKept(check, g, docs)
 	}
-	groups, err := j.Roll()
+	groups, err := j.Contents().Roll()
 	if err != nil {
 		return nil, err
 	} else if groups == nil {
@@ -49,10 +62,10 @@ func (j *Job) NewCheck(documents func(group uint32, ids []string) ([]intake.Docu
 		if err != nil || int(g.Place) >= len(groups) {
 			return docs, err
 		}
-		for i, stamp := range groups.AppendStamps(nil, int(g.Place)) {
+		for i, descriptor := range groups.AppendDescriptors(nil, int(g.Place)) {
 			if i >= len(docs) {
 				return nil, damagedFile(j.Path(rollFile))
-			} else if !stamp.Fits(docs[i]) {
+			} else if !descriptor.Fits(docs[i]) {
 				return nil, errChanged(docs[i].ID, "")
 			}
 		}
@@ -68,14 +81,14 @@ func errChanged(id, orOther string) error {
 }
 
 // checkByParts reads all of a pack's groups once, since its part has one digest for them.
-func (j *Job) checkByParts(fetch Check, kept KeptTexts) Check {
+func (j Packer) checkByParts(fetch Check, kept KeptTexts) Check {
 	type pack struct {
 		first  uint32
 		isSame func() (bool, error)
 	}
 	numbers := sync.OnceValue(j.ClusterGroups)
 	all := sync.OnceValues(func() (packs []pack, _ error) {
-		for p, err := range j.parts() {
+		for p, err := range j.Contents().parts() {
 			if err != nil {
 				return nil, err
 			}
@@ -108,8 +121,8 @@ func (j *Job) checkByParts(fetch Check, kept KeptTexts) Check {
 	}
 }
 
-func (j *Job) isAsSealed(number int, fetch Check) (bool, error) {
-	sealed, err := j.LoadPart(number)
+func (j Packer) isAsSealed(number int, fetch Check) (bool, error) {
+	sealed, err := j.Contents().LoadPart(number)
 	if err != nil {
 		return false, err
 	} else if sealed == nil {

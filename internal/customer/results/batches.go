@@ -2,200 +2,295 @@ package results
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 
+	"capline/internal/base/words"
 	"capline/internal/customer/intake"
 	"capline/internal/customer/jobdir"
-	"capline/internal/customer/roll"
+	"capline/internal/customer/matter"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/function"
 )
 
-// Batches are jobs whose rows are read together. One that adds to an earlier one's family runs that family whole, and the
-// records that it so makes take the place of the earlier rows, which were made without the new members.
+// Batches are jobs whose rows are read together. A row that was not made from its family's present members and texts
+// takes the record of a batch that ran the family as it is now, and is otherwise Outdated. A document to which a later batch gave a new row has only that.
 type Batches struct {
 	// Renewed counts the rows that have changed so.
 	Renewed int
 
-	lists api.ListIndex
-	// again has the documents that were run beside their families by their IDs' digests, the latest first.
+	// all are in the order in which they were named.
+	all []*batch
+	// again has the documents that were run beside their families, by their IDs' digests. That of the batch that was named last comes first.
 	again map[uint64][]*runAgain
 	// lastGroup has the rows of the group that was last read, whose documents mostly come together.
 	lastGroup *keptGroup
 	lastRows  []row
-	// lastShares tell how much it has of the families that each run knows.
-	lastShares map[*run][]share
+}
+
+type batch struct {
+	job    *jobdir.Job
+	upload ident.Job
+	// seesFamilies tells that the function of the job, or of one that it completes, does not declare "each".
+	seesFamilies bool
+	// matter is the same for batches of one, and zero for a job that stands alone.
+	matter  int
+	present *matter.Present
+	// outdated and replaced have digests of IDs. The latter have their rows in later batches too.
+	outdated, replaced map[uint64]bool
 }
 
 // A keptGroup is read only when it is needed, since its records may be large.
 type keptGroup struct {
 	jobdir.Group
+	*batch
 	// runs are the job's own and those that it completes, the oldest first.
 	runs []*run
-	// seesFamilies tells that the job's function does not declare "each".
-	seesFamilies bool
 }
 
 // A runAgain is a document of a keptGroup that has its row in an earlier job.
 type runAgain struct {
 	group *keptGroup
 	index int
-	// age is its upload's, and text is as in its stamp.
-	age  int
-	text uint64
-	// rowIn has the uploads that submit knew to have a row for it. If the folder does not tell, age and text must.
-	rowIn []ident.Job
-	// isMissed tells that its family counts for the function, and that its row has not been read.
-	isMissed bool
+	// isRead tells that its row has been.
+	isRead bool
 }
 
-// BatchesOf finds the documents that some jobs ran again.
+// BatchesOf finds how some jobs' rows stand in their matters, whichever profile sent the other batches.
+// A job that is read alone, and whose function sees each document alone, has just its own rows.
 func (rd *Reader) BatchesOf(ctx context.Context, jobs []*jobdir.Job) (*Batches, error) {
-	b := &Batches{again: map[uint64][]*runAgain{}}
-	for _, j := range slices.Backward(jobs) { // Of two runs of one upload, that which is named last counts.
-		groups, err := j.KeptGroups(nil)
+	bs := &Batches{again: map[uint64][]*runAgain{}}
+	for _, j := range jobs {
+		sees, err := seesFamilies(ctx, j)
 		if err != nil {
 			return nil, err
-		} else if groups = slices.DeleteFunc(groups, func(g jobdir.Group) bool { return len(g.Beside) == 0 }); len(groups) == 0 {
-			continue
 		}
-		if len(jobs) > 1 && b.lists.Uploads == nil {
-			if b.lists, err = api.Lists.Call(ctx, rd.caller, api.None{}); err != nil {
-				return nil, err
-			}
-		}
-		if err := b.add(ctx, j, groups); err != nil {
+		bs.all = append(bs.all, &batch{job: j, upload: j.Input().ID(), seesFamilies: sees})
+	}
+	if len(jobs) == 1 && (!bs.all[0].seesFamilies || jobs[0].Input().Record().NoFamilies) {
+		return bs, nil
+	}
+	if err := rd.findMatters(ctx, jobs, bs.all); err != nil {
+		return nil, err
+	}
+	for _, b := range slices.Backward(bs.all) {
+		if err := bs.addRunsAgain(b); err != nil {
 			return nil, err
 		}
 	}
-	for _, all := range b.again {
-		slices.SortStableFunc(all, func(x, y *runAgain) int { return cmp.Compare(y.age, x.age) })
-	}
-	return b, nil
+	return bs, nil
 }
 
-func (b *Batches) add(ctx context.Context, j *jobdir.Job, groups []jobdir.Group) error {
+func seesFamilies(ctx context.Context, j *jobdir.Job) (bool, error) {
+	for run := j; run != nil; run = run.Completes() {
+		program, err := run.Code().Program(ctx)
+		if err != nil || function.SeesGroups(program) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// checkWhole refuses to finish a job with a function that sees families, if its own does not and it has only a part of some that would run.
+// Nothing would later tell that those rows depend on the other members.
+func (rd *Reader) checkWhole(ctx context.Context, j *jobdir.Job, next function.Program, rows standing) error {
+	if sees, err := seesFamilies(ctx, j); err != nil || sees || !function.SeesGroups(next) {
+		return err
+	}
+	b := &batch{job: j, upload: j.Input().ID(), seesFamilies: true}
+	if err := rd.findMatters(ctx, []*jobdir.Job{j}, []*batch{b}); err != nil || len(b.outdated) == 0 {
+		return err
+	}
+	_, err := rows.eachLacking(ctx, func(_ context.Context, o outcome) error {
+		for _, id := range o.IDs {
+			if b.outdated[b.digestOf(id)] {
+				return api.Errorf(api.Refused, "this function sees a family whole, and another batch may have other members or texts of that of document %q: "+
+					"`capline rerun %s --failed` with this function takes that into account, and can be finished", id, words.ShortID(j.ID()))
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+func (rd *Reader) findMatters(ctx context.Context, jobs []*jobdir.Job, all []*batch) error {
+	spool := &matter.Spool{Dir: jobs[0].Dir()}
+	defer spool.Close()
+	a, err := rd.archiveOf(ctx, jobs, spool)
+	if err != nil {
+		return err
+	}
+	for number, records := range a.matters(all, ctx.Value(oneMatterKey{}) != nil) {
+		own := slices.DeleteFunc(slices.Clone(all), func(b *batch) bool { return !matter.Has(records, b.upload) })
+		if len(own) == 0 {
+			continue
+		}
+		if records, err = a.live(ctx, records, own); err == nil {
+			err = judge(records, own, number+1)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// judge takes the batches of one matter.
+func judge(records []matter.Record, batches []*batch, number int) error {
+	if len(records) == 1 && !slices.ContainsFunc(batches, func(b *batch) bool { return b.upload != records[0].Job }) {
+		return nil
+	}
+	present, err := matter.Fold(records)
+	if err != nil {
+		return err
+	}
+	read := slices.DeleteFunc(slices.Clone(records), func(r matter.Record) bool {
+		return !slices.ContainsFunc(batches, func(b *batch) bool { return b.upload == r.Job })
+	})
+	replaced, err := matter.Replaced(read)
+	for _, b := range batches {
+		if err != nil {
+			break
+		}
+		b.matter, b.present, b.replaced = number, present, replaced[b.upload]
+		if own := slices.IndexFunc(records, func(r matter.Record) bool { return r.Job == b.upload }); own >= 0 {
+			b.outdated, err = present.Outdated(records[own], b.seesFamilies)
+		} else if b.replaced, err = matter.MadeAnew(read, b.upload); err == nil && b.seesFamilies {
+			b.outdated, err = matter.RunAgain(records, b.upload)
+		}
+	}
+	return err
+}
+
+func (bs *Batches) addRunsAgain(b *batch) error {
+	groups, err := b.job.Contents().KeptGroups(nil)
+	groups = slices.DeleteFunc(groups, func(g jobdir.Group) bool { return len(g.Beside) == 0 })
+	if err != nil || len(groups) == 0 {
+		return err
+	}
 	var runs []*run
-	for each := j; each != nil; each = each.Completes() {
+	for each := b.job; each != nil; each = each.Completes() {
 		r, err := runInFolder(each)
 		if err != nil {
 			return err
 		}
 		runs = slices.Insert(runs, 0, r)
 	}
-	program, err := j.Program(ctx)
-	if err != nil {
-		return err
-	}
-	rolled, err := j.Roll()
-	if err != nil {
-		return err
-	}
-	earlier, err := j.EarlierRows()
-	rowIn, age := map[uint64][]ident.Job{}, b.lists.Age(j.Input().ID())
-	for upload, ids := range earlier {
-		for _, id := range ids {
-			rowIn[id] = append(rowIn[id], upload)
-		}
-	}
 	for _, g := range groups {
-		group := &keptGroup{g, runs, function.SeesGroups(program)}
+		group := &keptGroup{g, b, runs}
 		for _, i := range g.Beside {
-			id := intake.DigestOfID([]byte(g.IDs[i]))
-			b.again[id] = append(b.again[id], &runAgain{group, i, age, textIn(rolled, g.Place, i), rowIn[id], group.seesFamilies})
+			id := b.digestOf(g.IDs[i])
+			bs.again[id] = append(bs.again[id], &runAgain{group: group, index: i})
 		}
 	}
-	return err
+	return nil
 }
 
-// textIn is zero for a blank document, and for one that the roll lacks.
-func textIn(rolled roll.Roll, place uint32, document int) uint64 {
-	if int(place) < len(rolled) {
-		if stamps := rolled.AppendStamps(nil, int(place)); document < len(stamps) {
-			return stamps[document].Text
-		}
+// digestOf is as the records have it. They know a file by all of its name, and a row by its ID without the spaces around it.
+func (b *batch) digestOf(id string) uint64 {
+	exact, trimmed := intake.DigestOfID([]byte(id)), strings.TrimSpace(id)
+	if trimmed == id || b.present != nil && b.present.Has(exact) {
+		return exact
 	}
-	return 0
+	return intake.DigestOfID([]byte(trimmed))
 }
 
 // Missed counts the documents whose rows may have changed, and are in none of the jobs that have been read.
-func (b *Batches) Missed() (count int) {
-	for _, all := range b.again {
-		if all[0].isMissed {
+func (bs *Batches) Missed() (count int) {
+	for _, all := range bs.again {
+		if all[0].group.seesFamilies && !all[0].isRead {
 			count++
 		}
 	}
 	return count
 }
 
-// renewer returns a function that brings each of a job's outcomes up to date. b may be nil.
-func (b *Batches) renewer(ctx context.Context, j *jobdir.Job, program function.Program) (func(*outcome) error, error) {
-	if b == nil || len(b.again) == 0 {
-		return func(*outcome) error { return nil }, nil
-	}
-	rolled, err := j.Roll()
-	upload, age, own := j.Input().ID(), b.lists.Age(j.Input().ID()), &run{job: j, own: makerOf(j), kin: kinOf(j)}
-	return func(o *outcome) error {
-		for i, id := range o.IDs {
-			var latest *runAgain
-			knowing := []*run{own}
-			for _, d := range b.again[intake.DigestOfID([]byte(id))] {
-				isSame := slices.Contains(d.rowIn, upload)
-				if d.rowIn == nil {
-					isSame = age <= d.age && (rolled == nil || d.text == textIn(rolled, o.Place, i))
-				}
-				if isSame && o.rows[i].state != elsewhere {
-					if latest != nil && d.group.seesFamilies {
-						knowing = append(knowing, d.group.runs[0])
-					}
-					latest, d.isMissed = cmp.Or(latest, d), false
-				}
-			}
-			if latest != nil && function.SeesGroups(program) {
-				if err := b.renew(ctx, &o.rows[i], latest, knowing); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}, err
+// changesRows is false if every row of a job is its own.
+func (bs *Batches) changesRows(j *jobdir.Job) bool {
+	b := bs.of(j)
+	return len(b.outdated)+len(b.replaced) > 0
 }
 
-// renew lets a later record take a row's place only if it is sound, is by the same function, and was made with every member
-// that some runs know of. The first of those is the row's own.
-func (b *Batches) renew(ctx context.Context, own *row, d *runAgain, knowing []*run) error {
-	if err := b.read(ctx, d.group); err != nil {
-		return err
+func (bs *Batches) of(j *jobdir.Job) *batch {
+	return bs.all[slices.IndexFunc(bs.all, func(b *batch) bool { return b.job == j })]
+}
+
+// updating returns a function that shows each of a job's outcomes to visit once it is up to date.
+func (bs *Batches) updating(ctx context.Context, j *jobdir.Job, visit func(outcome) error) func(outcome) error {
+	return func(o outcome) error {
+		if err := bs.update(ctx, j, &o); err != nil {
+			return err
+		}
+		return visit(o)
 	}
-	later := b.lastRows[d.index]
-	serves := later.isSound() && (later.by.isSameFunction(own.by) || later.by.isSameFunction(knowing[0].own))
-	for _, r := range knowing {
-		shares, isKnown := b.lastShares[r]
-		if !isKnown {
-			var err error
-			if shares, err = r.kin.shares(d.group.IDs); err != nil {
+}
+
+// update brings one of a job's outcomes up to date.
+func (bs *Batches) update(ctx context.Context, j *jobdir.Job, o *outcome) error {
+	b := bs.of(j)
+	if b.matter == 0 {
+		return nil
+	}
+	for i, id := range o.IDs {
+		own, digest := &o.rows[i], b.digestOf(id)
+		if own.state == elsewhere {
+			continue
+		}
+		var later []*runAgain
+		for _, d := range bs.again[digest] {
+			if d.group.matter == b.matter && d.group.upload != b.upload {
+				d.isRead = true
+				if !d.group.outdated[digest] {
+					later = append(later, d)
+				}
+			}
+		}
+		isOutdated := b.outdated[digest]
+		if b.replaced[digest] || len(bs.all) > 1 && b.present.IsGone(digest) {
+			*own = row{state: elsewhere}
+			continue
+		}
+		if own.state == Unreadable { // It has a problem already, and no record.
+			continue
+		}
+		if b.seesFamilies && (isOutdated || !own.isSound()) {
+			isRenewed, err := bs.renew(ctx, b, own, later)
+			if err != nil {
 				return err
 			}
-			b.lastShares[r] = shares
+			isOutdated = isOutdated && !isRenewed
 		}
-		serves = serves && (shares == nil || !shares[d.index].isSplit())
-	}
-	switch {
-	case !serves && own.isSound():
-		own.state = Outdated
-	case serves && (!own.isSound() || !isSameRecord(own.Record, later.Record)):
-		*own = later
-		b.Renewed++
+		if isOutdated && own.isSound() {
+			own.state = Outdated
+		}
 	}
 	return nil
 }
 
-func (b *Batches) read(ctx context.Context, group *keptGroup) error {
-	if b.lastGroup == group {
+// renew lets a record of the present family take a row's place, if it is sound and by the same function.
+func (bs *Batches) renew(ctx context.Context, b *batch, own *row, later []*runAgain) (found bool, _ error) {
+	for _, d := range later {
+		if err := bs.read(ctx, d.group); err != nil {
+			return false, err
+		}
+		made := bs.lastRows[d.index]
+		if !made.isSound() || made.by == nil || !made.by.isSameFunction(own.by) && !made.by.isSameFunction(makerOf(b.job)) {
+			continue
+		}
+		if !own.isSound() || !isSameRecord(own.Record, made.Record) {
+			*own = made
+			bs.Renewed++
+		}
+		return true, nil
+	}
+	return false, nil
+}
+
+func (bs *Batches) read(ctx context.Context, group *keptGroup) error {
+	if bs.lastGroup == group {
 		return nil
 	}
 	var earlier *outcome
@@ -206,7 +301,7 @@ func (b *Batches) read(ctx context.Context, group *keptGroup) error {
 		}
 		earlier = &o
 	}
-	b.lastGroup, b.lastRows, b.lastShares = group, earlier.whole().rows, map[*run][]share{}
+	bs.lastGroup, bs.lastRows = group, earlier.whole().rows
 	return nil
 }
 

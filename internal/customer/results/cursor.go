@@ -2,6 +2,7 @@ package results
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,8 +18,9 @@ const Start Cursor = "start"
 
 // A bookmark is what a cursor holds.
 type bookmark struct {
-	api.Position
-	// settled counts the groups before the position, which a restore may take back.
+	// positions has one for each slice.
+	positions []api.Position
+	// settled counts the groups before those, which a restore may take back.
 	settled uint32
 	// given is the sum of the traces of the rows that were given.
 	given uint64
@@ -28,10 +30,11 @@ type bookmark struct {
 	isShort bool
 }
 
-// Earlier releases gave cursors of the short form.
+// Earlier releases gave cursors of the short form. The long one goes on with the position in each later slice.
 const (
-	shortCursor = "%.8s-%d-%d"
-	longCursor  = shortCursor + "-%d-%x-%d"
+	shortCursor   = "%.8s-%d-%d"
+	longCursor    = shortCursor + "-%d-%x-%d"
+	laterPosition = "-%d-%d"
 )
 
 func (b bookmark) cursor(id ident.Job) Cursor {
@@ -39,7 +42,11 @@ func (b bookmark) cursor(id ident.Job) Cursor {
 	if b.closed {
 		closed = 1
 	}
-	return Cursor(fmt.Sprintf(longCursor, id, b.Record, b.Events, b.settled, b.given, closed))
+	text := fmt.Sprintf(longCursor, id, b.positions[0].Record, b.positions[0].Events, b.settled, b.given, closed)
+	for _, at := range b.positions[1:] {
+		text += fmt.Sprintf(laterPosition, at.Record, at.Events)
+	}
+	return Cursor(text)
 }
 
 // Check refuses a cursor that is malformed, or another job's.
@@ -52,13 +59,23 @@ func (c Cursor) bookmark(id ident.Job) (b bookmark, _ error) {
 	if c == Start {
 		return b, nil
 	}
-	closed := 0
-	_, _ = fmt.Sscanf(string(c), "%8s-%d-%d-%d-%x-%d", new(string), &b.Record, &b.Events, &b.settled, &b.given, &closed) // It is written again to check it.
-	b.closed, b.isShort = closed == 1, fmt.Sprintf(shortCursor, id, b.Record, b.Events) == string(c)
+	var at api.Position
+	closed, rest := 0, strings.NewReader(string(c))
+	_, err := fmt.Fscanf(rest, "%8s-%d-%d-%d-%x-%d", new(string), &at.Record, &at.Events, &b.settled, &b.given, &closed) // It is written again to check it.
+	b.closed, b.isShort = closed == 1, fmt.Sprintf(shortCursor, id, at.Record, at.Events) == string(c)
+	b.positions = []api.Position{at}
+	for err == nil && rest.Len() > 0 {
+		_, err = fmt.Fscanf(rest, laterPosition, &at.Record, &at.Events)
+		b.positions = append(b.positions, at)
+	}
 	if b.cursor(id) != c && !b.isShort {
-		return b, api.Errorf(api.Invalid, "%.80q is no cursor of job %.8s: give the one that the last read ended with, or %q", c, id, Start)
+		return b, c.errForeign(id)
 	}
 	return b, nil
+}
+
+func (c Cursor) errForeign(id ident.Job) error {
+	return api.Errorf(api.Invalid, "%.80q is no cursor of job %.8s: give the one that the last read ended with, or %q", c, id, Start)
 }
 
 // trace stands for how a row differs from what the run's own result gave it, which never changes. So it is zero for most.
@@ -68,7 +85,7 @@ func (o outcome) trace(document int, run ident.Job) uint64 {
 	if r.by != nil {
 		by = *r.by
 	}
-	if o.settled && by.run == run && !by.here && r.state != Unchecked && r.state != Disputed {
+	if o.settled && by.run == run && !by.here && r.state != Unchecked && r.state != Disputed && r.state != Outdated {
 		return 0
 	}
 	return xxh3.Hash(fmt.Appendln(nil, o.Place, document, r.state, r.Failure, by.run, by.here))

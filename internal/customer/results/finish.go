@@ -46,14 +46,14 @@ type FinishOptions struct {
 // reads anything. The labels that were lacking are saved in the job's folder, and from then on are part of its labels
 // and summary. A document that is not as it was submitted is Invalid. It returns how many groups it ran.
 func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
-	rd = &Reader{rd.caller, rd.tried, j.ID()}
+	rd = &Reader{caller: rd.caller, tried: rd.tried, OpenBook: rd.OpenBook, OpenJob: rd.OpenJob, finishing: j.ID()}
 	status, err := rd.caller.Status(ctx, j.ID())
 	if err := rd.doWithout(j, err); err != nil {
 		return 0, err
 	}
 	return rd.finish(ctx, j, options, standing{
 		each: func(ctx context.Context, visit func(outcome) error) error {
-			return rd.eachOutcome(ctx, j, j.Groups(), visit)
+			return rd.eachOutcome(ctx, j, j.Contents().Groups(), visit)
 		},
 		ahead: func() (map[uint32][]ident.Job, error) { return rd.settledInLaterRuns(ctx, j) },
 		moves: !status.State.Ended(), isStranded: jobdir.IsStranded(status),
@@ -63,7 +63,7 @@ func (rd *Reader) Finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 // FinishKept is Finish for the groups of [jobdir.Job.Keep] alone. It needs no cluster.
 func (rd *Reader) FinishKept(ctx context.Context, j *jobdir.Job, options FinishOptions) (int, error) {
 	return rd.finish(ctx, j, options, standing{
-		each:  func(ctx context.Context, visit func(outcome) error) error { return eachKept(ctx, j, visit) },
+		each:  func(ctx context.Context, visit func(outcome) error) error { return eachKept(ctx, j, nil, visit) },
 		ahead: func() (map[uint32][]ident.Job, error) { return nil, nil },
 	})
 }
@@ -76,6 +76,8 @@ type standing struct {
 	moves bool
 	// isStranded leaves a group that has changed without rows, and runs the others.
 	isStranded bool
+	// atOnce, if set, is how many groups eachLacking takes side by side.
+	atOnce int
 }
 
 // settledInLaterRuns names, for each place in the input, the runs that complete a job and have a result for it.
@@ -92,7 +94,7 @@ func (rd *Reader) settledInLaterRuns(ctx context.Context, j *jobdir.Job) (map[ui
 		if completed == nil {
 			continue
 		}
-		for result, err := range rd.SealedResults(ctx, later.ID(), ident.GroupTask(0)) {
+		for result, err := range rd.groupsAsTheyCome(ctx, later) {
 			if err == nil {
 				place := j.InputGroup(result.Task.Index())
 				ahead[place] = append(ahead[place], later.ID())
@@ -114,35 +116,43 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 		return 0, err
 	}
 	defer unlock()
-	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data, options.Params)
+	revised, err := j.Code().Revise(ctx, options.Function, options.Module, options.Data, options.Params)
 	if err != nil {
 		return 0, err
 	}
-	if err := j.CheckReading(ctx, revised, jobdir.Answers{NoFamilies: options.NoFamilies, SharedFamilies: options.SharedFamilies}); err != nil {
+	if err := j.Reading().CheckReading(ctx, revised, jobdir.Answers{NoFamilies: options.NoFamilies, SharedFamilies: options.SharedFamilies}); err != nil {
 		return 0, err
 	}
 	f := &finisher{job: j, options: options, function: revised.Spec, params: jobdir.HashOfParams(revised.Params), rows: rows, saveAt: time.Now().Add(saveLocalEvery)}
 	f.kin, f.seen = kinOf(j), jobdir.KeptTexts{}
-	if f.program, err = j.FittingProgram(ctx, revised); err != nil {
+	f.program, err = j.Code().FittingProgram(ctx, revised)
+	if err != nil {
 		return 0, err
 	}
-	if f.check, err = j.Input().NewCheck(options.Documents); err != nil {
+	f.check, err = j.Input().Packer().NewCheck(options.Documents)
+	if err != nil {
 		return 0, err
 	}
-	if f.earlierSaves, err = j.EarlierSaves(); err != nil {
+	f.earlierSaves, err = j.Local().EarlierSaves()
+	if err != nil {
 		return 0, err
 	}
 	// Saved rows stay for good, so an input is refused before any is made.
 	if _, err := rows.eachLacking(ctx, f.admit); err != nil {
 		return 0, err
 	}
+	if err := rd.checkWhole(ctx, j, f.program, rows); err != nil {
+		return 0, err
+	}
 	if f.isAnotherFunction() && !f.function.IsBuiltIn() {
 		f.check = rd.withTrial(ctx, j.Input(), f.program, f.check)
 	}
 	f.split = sync.OnceValues(f.findSplit)
+	ctx = function.SideBySide(ctx, nil)
+	rows.atOnce = function.GroupsAtOnce(ctx, f.program, localRuns)
 	lost, err := rows.eachLacking(ctx, f.run)
 	if err = errors.Join(err, f.save(ctx)); err == nil && lost {
-		err = j.NoteStandIns()
+		err = j.Local().NoteStandIns()
 	}
 	return f.ran, err
 }
@@ -150,7 +160,7 @@ func (rd *Reader) finish(ctx context.Context, j *jobdir.Job, options FinishOptio
 // eachLacking works side by side on the groups that lack a sound row, and tells whether the cluster has lost the results.
 func (s standing) eachLacking(ctx context.Context, work func(context.Context, outcome) error) (lost bool, _ error) {
 	runs, running := errgroup.WithContext(ctx)
-	runs.SetLimit(localRuns)
+	runs.SetLimit(cmp.Or(s.atOnce, localRuns))
 	err := s.each(ctx, func(o outcome) error {
 		if lost, o = lost || o.lost, o.whole(); o.unlabelled() > 0 {
 			o.IDs = slices.Clone(o.IDs)
@@ -178,7 +188,7 @@ func (rd *Reader) withTrial(ctx context.Context, input *jobdir.Job, program func
 		once.Do(func() {
 			var first function.Sample
 			first.Add(jobdir.ContentsOf(docs))
-			_, refusal = input.Try(ctx, program, first, rd.tried)
+			_, refusal = input.Tester().Try(ctx, program, first, rd.tried)
 		})
 		return docs, refusal
 	}
@@ -211,7 +221,7 @@ func (f *finisher) isAnotherFunction() bool {
 }
 
 func (f *finisher) admit(_ context.Context, o outcome) error {
-	if o.lost && f.isAnotherFunction() && !f.job.HasStandIns() {
+	if o.lost && f.isAnotherFunction() && !f.job.Local().HasStandIns() {
 		return errStandInsDiffer
 	}
 	_, err := f.check(o.Group)
@@ -223,8 +233,13 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	if err != nil {
 		return err
 	}
-	result, err := f.compute(ctx, docs)
-	if err == nil {
+	indexes := before.toRun(f.program)
+	result, err := f.compute(ctx, pick(docs, indexes))
+	if made := result.Records; err == nil {
+		result.Records = make([]function.Record, len(docs))
+		for i, index := range indexes {
+			result.Records[index] = made[i]
+		}
 		err = f.reunite(ctx, before, result.Records)
 	}
 	if err != nil {
@@ -232,7 +247,7 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 	}
 	result.Group, result.IDs, result.Marked, result.StandsIn = before.Place, checksumOfIDs(before.IDs), true, before.awaitsLostResults()
 	result.Module, result.Data, result.Params = ident.Hash(f.function.Module), ident.Hash(f.function.Data.SHA256), f.params
-	if err := f.job.NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
+	if err := f.job.Listing().NoteKept(before.Group, jobdir.ContentsOf(docs)); err != nil {
 		return err
 	}
 	better := false
@@ -246,7 +261,8 @@ func (f *finisher) run(ctx context.Context, before outcome) error {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.ran++; f.options.Progress != nil {
+	f.ran++
+	if f.options.Progress != nil {
 		f.options.Progress(f.ran)
 	}
 	if before.Kept && !f.job.HasRoll() {
@@ -283,7 +299,7 @@ func (f *finisher) giveWay(ctx context.Context, results []jobdir.LocalResult) er
 		return err
 	}
 	// Even the job's own function may give other rows here, where it has more room.
-	if saves, err := f.job.EarlierSaves(); err != nil || !f.rows.moves && saves == f.earlierSaves {
+	if saves, err := f.job.Local().EarlierSaves(); err != nil || !f.rows.moves && saves == f.earlierSaves {
 		return err
 	}
 	return f.rows.each(ctx, func(o outcome) error {
@@ -299,19 +315,23 @@ func (f *finisher) giveWay(ctx context.Context, results []jobdir.LocalResult) er
 }
 
 func (f *finisher) save(ctx context.Context) error {
+	if cause := context.Cause(ctx); errors.Is(cause, function.ErrFaultyDevice) {
+		return cause
+	}
 	results, seen, began := f.unsaved, f.seen, time.Now()
 	// Looking at a large job's rows again takes at most a tenth of the time.
 	defer func() { f.saveAt = time.Now().Add(max(saveLocalEvery, 10*time.Since(began))) }()
-	if f.unsaved, f.unsavedBytes, f.seen = nil, 0, (jobdir.KeptTexts{}); len(results)+len(seen) == 0 {
+	f.unsaved, f.unsavedBytes, f.seen = nil, 0, (jobdir.KeptTexts{})
+	if len(results)+len(seen) == 0 {
 		return nil
 	}
 	return f.job.WhileSaving(ctx, func(ctx context.Context) error {
-		if err := f.job.SaveKeptTexts(seen); err != nil || len(results) == 0 {
+		if err := f.job.Listing().SaveKeptTexts(seen); err != nil || len(results) == 0 {
 			return err
 		}
 		if err := f.giveWay(ctx, results); err != nil {
 			return err
 		}
-		return f.job.SaveLocal(results)
+		return f.job.Local().SaveLocal(results)
 	})
 }

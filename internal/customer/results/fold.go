@@ -93,7 +93,8 @@ func (f *fold[T]) flush(ctx context.Context) {
 }
 
 func (f *fold[T]) total(ctx context.Context, program function.Program) (total function.Summary) {
-	if f.flush(ctx); f.err == nil {
+	f.flush(ctx)
+	if f.err == nil {
 		total, f.err = program.Join(ctx, f.parts)
 	}
 	return total

@@ -13,10 +13,10 @@ type kin func() (jobdir.Origin, error)
 
 func kinOf(j *jobdir.Job) kin {
 	return sync.OnceValues(func() (jobdir.Origin, error) {
-		if j.HasNoFamilies() {
+		if j.Reading().HasNoFamilies() {
 			return jobdir.Origin{Families: map[uint64]string{}}, nil
 		}
-		return j.CheckedOrigin(true)
+		return j.Contents().CheckedOrigin(true)
 	})
 }
 

@@ -42,11 +42,30 @@ func recordsLength(result *SealedResult) int {
 
 // FetchRecords gives each large result among these its Records, which it has checked against the digest that owners agreed on.
 func (rd *Reader) FetchRecords(ctx context.Context, id ident.Job, results []SealedResult) error {
+	if !slices.ContainsFunc(results, func(result SealedResult) bool { return recordsLength(&result) > 0 }) {
+		return nil
+	}
+	all, err := rd.slicesOf(ctx, id)
+	if err != nil {
+		return err
+	}
+	return rd.fetchRecordsOfEach(ctx, all, results)
+}
+
+func (rd *Reader) fetchRecordsOfEach(ctx context.Context, all []jobdir.Slice, results []SealedResult) (err error) {
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = rd.fetchRecordsOf(ctx, all[i], results)
+	}
+	return err
+}
+
+// fetchRecordsOf passes over the results of other slices.
+func (rd *Reader) fetchRecordsOf(ctx context.Context, s jobdir.Slice, results []SealedResult) error {
 	var wanted []*SealedResult
 	for i := range results {
 		if length := recordsLength(&results[i]); length > spec.MaxRecords+keys.ResultOverhead {
 			return api.Errorf(api.Damaged, "the cluster lists a result of %d bytes for task %s, which is past the limit", length, results[i].Task)
-		} else if length > 0 {
+		} else if length > 0 && has(s, results[i].Task) {
 			wanted = append(wanted, &results[i])
 		}
 	}
@@ -54,11 +73,11 @@ func (rd *Reader) FetchRecords(ctx context.Context, id ident.Job, results []Seal
 	for tries := 0; len(wanted) > 0; tries++ {
 		if tries > mendTries {
 			return api.Errorf(api.Damaged, "the blob store has changed the result of task %s: the operator must put %s back from a copy",
-				wanted[0].Task, wanted[0].Location.Segment().Key(id))
+				wanted[0].Task, wanted[0].Location.Segment().Key(s.ID))
 		} else if tries > 1 && !sleep.For(ctx, mendWait) {
 			return ctx.Err()
 		}
-		if err := rd.readRecords(ctx, id, wanted, tries > 0); err != nil {
+		if err := rd.readRecords(ctx, s.ID, wanted, tries > 0); err != nil {
 			return err
 		}
 		onAllCores(wanted, 1, func(share []*SealedResult) {
@@ -148,21 +167,23 @@ func inStretches[T any](ctx context.Context, pages pageSource, bytes, room int, 
 	})
 }
 
-// withRecords yields the pages' results in slabs, whose records it fetches side by side, and ahead of the caller.
-func (rd *Reader) withRecords(ctx context.Context, id ident.Job, pages pageSource) iter.Seq2[[]SealedResult, error] {
-	return inStretches(ctx, pages, slabBytes, fetchingBytes,
+// withRecords yields some slices' results in slabs, whose records it fetches side by side, and ahead of the caller, in so many bytes of room.
+func (rd *Reader) withRecords(ctx context.Context, of []jobdir.Slice, room int, pages pageSource) iter.Seq2[[]SealedResult, error] {
+	return inStretches(ctx, pages, slabBytes, room,
 		func(ctx context.Context, slab []SealedResult) ([]SealedResult, error) {
-			return slab, rd.FetchRecords(ctx, id, slab)
+			return slab, rd.fetchRecordsOfEach(ctx, of, slab)
 		})
 }
 
 // largeGroupPages is groupPages for large results. It fetches them in the order in which they were accepted,
 // which is nearly that of their segments, and so reads each of those in a request or two.
 func (rd *Reader) largeGroupPages(ctx context.Context, j *jobdir.Job, from uint32) iter.Seq2[[]SealedResult, error] {
-	settled := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
-		return rd.settledPages(ctx, j, new(api.Position))
-	}
-	return inInputOrder(j, from, flatten(ctx, rd.withRecords(ctx, j.ID(), settled)))
+	all := j.Slices()
+	return inInputOrder(j, from, flatten(ctx, asTheyCome(ctx, all, func(ctx context.Context, s jobdir.Slice) iter.Seq2[[]SealedResult, error] {
+		return rd.withRecords(ctx, []jobdir.Slice{s}, fetchingBytes/len(all), func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
+			return rd.settledPages(ctx, j, s)
+		})
+	})))
 }
 
 // openLarge opens pages side by side and yields them in order, so that no core waits for the slowest at the end of each.

@@ -38,7 +38,7 @@ type waitingGroup struct {
 }
 
 func inRowOrder(j *jobdir.Job, visit func(Label) error) (*rowOrder, error) {
-	groups, err := j.Roll()
+	groups, err := j.Contents().Roll()
 	return &rowOrder{groups: groups, sent: int(j.Record().Terms.Groups), visit: visit, room: waitingBytes, aside: fieldFile{dir: j.Path()}}, err
 }
 
@@ -52,17 +52,19 @@ func (r *rowOrder) add(o outcome) error {
 	number := int(o.Place)
 	if number >= len(r.groups) {
 		for i := range o.IDs {
-			if err := r.visit(o.label(i)); err != nil {
+			if o.rows[i].state == elsewhere {
+				continue
+			} else if err := r.visit(o.label(i)); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	switch number {
+	case r.sent: // That is 0 too in a job that sent nothing.
+		r.order = roll.NewOrder[*waitingGroup](r.groups, r.sent, len(r.groups))
 	case 0:
 		r.order = roll.NewOrder[*waitingGroup](r.groups, 0, r.sent)
-	case r.sent:
-		r.order = roll.NewOrder[*waitingGroup](r.groups, r.sent, len(r.groups))
 	}
 	o.IDs, o.combined, o.records = slices.Clone(o.IDs), nil, nil
 	g := &waitingGroup{outcome: o}
@@ -77,11 +79,13 @@ func (r *rowOrder) show(g *waitingGroup, i int) (err error) {
 		return nil
 	}
 	label := g.label(i)
-	if g.rows[i].Fields = nil; g.counted {
+	g.rows[i].Fields = nil
+	if g.counted {
 		r.room += longBytes(label.Fields)
 	}
 	if g.spans != nil && g.spans[i].length > 0 {
-		if label.Fields, err = r.aside.read(g.spans[i]); err != nil {
+		label.Fields, err = r.aside.read(g.spans[i])
+		if err != nil {
 			return err
 		}
 	}
@@ -145,7 +149,8 @@ func (f *fieldFile) write(fields []function.Field) (at span, err error) {
 	if f.file == nil {
 		f.file, f.discard, err = safefile.Scratch(f.dir)
 	}
-	if at, f.buffer = (span{f.end, len(b)}), b; err == nil {
+	at, f.buffer = (span{f.end, len(b)}), b
+	if err == nil {
 		f.end += int64(len(b))
 		_, err = f.file.WriteAt(b, at.start)
 	}

@@ -31,6 +31,8 @@ type outcome struct {
 	settled bool
 	// lost tells that the group was sent, and that the cluster cannot say what became of it.
 	lost bool
+	// unreadable has the reason for each row in that state.
+	unreadable map[int]string
 }
 
 // A row is what is known of one document.
@@ -39,6 +41,8 @@ type row struct {
 	state LabelState
 	// by is nil unless a function made the record.
 	by *maker
+	// taken is the result that the record is a copy of, if it is another document's.
+	taken *jobdir.ResultOf
 }
 
 // A maker is the run, the module, the data and the parameters that made a record.
@@ -58,7 +62,10 @@ func (m *maker) isSameFunction(other *maker) bool {
 // elsewhere is the state of a document whose row is in another job.
 const elsewhere LabelState = "elsewhere"
 
-func (r row) isSound() bool { return r.state == Accepted || r.state == Local || r.state == elsewhere }
+// isSound reports whether a row needs no further run.
+func (r row) isSound() bool {
+	return r.state == Accepted || r.state == Local || r.state == elsewhere || r.state == Unreadable
+}
 
 // worth orders rows by how much they tell.
 func (r row) worth() int {
@@ -83,7 +90,7 @@ func rowOf(record function.Record, state LabelState, by *maker) row {
 	} else if record.Apart && (state == Accepted || state == Local) {
 		state = Apart
 	}
-	return row{record, state, by}
+	return row{Record: record, state: state, by: by}
 }
 
 // without returns the outcome of a group that has no result, for this reason if there is one.
@@ -130,7 +137,7 @@ func (o *outcome) join(others []row, isOlder func(row) bool) {
 		return
 	}
 	for i, other := range others {
-		if own := o.rows[i]; other.worth() > own.worth() || other.isSound() && isOlder(other) {
+		if own := o.rows[i]; other.worth() > own.worth() || other.isSound() && other.by != nil && isOlder(other) {
 			o.rows[i] = other
 		}
 	}
@@ -138,7 +145,7 @@ func (o *outcome) join(others []row, isOlder func(row) bool) {
 
 // eachOutcome visits the job's groups, and then those that it kept from the cluster.
 func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Seq2[jobdir.Group, error], visit func(outcome) error) error {
-	program, err := j.Program(ctx)
+	program, err := j.Code().Program(ctx)
 	if err != nil {
 		return err
 	}
@@ -160,6 +167,7 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 	if err != nil {
 		return err
 	}
+	own.doubts = rd.newDoubts(ctx)
 	nextEarlier, stopEarlier := rd.completed(ctx, j, groups)
 	defer stopEarlier()
 	show := func(g jobdir.Group, result *Result) error {
@@ -180,7 +188,7 @@ func (rd *Reader) eachOutcome(ctx context.Context, j *jobdir.Job, groups iter.Se
 			return err
 		}
 		settled := more && result.Task.Index() == g.Place
-		if g.Unsealed && (settled || j.Input() != j || numbers()[g.Place] < status.Stored) {
+		if g.Unsealed && (settled || j.Input() != j || jobdir.IsStored(status, numbers()[g.Place])) {
 			return j.ErrUnsealed()
 		}
 		if !settled {
@@ -241,12 +249,13 @@ func (o *outcome) joinEarlier(rerun *jobdir.Record, earlier outcome) {
 	}
 }
 
-// eachKept visits the kept groups, with the rows that the job and those that it completes have for them.
-func eachKept(ctx context.Context, j *jobdir.Job, visit func(outcome) error) error {
+// eachKept visits the kept groups, with the rows that the job and those that it completes have for them. With no doubts it needs no cluster.
+func eachKept(ctx context.Context, j *jobdir.Job, doubts doubts, visit func(outcome) error) error {
 	own, err := runInFolder(j)
 	if err != nil {
 		return err
 	}
+	own.doubts = doubts
 	show := func(g jobdir.Group, earlier *outcome) error {
 		o, err := own.outcome(ctx, g, nil, earlier)
 		if err != nil {
@@ -255,7 +264,7 @@ func eachKept(ctx context.Context, j *jobdir.Job, visit func(outcome) error) err
 		return visit(o)
 	}
 	if j.Completes() != nil {
-		return eachKept(ctx, j.Completes(), func(earlier outcome) error { return show(earlier.Group, &earlier) })
+		return eachKept(ctx, j.Completes(), doubts, func(earlier outcome) error { return show(earlier.Group, &earlier) })
 	}
 	for i := 0; i < len(own.kept) && err == nil; i++ {
 		err = show(own.kept[i], nil)
@@ -268,7 +277,8 @@ func checksumOfIDs(ids []string) uint32 { return crc32.ChecksumIEEE([]byte(strin
 func localRows(l jobdir.LocalResult, run ident.Job) []row {
 	rows, by := make([]row, len(l.Records)), &maker{run, l.Module, l.Data, l.Params, l.Behind, true, l.StandsIn}
 	for i, record := range l.Records {
-		if rows[i].state = Pending; record.Label != "" || record.Failure != exchange.NoFailure {
+		rows[i].state = Pending
+		if record.Label != "" || record.Failure != exchange.NoFailure {
 			rows[i] = rowOf(record, Local, by)
 		}
 	}

@@ -8,11 +8,11 @@ import (
 
 	"capline/internal/base/codec"
 	"capline/internal/customer/jobdir"
+	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
-	"capline/internal/proto/keys"
 	"capline/internal/worker/function"
 )
 
@@ -20,6 +20,10 @@ import (
 type Reader struct {
 	caller *api.Caller
 	tried  func(documents int)
+	// OpenBook returns the record of what the customer has sent, for the folder of some jobs. If it is nil, only their folders tell of later batches.
+	OpenBook func(ctx context.Context, root string) (*sent.Book, error)
+	// OpenJob opens the folders of a matter's batches, which it may have to fetch.
+	OpenJob func(ctx context.Context, root string, id ident.Job) (*jobdir.Job, error)
 	// finishing is the job that Finish works on, if it made this Reader.
 	finishing ident.Job
 }
@@ -51,7 +55,19 @@ type Result struct {
 // Start at GroupTask(0) or CombineTask(0). It needs no secret, so its groups have the cluster's
 // numbers: see [jobdir.Job.InputGroup].
 func (rd *Reader) SealedResults(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[SealedResult, error] {
-	return flatten(ctx, rd.pages(ctx, id, from))
+	return func(yield func(SealedResult, error) bool) {
+		all, err := rd.slicesOf(ctx, id)
+		if err != nil {
+			yield(SealedResult{}, err)
+			return
+		}
+		flatten(ctx, rd.pagesInOrder(ctx, all, from))(yield)
+	}
+}
+
+// SliceResults is SealedResults for one slice, with that slice's own numbers for its tasks.
+func (rd *Reader) SliceResults(ctx context.Context, slice ident.Job, from ident.Task) iter.Seq2[SealedResult, error] {
+	return flatten(ctx, rd.pages(ctx, jobdir.Slice{ID: slice}, from))
 }
 
 // Results is SealedResults with each result opened, and with the groups numbered and ordered as in the input.
@@ -61,28 +77,35 @@ func (rd *Reader) Results(ctx context.Context, j *jobdir.Job, from ident.Task) i
 
 // opened is Results, and also splits each result into its records if it is given the job's program.
 func (rd *Reader) opened(ctx context.Context, j *jobdir.Job, from ident.Task, program function.Program) iter.Seq2[Result, error] {
+	return func(yield func(Result, error) bool) {
+		if err := j.Slicer().LearnCut(ctx, rd.caller); err != nil {
+			yield(Result{}, err)
+			return
+		}
+		flatten(ctx, rd.openedPages(ctx, j, from, program))(yield)
+	}
+}
+
+func (rd *Reader) openedPages(ctx context.Context, j *jobdir.Job, from ident.Task, program function.Program) iter.Seq2[[]Result, error] {
 	if !from.IsCombine() && j.Terms().Function.Large {
 		pages := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
 			return rd.largeGroupPages(ctx, j, from.Index())
 		}
-		return flatten(ctx, openLarge(ctx, j, pages, program))
+		return openLarge(ctx, j, pages, program)
 	}
-	return flatten(ctx, ahead(ctx, func(ctx context.Context, yield func([]Result, error) bool) {
-		pages := rd.pages(ctx, j.ID(), from)
-		if !from.IsCombine() {
-			pages = rd.groupPages(ctx, j, from.Index())
+	// An opened result takes ten times the bytes of a small sealed one, so these have less room than large ones.
+	const stretchBytes, room = 64 << 10, 1 << 20
+	return inStretches(ctx, func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
+		if from.IsCombine() {
+			return rd.pagesInOrder(ctx, j.Slices(), from)
 		}
-		for page, err := range pages {
-			if !yield(openAll(j, page, program), err) {
-				return
-			}
-		}
-	}))
+		return rd.groupPages(ctx, j, from.Index())
+	}, stretchBytes, room, func(_ context.Context, page []SealedResult) ([]Result, error) { return openAll(j, page, program), nil })
 }
 
-// groupPages fetches all of the groups' results, and then yields those from a place in the input on, in its order.
+// groupPages fetches all of the groups' results, and then yields those from a place in the input on, in its order. A page lasts until the next.
 func (rd *Reader) groupPages(ctx context.Context, j *jobdir.Job, from uint32) iter.Seq2[[]SealedResult, error] {
-	return inInputOrder(j, from, rd.SealedResults(ctx, j.ID(), ident.GroupTask(0)))
+	return inInputOrder(j, from, rd.groupsAsTheyCome(ctx, j))
 }
 
 func inInputOrder(j *jobdir.Job, from uint32, all iter.Seq2[SealedResult, error]) iter.Seq2[[]SealedResult, error] {
@@ -109,16 +132,18 @@ func inInputOrder(j *jobdir.Job, from uint32, all iter.Seq2[SealedResult, error]
 			return
 		}
 		defer ordered.Discard()
-		for place := from; place < j.Terms().Groups; {
-			var page []SealedResult
-			for size := 0; place < j.Terms().Groups && size < reorderedPage && err == nil; place++ {
+		var page []SealedResult
+		for place, groups := from, j.Terms().Groups; place < groups; {
+			page = page[:0]
+			for size := 0; place < groups && size < reorderedPage && err == nil; place++ {
 				var entry []byte
 				if entry, err = ordered.Get(nil, place); err != nil || len(entry) == 0 {
 					continue
 				}
 				r := codec.NewReader(entry)
 				page, err = appendPage(page, r.Bytes(len(entry)))
-				if size += len(entry); err == nil && r.More() {
+				size += len(entry)
+				if err == nil && r.More() {
 					page[len(page)-1].Records = r.Rest()
 				}
 			}
@@ -154,11 +179,11 @@ func WithPartial(ctx context.Context) context.Context {
 
 func isPartial(ctx context.Context) bool { return ctx.Value(partialKey{}) != nil }
 
-// pages yields the results a page at a time, in a slice that it reuses.
-func (rd *Reader) pages(ctx context.Context, id ident.Job, from ident.Task) iter.Seq2[[]SealedResult, error] {
+// pages yields one slice's results from a task of its own on. A page lasts until the next.
+func (rd *Reader) pages(ctx context.Context, s jobdir.Slice, from ident.Task) iter.Seq2[[]SealedResult, error] {
 	fetched := ahead(ctx, func(ctx context.Context, yield func([]byte, error) bool) {
 		for next, more := from, true; more; {
-			reply, err := api.Results.Call(ctx, rd.caller, api.ResultsRequest{Job: id, From: next, Partial: isPartial(ctx)})
+			reply, err := api.Results.Call(ctx, rd.caller, api.ResultsRequest{Job: s.ID, From: next, Partial: isPartial(ctx)})
 			if !yield(reply.Page, err) || err != nil {
 				return
 			}
@@ -170,6 +195,9 @@ func (rd *Reader) pages(ctx context.Context, id ident.Job, from ident.Task) iter
 		for encoded, err := range fetched {
 			if page = page[:0]; err == nil {
 				page, err = appendPage(page, encoded)
+			}
+			if err == nil {
+				err = renumber(page, s)
 			}
 			if !yield(page, err) || err != nil {
 				return
@@ -197,15 +225,15 @@ func flatten[T any](ctx context.Context, pages iter.Seq2[[]T, error]) iter.Seq2[
 
 // Open returns the plaintext of a result as the cluster lists it. A large one must have had [Reader.FetchRecords].
 func Open(j *jobdir.Job, result SealedResult) ([]byte, error) {
-	return open(j, j.Keys(), result.Task, &result)
+	return open(j.Keys(), result.Task, &result)
 }
 
-func open(j *jobdir.Job, jobKeys *keys.Job, task ident.Task, result *SealedResult) (plain []byte, err error) {
-	if key := jobKeys.Result(task); !result.IsLarge() {
-		plain, err = key.Open(j.ID(), task, result.Sealed)
-	} else if plain, err = key.OpenRecords(j.ID(), task, result.Records); err == nil {
+func open(jobKeys *jobdir.Keys, task ident.Task, result *SealedResult) (plain []byte, err error) {
+	if key, slice, own := jobKeys.Result(task); !result.IsLarge() {
+		plain, err = key.Open(slice, own, result.Sealed)
+	} else if plain, err = key.OpenRecords(slice, own, result.Records); err == nil {
 		var summary []byte
-		summary, err = key.Open(j.ID(), task, exchange.Stub(result.Sealed).Summary())
+		summary, err = key.Open(slice, own, exchange.Stub(result.Sealed).Summary())
 		plain = append(plain, summary...)
 	}
 	if err != nil {
@@ -235,7 +263,8 @@ func openAll(j *jobdir.Job, page []SealedResult, program function.Program) []Res
 				continue
 			}
 			var err error
-			if result.Plain, err = open(j, jobKeys, result.Dealt, &result.SealedResult); err != nil {
+			result.Plain, err = open(jobKeys, result.Dealt, &result.SealedResult)
+			if err != nil {
 				result.Failure = exchange.BadOutput
 			} else if program != nil {
 				result.records, _ = program.Records(result.Plain) // One with none is judged as bad output.

@@ -31,12 +31,12 @@ type member struct {
 }
 
 func (f *finisher) findSplit() (map[jobdir.Family]*splitFamily, error) {
-	rolled, err := f.job.Input().Roll()
+	rolled, err := f.job.Input().Contents().Roll()
 	if err != nil || rolled == nil { // Nothing else has the members' order.
 		return nil, err
 	}
 	found := map[jobdir.Family]*splitFamily{}
-	for g, err := range f.job.Groups() {
+	for g, err := range f.job.Contents().Groups() {
 		if err != nil {
 			return nil, err
 		}
@@ -47,10 +47,10 @@ func (f *finisher) findSplit() (map[jobdir.Family]*splitFamily, error) {
 			continue
 		}
 		g.IDs = slices.Clone(g.IDs)
-		for i, stamp := range rolled.AppendStamps(nil, int(g.Place)) {
+		for i, descriptor := range rolled.AppendDescriptors(nil, int(g.Place)) {
 			if s := shares[i]; s.isSplit() && s.size <= spec.MaxGroupDocs {
 				family := cmp.Or(found[s.family], &splitFamily{})
-				family.members, family.bytes = append(family.members, member{&g, i, stamp.Row}), family.bytes+int64(stamp.Size)
+				family.members, family.bytes = append(family.members, member{&g, i, descriptor.Row}), family.bytes+int64(descriptor.Size)
 				found[s.family] = family
 			}
 		}

@@ -15,19 +15,26 @@ import (
 type run struct {
 	job *jobdir.Job
 	// program is nil if the run is given no results.
-	program   function.Program
-	own       *maker
-	kin       kin
-	local     jobdir.LocalResults
-	kept      []jobdir.Group
-	unchecked map[uint32]bool
+	program    function.Program
+	own        *maker
+	kin        kin
+	local      jobdir.LocalResults
+	kept       []jobdir.Group
+	unchecked  map[uint32]bool
+	unreadable map[uint32][]jobdir.Unreadable
+	// doubts may be nil.
+	doubts doubts
 }
 
 // runInFolder knows nothing of the cluster. It refuses a folder that lacks the kept groups, before any row is shown.
 func runInFolder(j *jobdir.Job) (r *run, err error) {
 	r = &run{job: j, own: makerOf(j), kin: kinOf(j), unchecked: map[uint32]bool{}}
-	if r.local, err = j.LocalResults(); err == nil {
-		r.kept, err = j.KeptGroups(r.local)
+	r.local, err = j.Local().LocalResults()
+	if err == nil {
+		r.kept, err = j.Contents().KeptGroups(r.local)
+	}
+	if err == nil {
+		r.unreadable, err = j.Reading().Unreadables()
 	}
 	return r, err
 }
@@ -39,7 +46,7 @@ func runAfter(ctx context.Context, j *jobdir.Job, status api.JobStatus, began ti
 	}
 	r, err := runInFolder(j)
 	if err == nil {
-		r.program, err = j.Program(ctx)
+		r.program, err = j.Code().Program(ctx)
 	}
 	for _, task := range status.Dependent {
 		if !task.IsCombine() {
@@ -57,10 +64,12 @@ func (r *run) outcome(ctx context.Context, g jobdir.Group, result *Result, earli
 	} else if o, err = r.judge(ctx, g, result); err != nil {
 		return o, err
 	}
-	if o.settled = result != nil; earlier != nil {
+	o.settled = result != nil
+	if earlier != nil {
 		o.joinEarlier(r.job.Record(), earlier.whole())
 	}
 	err = r.addLocal(ctx, &o)
+	o.markUnreadable(r.unreadable[g.Place])
 	o.setBesideAside()
 	return o, err
 }
@@ -104,7 +113,17 @@ func (r *run) addLocal(ctx context.Context, o *outcome) error {
 				return err
 			}
 		}
-		o.join(localRows(result, r.job.ID()), func(r row) bool { return !r.by.standsIn })
+		rows := localRows(result, r.job.ID())
+		for i, from := range result.Taken {
+			rows[i].taken = &from
+			if r.doubts != nil {
+				rows[i].state, err = r.doubts(from)
+				if err != nil {
+					return err
+				}
+			}
+		}
+		o.join(rows, func(r row) bool { return !r.by.standsIn })
 	}
 	return nil
 }
@@ -114,7 +133,7 @@ func (r *run) markEarlier(ctx context.Context, ids []string, result jobdir.Local
 	if result.Module != r.own.module || result.Module == (ident.Hash{}) {
 		return nil
 	}
-	program, err := r.job.Program(ctx)
+	program, err := r.job.Code().Program(ctx)
 	if err != nil {
 		return err
 	}

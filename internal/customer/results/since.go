@@ -27,28 +27,49 @@ type News struct {
 // idsAtOnce is about how many bytes of the cluster's pages share one pass over the job's IDs.
 const idsAtOnce = 16 << 20
 
-// Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did.
+// Since passes to visit the rows of the groups that this run has settled after a cursor, in the order in which it did, which never changes.
 // Those of the documents that it kept from the cluster come first, and those that only Finish or an earlier run made come when it has ended.
 // From [Start] to the end of the job each document's row comes once, as Labels gives it then. If any has changed by the end, the News is Stale.
 // After an error, read from the same cursor again.
 func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit func(Label) error) (News, error) {
+	if err := after.Check(j.ID()); err != nil {
+		return News{}, err
+	}
+	alone, err := rd.BatchesOf(ctx, []*jobdir.Job{j})
+	if err != nil {
+		return News{}, err
+	}
+	return rd.sinceAmong(ctx, alone, j, after, visit)
+}
+
+func (rd *Reader) sinceAmong(ctx context.Context, batches *Batches, j *jobdir.Job, after Cursor, visit func(Label) error) (News, error) {
 	at, err := after.bookmark(j.ID())
 	if err != nil {
 		return News{}, err
 	}
-	f := &follower{Reader: rd, job: j, bookmark: at, visit: visit, began: time.Now()}
+	if err := j.Slicer().LearnCut(ctx, rd.caller); err != nil {
+		return News{}, err
+	}
+	all := j.Slices()
+	if after == Start {
+		at.positions = make([]api.Position, len(all))
+	} else if len(at.positions) != len(all) {
+		return News{}, after.errForeign(j.ID())
+	}
+	f := &follower{Reader: rd, job: j, bookmark: at, visit: visit, began: time.Now(), batches: batches}
+	f.show = f.batches.updating(ctx, j, f.showAsItIs)
 	f.status, err = rd.caller.Status(ctx, j.ID())
 	if err == nil && after == Start {
-		err = eachKept(ctx, j, f.show)
+		err = eachKept(ctx, j, rd.newDoubts(ctx), f.show)
 	} else if err == nil && at.isShort {
 		err = f.doubtEarlierRows(ctx)
 	}
 	if err != nil {
 		return News{}, err
 	}
-	idsEach := int(f.status.Terms.Documents / uint64(j.Terms().Groups)) // The folder's terms were made before the documents were counted.
-	err = inBatches(rd.settledPages(ctx, j, &f.Position), idsEach, func(batch []SealedResult) error { return f.showSettled(ctx, batch) })
+	idsEach := int(f.status.Terms.Documents / uint64(max(1, j.Terms().Groups))) // The folder's terms were made before the documents were counted.
 	news := News{Ended: f.status.State.Ended(), Cancelled: f.status.State == job.Cancelled}
+	err = inBatches(rd.settledInOrder(ctx, j, f.positions, news.Ended), idsEach, func(batch []SealedResult) error { return f.showSettled(ctx, batch) })
 	if err == nil && news.Ended {
 		news.Stale, err = f.end(ctx)
 	}
@@ -63,10 +84,13 @@ func (rd *Reader) Since(ctx context.Context, j *jobdir.Job, after Cursor, visit 
 type follower struct {
 	*Reader
 	bookmark
-	job    *jobdir.Job
-	status api.JobStatus
-	began  time.Time
-	visit  func(Label) error
+	job     *jobdir.Job
+	status  api.JobStatus
+	began   time.Time
+	visit   func(Label) error
+	batches *Batches
+	// show is showAsItIs for an outcome that a later batch may have put out of date.
+	show func(outcome) error
 }
 
 // due yields the documents whose rows a follower is given. One that was sent and has no result gets none.
@@ -78,7 +102,7 @@ func (o outcome) due(yield func(int) bool) {
 	}
 }
 
-func (f *follower) show(o outcome) error {
+func (f *follower) showAsItIs(o outcome) error {
 	for i := range o.due {
 		f.given += o.trace(i, f.job.ID())
 		if err := f.visit(o.label(i)); err != nil {
@@ -93,7 +117,7 @@ func (f *follower) doubtEarlierRows(ctx context.Context) error {
 	if f.job.Terms().Function.IsBuiltIn() {
 		return nil
 	}
-	return f.eachOutcome(ctx, f.job, f.job.GroupsSoFar(), func(o outcome) error {
+	return f.eachOutcome(ctx, f.job, f.job.Contents().GroupsSoFar(), func(o outcome) error {
 		if slices.ContainsFunc(o.rows, func(r row) bool { return r.state == Apart || r.state == Unmatched }) {
 			f.given++
 		}
@@ -105,16 +129,16 @@ func (f *follower) doubtEarlierRows(ctx context.Context) error {
 func (f *follower) end(ctx context.Context) (stale bool, _ error) {
 	var all uint64
 	others, err := hasRowsFromElsewhere(f.job)
-	if err == nil && (others || len(f.status.Dependent)+len(f.status.Disputed) > 0) {
-		err = f.eachOutcome(ctx, f.job, f.job.GroupsSoFar(), func(o outcome) error {
+	if err == nil && (others || len(f.status.Dependent)+len(f.status.Disputed) > 0 || f.batches.changesRows(f.job)) {
+		err = f.eachOutcome(ctx, f.job, f.job.Contents().GroupsSoFar(), f.batches.updating(ctx, f.job, func(o outcome) error {
 			for i := range o.due {
 				all += o.trace(i, f.job.ID())
 			}
 			if f.closed || o.settled || o.Kept {
 				return nil
 			}
-			return f.show(o)
-		})
+			return f.showAsItIs(o)
+		}))
 	}
 	f.closed = true
 	return all != f.given || f.settled > f.status.Accepted+f.status.Failed, err
@@ -149,10 +173,10 @@ func (f *follower) showSettled(ctx context.Context, batch []SealedResult) error 
 	for i := range batch {
 		numbers[i] = batch[i].Task.Index()
 	}
-	ids, err := j.DocumentIDs(numbers)
+	ids, err := j.Contents().DocumentIDs(numbers)
 	var program function.Program
 	if err == nil {
-		program, err = j.Program(ctx)
+		program, err = j.Code().Program(ctx)
 	}
 	if err != nil {
 		return err
@@ -168,14 +192,17 @@ func (f *follower) showSettled(ctx context.Context, batch []SealedResult) error 
 	whole := func(context.Context) iter.Seq2[[]SealedResult, error] {
 		return func(yield func([]SealedResult, error) bool) { yield(batch, nil) }
 	}
-	slabs := func(ctx context.Context) iter.Seq2[[]SealedResult, error] { return f.withRecords(ctx, j.ID(), whole) }
+	slabs := func(ctx context.Context) iter.Seq2[[]SealedResult, error] {
+		return f.withRecords(ctx, j.Slices(), fetchingBytes, whole)
+	}
 	for result, err := range flatten(ctx, openLarge(ctx, j, slabs, program)) {
 		if err != nil {
 			return err
 		}
 		g := jobdir.Group{Place: result.Task.Index(), IDs: ids[result.Dealt.Index()]}
 		o, err := own.outcome(ctx, g, &result, earlier[g.Place])
-		if f.settled++; err == nil {
+		f.settled++
+		if err == nil {
 			err = f.show(o)
 		}
 		if err != nil {
@@ -194,30 +221,10 @@ func (f *follower) earlierOutcomes(ctx context.Context, numbers []uint32) (map[u
 	for _, number := range numbers {
 		found[f.job.InputGroup(number)] = nil
 	}
-	return found, f.eachOutcome(ctx, f.job.Completes(), f.job.GroupsSoFar(), func(o outcome) error {
+	return found, f.eachOutcome(ctx, f.job.Completes(), f.job.Contents().GroupsSoFar(), func(o outcome) error {
 		if _, wanted := found[o.Place]; wanted {
 			found[o.Place] = &outcome{rows: o.rows}
 		}
 		return nil
 	})
-}
-
-// settledPages yields the groups that were settled after a position, and moves that along.
-func (rd *Reader) settledPages(ctx context.Context, j *jobdir.Job, at *api.Position) iter.Seq2[[]SealedResult, error] {
-	return func(yield func([]SealedResult, error) bool) {
-		for more := true; more; {
-			reply, err := api.Settled.Call(ctx, rd.caller, api.SettledRequest{Job: j.ID(), After: *at, Partial: isPartial(ctx)})
-			var page []SealedResult
-			if err == nil {
-				page, err = appendPage(nil, reply.Page)
-			}
-			for i := 0; i < len(page) && err == nil; i++ {
-				err = checkIsGroup(j, page[i].Task)
-			}
-			if !yield(page, err) || err != nil {
-				return
-			}
-			*at, more = reply.Next, reply.More
-		}
-	}
 }

@@ -20,7 +20,7 @@ func IsLoss(err error) bool { return api.CodeOf(err) == api.Damaged }
 func (rd *Reader) doWithout(j *jobdir.Job, answer error) error {
 	if !IsLoss(answer) {
 		return answer
-	} else if rd.finishing == j.ID() || j.HasStandIns() {
+	} else if rd.finishing == j.ID() || j.Local().HasStandIns() {
 		return nil
 	}
 	return fmt.Errorf("%w. Otherwise `capline finish %s` makes the rows on this machine", answer, words.ShortID(j.ID()))
@@ -32,7 +32,7 @@ func (o *outcome) doubtRivals(rerun ident.Job, earlier []row) {
 	for i, r := range earlier[:min(len(earlier), len(o.rows))] {
 		isRival := r.by != nil && r.by.standsIn && slices.Contains(r.by.behind, rerun) && o.rows[i].isSound()
 		if isRival && (r.state == Uncertain || r.isSound() && !isSameRecord(r.Record, o.rows[i].Record)) {
-			o.rows[i] = row{r.Record, Uncertain, r.by}
+			o.rows[i] = row{Record: r.Record, state: Uncertain, by: r.by}
 		}
 	}
 }

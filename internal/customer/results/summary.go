@@ -48,16 +48,16 @@ func (rd *Reader) Summary(ctx context.Context, j *jobdir.Job) (Summary, error) {
 // No summary that a volunteer wrote is taken on trust, since two owners who collude can agree on any total:
 // combines are only compared with their groups' labels.
 func (rd *Reader) Read(ctx context.Context, j *jobdir.Job, visit func(Label) error) (Summary, error) {
-	return rd.ReadAmong(ctx, nil, j, visit)
-}
-
-// ReadAmong is Read for one of some batches, which may be nil.
-func (rd *Reader) ReadAmong(ctx context.Context, batches *Batches, j *jobdir.Job, visit func(Label) error) (Summary, error) {
-	program, err := j.Program(ctx)
+	alone, err := rd.BatchesOf(ctx, []*jobdir.Job{j})
 	if err != nil {
 		return Summary{}, err
 	}
-	renew, err := batches.renewer(ctx, j, program)
+	return rd.ReadAmong(ctx, alone, j, visit)
+}
+
+// ReadAmong is Read for one of some batches.
+func (rd *Reader) ReadAmong(ctx context.Context, batches *Batches, j *jobdir.Job, visit func(Label) error) (Summary, error) {
+	program, err := j.Code().Program(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -66,19 +66,19 @@ func (rd *Reader) ReadAmong(ctx context.Context, batches *Batches, j *jobdir.Job
 	if err != nil {
 		return Summary{}, err
 	}
-	groups, show := j.BareOrNamedGroups(), func(outcome) error { return nil }
+	groups, show := j.Contents().BareOrNamedGroups(), func(outcome) error { return nil }
 	if visit != nil {
 		rows, err := inRowOrder(j, visit)
 		if err != nil {
 			return Summary{}, err
 		}
 		defer rows.close()
-		groups, show = j.GroupsSoFar(), rows.add
+		groups, show = j.Contents().GroupsSoFar(), rows.add
 	}
 	var summary Summary
 	var lost bool
-	err = rd.eachOutcome(ctx, j, groups, func(o outcome) error {
-		if err := renew(&o); err != nil {
+	err = rd.eachOutcomeAhead(ctx, j, groups, func(o outcome) error {
+		if err := batches.update(ctx, j, &o); err != nil {
 			return err
 		}
 		summary.count(o)
@@ -104,7 +104,8 @@ func (rd *Reader) ReadAmong(ctx context.Context, batches *Batches, j *jobdir.Job
 			return Summary{}, err
 		}
 	}
-	if summary.Text = whole.Text; shown.err != nil {
+	summary.Text = whole.Text
+	if shown.err != nil {
 		summary.TextProblem = shown.err.Error()
 	}
 	summary.CombinesDiffer = !lost && covered.err == nil && (claimed.err != nil || told.Text != actual.Text || !maps.Equal(told.Counts, actual.Counts))
@@ -123,11 +124,12 @@ func (rd *Reader) JoinTexts(ctx context.Context, jobs []*jobdir.Job, texts []str
 	}
 	parts, first := make([]function.Summary, len(jobs)), jobs[0].Terms().Function
 	for i, j := range jobs {
-		if parts[i].Text = texts[i]; j.Terms().Function.Module != first.Module || j.Terms().Function.Data != first.Data || makerOf(j).params != makerOf(jobs[0]).params {
+		parts[i].Text = texts[i]
+		if j.Terms().Function.Module != first.Module || j.Terms().Function.Data != first.Data || makerOf(j).params != makerOf(jobs[0]).params {
 			return "", api.Errorf(api.Invalid, "the jobs ran different modules, data or parameters")
 		}
 	}
-	program, err := jobs[0].Program(ctx)
+	program, err := jobs[0].Code().Program(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -138,12 +140,12 @@ func (rd *Reader) JoinTexts(ctx context.Context, jobs []*jobdir.Job, texts []str
 // ClaimedSummary adds up the summaries that volunteers wrote beside this run's labels, for a module that has a combine
 // and no summarize. Nothing ties it to the labels, and the owners of any one group can make it say anything.
 func (rd *Reader) ClaimedSummary(ctx context.Context, j *jobdir.Job) (string, error) {
-	program, err := j.Program(ctx)
+	program, err := j.Code().Program(ctx)
 	if err != nil {
 		return "", err
 	}
 	claims := foldOfBytes(program.Summarize)
-	err = rd.eachOutcome(ctx, j, j.BareOrNamedGroups(), func(o outcome) error {
+	err = rd.eachOutcome(ctx, j, j.Contents().BareOrNamedGroups(), func(o outcome) error {
 		if o.lost {
 			return api.Errorf(api.Damaged, "the volunteers' summaries were lost with the results of job %s", j.ID())
 		} else if o.combined != nil {

@@ -12,17 +12,17 @@ import (
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/roll"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/keys"
 	"capline/internal/worker/function"
 )
 
 // A localRun is one group on its way through the function.
 type localRun struct {
-	docs    []intake.Document
-	done    chan struct{}
-	records []function.Record
-	err     error
-	// onlyIfKept counts the records of a group whose result would have no room for them.
-	onlyIfKept int
+	docs     []intake.Document
+	isWanted []bool
+	done     chan struct{}
+	records  []function.Record
+	err      error
 }
 
 // runHere runs a group as this machine does, with no bound on its result.
@@ -44,13 +44,17 @@ func idsOf(docs []intake.Document) []string {
 
 func (r *localRun) run(ctx context.Context, program function.Program, families kin, asKept bool) {
 	if asKept {
-		if r.records, r.err = runHere(ctx, program, families, r.docs); r.err == nil && !function.HaveRoom(program, r.records) {
-			r.onlyIfKept = len(r.records)
-		}
+		r.records, r.err = runHere(ctx, program, families, r.docs)
 		return
 	}
+	contents := jobdir.ContentsOf(r.docs)
+	if function.FollowsInput(program) {
+		plaintext, _ := function.AppendGroup(nil, contents) // Run finds the same fault.
+		program = function.ForInput(program, keys.RecordSize(plaintext))
+	}
 	var result []byte
-	if result, r.err = program.Run(ctx, jobdir.ContentsOf(r.docs)); r.err == nil {
+	result, r.err = program.Run(ctx, contents)
+	if r.err == nil {
 		r.records, r.err = program.Records(result)
 	}
 	if r.err == nil {
@@ -59,6 +63,9 @@ func (r *localRun) run(ctx context.Context, program function.Program, families k
 }
 
 func (r *localRun) row(i int) Label {
+	if why := r.docs[i].Unreadable; why != "" {
+		return Label{ID: r.docs[i].ID, State: Unreadable, Why: why}
+	}
 	record := function.Record{Failure: function.FailureOf(r.err)}
 	if r.err == nil {
 		record = r.records[i]
@@ -69,21 +76,27 @@ func (r *localRun) row(i int) Label {
 // localRuns bounds the groups in flight, each of which may use all the memory that a module is allowed.
 var localRuns = min(runtime.GOMAXPROCS(0), 16)
 
-// RunLocally runs groups side by side, and writes their rows in the input's order. With asKept they are those of groups that
-// submit keeps on this machine, and not those that volunteers would give. It counts the rows of the groups in which those differ.
-func RunLocally(ctx context.Context, program function.Program, in *intake.Input, asKept bool, write func(Label) error) (function.Summary, int, error) {
-	onlyIfKept := 0
+// RunLocally runs groups side by side, and writes their rows in the input's order. They are those that volunteers would give,
+// unless submit would keep on this machine the first row of their group. Only those that isWanted takes count, or all if that is nil.
+func RunLocally(ctx context.Context, program function.Program, in *intake.Input, isKept, isWanted func(row uint32) bool, write func(Label) error) (function.Summary, error) {
 	var records []function.Record
 	families := kin(sync.OnceValues(func() (jobdir.Origin, error) { return jobdir.OriginOf(in) }))
-	queue := make(chan *localRun, localRuns-1)
+	ctx = function.SideBySide(ctx, nil)
+	queue := make(chan *localRun, function.GroupsAtOnce(ctx, program, localRuns)-1)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(queue)
+		number := 0
 		for docs, err := range in.All(groupCtx) {
 			if err != nil {
 				return err
 			}
-			r := &localRun{docs: docs, done: make(chan struct{})}
+			r, descriptors := &localRun{docs: docs, done: make(chan struct{})}, in.AppendDescriptors(nil, number)
+			for _, s := range descriptors {
+				r.isWanted = append(r.isWanted, isWanted == nil || isWanted(s.Row))
+			}
+			asKept := isKept(descriptors[0].Row)
+			number++
 			select {
 			case queue <- r:
 				group.Go(func() error { defer close(r.done); r.run(groupCtx, program, families, asKept); return nil })
@@ -96,20 +109,28 @@ func RunLocally(ctx context.Context, program function.Program, in *intake.Input,
 	group.Go(func() error {
 		order, number := roll.NewOrder[*localRun](in, 0, in.Groups), 0
 		for r := range queue {
-			if <-r.done; groupCtx.Err() != nil {
+			<-r.done
+			if groupCtx.Err() != nil {
 				return groupCtx.Err()
 			}
 			if function.FailureOf(r.err) == exchange.Disowned { // The fault is this machine's.
 				return r.err
 			}
-			onlyIfKept += r.onlyIfKept
-			if program.SumsUpRecords() {
-				records = append(records, r.records...)
+			for i, record := range r.records {
+				if program.SumsUpRecords() && r.docs[i].Unreadable == "" && r.isWanted[i] {
+					records = append(records, record)
+				}
 			}
 			for i := range r.docs { // It may wait for the rest of its family.
 				r.docs[i].Bytes = nil
 			}
-			if err := order.Add(number, r, func(r *localRun, i int) error { return write(r.row(i)) }); err != nil {
+			err := order.Add(number, r, func(r *localRun, i int) error {
+				if !r.isWanted[i] {
+					return nil
+				}
+				return write(r.row(i))
+			})
+			if err != nil {
 				return err
 			}
 			number++
@@ -117,11 +138,11 @@ func RunLocally(ctx context.Context, program function.Program, in *intake.Input,
 		return nil
 	})
 	if err := group.Wait(); err != nil {
-		return function.Summary{}, 0, err
+		return function.Summary{}, err
 	}
 	summary, err := program.SumUp(ctx, records)
 	if err != nil {
-		return summary, 0, fmt.Errorf("summing up the rows: %w", err)
+		return summary, fmt.Errorf("summing up the rows: %w", err)
 	}
-	return summary, onlyIfKept, nil
+	return summary, nil
 }

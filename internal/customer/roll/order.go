@@ -12,9 +12,9 @@ import (
 type Order[G any] struct {
 	groups Groups
 	// next has, for each group, the first row of any that follows it.
-	next    []uint32
-	waiting queue[G]
-	stamps  []intake.Stamp
+	next        []uint32
+	waiting     queue[G]
+	descriptors []intake.Descriptor
 }
 
 // NewOrder returns the order of the groups from first up to end.
@@ -22,8 +22,8 @@ func NewOrder[G any](groups Groups, first, end int) *Order[G] {
 	o := &Order[G]{groups: groups, next: make([]uint32, end)}
 	least := uint32(math.MaxUint32)
 	for group := end - 1; group >= first; group-- {
-		o.next[group], o.stamps = least, groups.AppendStamps(o.stamps[:0], group)
-		for _, s := range o.stamps {
+		o.next[group], o.descriptors = least, groups.AppendDescriptors(o.descriptors[:0], group)
+		for _, s := range o.descriptors {
 			least = min(least, s.Row)
 		}
 	}
@@ -32,8 +32,11 @@ func NewOrder[G any](groups Groups, first, end int) *Order[G] {
 
 // Add takes the next group, and visits every document that is due, by its group and its place in that.
 func (o *Order[G]) Add(number int, group G, visit func(group G, document int) error) error {
-	o.stamps = o.groups.AppendStamps(o.stamps[:0], number)
-	for i, s := range o.stamps {
+	o.descriptors = o.groups.AppendDescriptors(o.descriptors[:0], number)
+	if len(o.waiting) == 0 && len(o.descriptors) == 1 && o.descriptors[0].Row < o.next[number] { // A job of ten million such groups spends seconds on the heap.
+		return visit(group, 0)
+	}
+	for i, s := range o.descriptors {
 		heap.Push(&o.waiting, document[G]{s.Row, uint32(i), group})
 	}
 	for len(o.waiting) > 0 && o.waiting[0].row < o.next[number] {

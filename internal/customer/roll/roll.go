@@ -1,4 +1,4 @@
-// Package roll keeps what a job's documents were: for each group, the stamp of every document in it.
+// Package roll keeps what a job's documents were: for each group, the descriptor of every document in it.
 // A job's folder has its roll, so that any copy can put rows in the input's order and tell a changed document.
 package roll
 
@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"capline/internal/base/codec"
 	"capline/internal/customer/intake"
@@ -13,27 +14,27 @@ import (
 	"capline/internal/proto/spec"
 )
 
-// A roll is magic, its job, each group's count of documents followed by their stamps, and a checksum of all that.
+// A roll is magic, its job, each group's count of documents followed by their descriptors, and a checksum of all that.
 const (
-	magic      = "CLROLL\x00\x01"
-	stampBytes = 20
+	magic           = "CLROLL\x00\x01"
+	descriptorBytes = 20
 )
 
-// Groups gives the stamps of some groups. An *intake.Input is one.
+// Groups gives the descriptors of some groups. An *intake.Input is one.
 type Groups interface {
-	AppendStamps(dst []intake.Stamp, group int) []intake.Stamp
+	AppendDescriptors(dst []intake.Descriptor, group int) []intake.Descriptor
 }
 
 // Write writes a job's roll of the groups of some inputs, one input after the other.
 func Write(w io.Writer, job ident.Job, inputs ...*intake.Input) error {
 	const flushAt = 64 << 10
 	data, sum := append([]byte(magic), job[:]...), uint32(0)
-	var stamps []intake.Stamp
+	var descriptors []intake.Descriptor
 	for _, in := range inputs {
 		for group := range in.Groups {
-			stamps = in.AppendStamps(stamps[:0], group)
-			data = codec.AppendLen(data, len(stamps))
-			for _, s := range stamps {
+			descriptors = in.AppendDescriptors(descriptors[:0], group)
+			data = codec.AppendLen(data, len(descriptors))
+			for _, s := range descriptors {
 				data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, s.Row), s.Size)
 				data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(data, s.Checksum), s.Text)
 			}
@@ -49,7 +50,7 @@ func Write(w io.Writer, job ident.Job, inputs ...*intake.Input) error {
 	return err
 }
 
-// A Roll has the encoded stamps of each group.
+// A Roll has the encoded descriptors of each group.
 type Roll [][]byte
 
 // Decode keeps slices of data.
@@ -62,17 +63,22 @@ func Decode(data []byte, job ident.Job) (Roll, error) {
 	if string(r.Take(len(magic)+len(job))) != magic+string(job[:]) {
 		return nil, codec.ErrMalformed
 	}
-	var groups Roll
+	next := func(r *codec.Reader) []byte { return r.Take(descriptorBytes * r.Len(spec.MaxGroupDocs)) }
+	count := 0 // To count them first is far quicker than to grow a slice of pointers.
+	for ahead := r; ahead.More(); count++ {
+		next(&ahead)
+	}
+	groups := slices.Grow(Roll(nil), count)
 	for r.More() {
-		groups = append(groups, r.Take(stampBytes*r.Len(spec.MaxGroupDocs)))
+		groups = append(groups, next(&r))
 	}
 	return groups, r.Done()
 }
 
-// AppendStamps appends those of a group's documents.
-func (r Roll) AppendStamps(dst []intake.Stamp, group int) []intake.Stamp {
-	for rest := r[group]; len(rest) > 0; rest = rest[stampBytes:] {
-		dst = append(dst, intake.Stamp{
+// AppendDescriptors appends those of a group's documents.
+func (r Roll) AppendDescriptors(dst []intake.Descriptor, group int) []intake.Descriptor {
+	for rest := r[group]; len(rest) > 0; rest = rest[descriptorBytes:] {
+		dst = append(dst, intake.Descriptor{
 			Row: binary.BigEndian.Uint32(rest), Size: binary.BigEndian.Uint32(rest[4:]),
 			Checksum: binary.BigEndian.Uint32(rest[8:]), Text: binary.BigEndian.Uint64(rest[12:]),
 		})

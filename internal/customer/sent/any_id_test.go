@@ -37,17 +37,17 @@ func TestATextIsKnownUnderAnyIDInAnyCaseAndWithAnythingAroundIt(t *testing.T) {
 		writer
 		first, again change
 	}{
-		"stamped":           {prose(3, 9, 100), unchanged, within("*\n\nCONFIDENTIAL PRD#")},
-		"stamped again":     {prose(4, 9, 20, 100), within("Review #: * REV-#"), within("Is # responsive? * PRD-000#")},
-		"unstamped":         {prose(4, 9, 20, 100), within("* CONFIDENTIAL REV-#"), unchanged},
-		"forwarded":         {prose(12, 100), unchanged, forwarded},
+		"stamped":           {wordy(3, 9, 100), unchanged, within("*\n\nCONFIDENTIAL PRD#")},
+		"stamped again":     {wordy(4, 9, 20, 100), within("Review #: * REV-#"), within("Is # responsive? * PRD-000#")},
+		"unstamped":         {wordy(4, 9, 20, 100), within("* CONFIDENTIAL REV-#"), unchanged},
+		"forwarded":         {wordy(12, 100), unchanged, forwarded},
 		"in lower case":     {sentences, unchanged, by(strings.ToLower)},
 		"in upper case":     {filled("Straße ıİ ς Договор *"), unchanged, by(func(s string) string { return strings.ToUpper(strings.ReplaceAll(s, "ß", "SS")) })},
 		"with no full stop": {sentences, unchanged, by(strings.NewReplacer(".", "").Replace)},
 	} {
-		list := encoded(t, version, api.Secret{1}, nil, c.matter(1, c.first)...)
-		if m := compare(t, list, renumbered(c.matter(1, c.again))...); m.sure() != matterRows {
-			t.Errorf("%s: %d of %d are known", name, m.sure(), matterRows)
+		list := encoded(t, api.Secret{1}, nil, c.matter(1, c.first)...)
+		if m := compare(t, list, renumbered(c.matter(1, c.again))...); m.Known != matterRows {
+			t.Errorf("%s: %d of %d are known", name, m.Known, matterRows)
 		}
 		if m := compare(t, list, c.matter(2, c.again)...); m.Known != 0 {
 			t.Errorf("%s: %d of another matter are known", name, m.Known)
@@ -55,50 +55,26 @@ func TestATextIsKnownUnderAnyIDInAnyCaseAndWithAnythingAroundIt(t *testing.T) {
 	}
 }
 
-func TestOneStampedTextIsKnownAmongNewOnesAndFarIntoALongOne(t *testing.T) {
-	for _, listVersion := range []int{casedVersion, version} {
-		first, later := prose(60).matter(1, unchanged), renumbered(prose(60).matter(2, unchanged))
-		later[7].Bytes = append(slices.Clone(first[90].Bytes), " PRD7"...)
-		later[9].Bytes = append(bytes.Repeat([]byte("0"), 1<<18-100), first[3].Bytes...)
-		if m := compare(t, encoded(t, listVersion, api.Secret{1}, nil, first...), later...); m.Known != 2 || m.Likeness[7] != Copy || m.Likeness[9] != Copy {
-			t.Errorf("in version %d, got %v", listVersion, m.Likeness)
-		}
+func TestOneEndorsedTextIsKnownAmongNewOnesAndFarIntoALongOne(t *testing.T) {
+	first, later := wordy(60).matter(1, unchanged), renumbered(wordy(60).matter(2, unchanged))
+	later[7].Bytes = append(slices.Clone(first[90].Bytes), " PRD7"...)
+	later[9].Bytes = append(bytes.Repeat([]byte("0"), 1<<18-100), first[3].Bytes...)
+	if m := compare(t, encoded(t, api.Secret{1}, nil, first...), later...); m.Known != 2 || m.Likeness[7] != Copy || m.Likeness[9] != Copy {
+		t.Errorf("got %v", m.Likeness)
 	}
 }
 
 func TestADisclaimerThatWasADocumentMakesNoOtherMatterKnown(t *testing.T) {
 	const disclaimer = "This message and its attachments are meant for the addressee alone, and may be privileged."
-	list := encoded(t, version, api.Secret{1}, nil, append(prose(40).matter(1, unchanged), document("ATT", disclaimer), document("OK", "Please see attached"))...)
-	if m := compare(t, list, prose(40).matter(2, within("Please see attached. * "+disclaimer))...); m.Known != 0 {
+	list := encoded(t, api.Secret{1}, nil, append(wordy(40).matter(1, unchanged), document("ATT", disclaimer), document("OK", "Please see attached"))...)
+	if m := compare(t, list, wordy(40).matter(2, within("Please see attached. * "+disclaimer))...); m.Known != 0 {
 		t.Errorf("%d are known", m.Known)
-	}
-}
-
-func TestAnOlderListThatCannotTellCountsItsIDs(t *testing.T) {
-	shifted := by(strings.NewReplacer(".", "!").Replace)
-	for listVersion, changes := range map[int][]change{
-		unsketchedVersion: {shifted},
-		casedVersion:      {by(strings.ToLower), by(strings.NewReplacer(".", "").Replace), by(func(s string) string { return strings.ToUpper(s) + fmt.Sprint(" PRD", len(s)) })},
-	} {
-		list := encoded(t, listVersion, api.Secret{1}, nil, writer(sentences).matter(1, unchanged)...)
-		for i, c := range changes {
-			if m := compare(t, list, writer(sentences).matter(1, c)...); m.Known != matterRows {
-				t.Errorf("in version %d, change %d leaves %d known", listVersion, i, m.Known)
-			}
-		}
-		m := compare(t, list, writer(sentences).matter(2, unchanged)...)
-		if listVersion == unsketchedVersion {
-			m.dropNamesakes()
-		}
-		if m.Known != 0 {
-			t.Errorf("in version %d, %d of another matter are known", listVersion, m.Known)
-		}
 	}
 }
 
 func TestNoCopyOfAPlaceholderIsTakenForAnother(t *testing.T) {
 	// The first two IDs that have 32 bits in common stand for any such pair among very many.
-	keyed, seen, twins := kind{key: api.Secret{1}}.keyer(), map[uint32]string{}, [2]string{}
+	keyed, seen, twins := kind{key: derive(api.Secret{1}, "fingerprints")}.keyer(), map[uint32]string{}, [2]string{}
 	for i := 0; twins[0] == ""; i++ {
 		id := fmt.Sprint("VOL", i)
 		narrow := uint32(keyed('i', intake.DigestOfID([]byte(id))))
@@ -110,50 +86,23 @@ func TestNoCopyOfAPlaceholderIsTakenForAnother(t *testing.T) {
 		}
 		return append(docs, document(twin, "Produced in native format."))
 	}
-	for listVersion, from := range map[int]int{casedVersion: 0, version: 1099} {
-		if m := compare(t, encoded(t, listVersion, api.Secret{1}, nil, batch(twins[0])[from:]...), batch(twins[1])[from:]...); slices.Contains(m.Likeness, Same) {
-			t.Errorf("in version %d, a new document would get no row", listVersion)
-		}
+	if m := compare(t, encoded(t, api.Secret{1}, nil, batch(twins[0])[1099:]...), batch(twins[1])[1099:]...); slices.Contains(m.Likeness, Same) {
+		t.Error("a new document would get no row")
 	}
 }
 
 func TestARerunsParametersAreHeldToEveryDocument(t *testing.T) {
-	docs := prose(8, 30, 200).matter(1, unchanged)
+	docs := wordy(8, 30, 200).matter(1, unchanged)
 	var imprint bytes.Buffer
 	must.Get(0, indexOf(docs...).source.WriteImprint(t.Context(), &imprint))
-	list := must.Get(saved(t, encoded(t, casedVersion, api.Secret{1}, nil, docs...)))
-	for i, doc := range append(docs[:30], prose(8, 30, 200).matter(2, unchanged)[:9]...) {
+	list := must.Get(saved(t, encoded(t, api.Secret{1}, nil, docs...)))
+	for i, doc := range append(docs[:30], wordy(8, 30, 200).matter(2, unchanged)[:9]...) {
 		whole := PassagesOf(fmt.Appendf(nil, `{"prompt": "For example: %s. And this?"}`, doc.Bytes))
 		part := PassagesOf(bytes.ToUpper(doc.Bytes[max(0, len(doc.Bytes)-260-i):]))
 		found := []string{whole.Find(doc.Bytes), must.Get(part.FindInImprint(bytes.NewReader(imprint.Bytes()))), must.Get(whole.FindInList(list))}
 		if i < 30 && slices.Contains(found, "") || i >= 30 && found[1]+found[2] != "" {
 			t.Errorf("of document %d, found %q", i, found)
 		}
-	}
-}
-
-func TestSketchesComeBackFromTheirScratchFile(t *testing.T) {
-	b, rows := binder{sheaf: must.Get(newSheaf(sketchesAtOnce + 100))}, []uint32(nil)
-	of := func(row uint32) sketched {
-		return sketched{id: ^row, row: row, sketch: sketch{piece(row), piece(row) << 20}}
-	}
-	for row := range uint32(b.rows) {
-		if row%50_000 > 0 {
-			must.Get(0, b.put(of(row)))
-			rows = append(rows, row)
-		}
-	}
-	slices.Reverse(rows)
-	rest := rows
-	must.Get(0, b.flush())
-	must.Get(0, b.eachSettled(rows, func(k sketched) {
-		if k != of(rest[0]) {
-			t.Fatalf("row %d has %+v", rest[0], k)
-		}
-		rest = rest[1:]
-	}))
-	if len(rest) > 0 {
-		t.Errorf("%d are lacking", len(rest))
 	}
 }
 
@@ -165,7 +114,7 @@ func TestAFewWordsInCommonMakeNoOtherMatterKnown(t *testing.T) {
 		}
 		return text
 	}
-	list := encoded(t, version, api.Secret{1}, nil, writer(terse).matter(0, within("Memo: * number #"))...)
+	list := encoded(t, api.Secret{1}, nil, writer(terse).matter(0, within("Memo: * number #"))...)
 	for seed := range uint64(10) {
 		if m := compare(t, list, renumbered(writer(terse).matter(1+seed, within("Memo: * number 1000#")))[:20+20*seed]...); m.Known != 0 {
 			t.Errorf("with seed %d, %d are known", seed, m.Known)
@@ -174,8 +123,8 @@ func TestAFewWordsInCommonMakeNoOtherMatterKnown(t *testing.T) {
 }
 
 func TestAMailInSeveralRowsIsKnownAndAFormLetterIsNot(t *testing.T) {
-	dice, mails := rand.New(rand.NewPCG(0, 0)), prose(100).matter(1, unchanged)
-	list := encoded(t, version, api.Secret{1}, nil, mails...)
+	dice, mails := rand.New(rand.NewPCG(0, 0)), wordy(100).matter(1, unchanged)
+	list := encoded(t, api.Secret{1}, nil, mails...)
 	for copies, further := range map[int]int{3: 4, 5: 300, 50: 4} {
 		again := func(_ *rand.Rand, row int) string {
 			return string(mails[row/copies].Bytes) + " " + someWords(dice, further)
@@ -187,7 +136,7 @@ func TestAMailInSeveralRowsIsKnownAndAFormLetterIsNot(t *testing.T) {
 	notice := writer(func(dice *rand.Rand, row int) string {
 		return fmt.Sprintf("Ticket %08d: %s Account %09d, balance %05d", dice.IntN(1e8), mails[row%20].Bytes, dice.IntN(1e9), dice.IntN(1e5))
 	})
-	if m := compare(t, encoded(t, version, api.Secret{1}, nil, notice.matter(1, unchanged)...), renumbered(notice.matter(2, unchanged))...); m.Known != 0 {
+	if m := compare(t, encoded(t, api.Secret{1}, nil, notice.matter(1, unchanged)...), renumbered(notice.matter(2, unchanged))...); m.Known != 0 {
 		t.Errorf("%d notices are known", m.Known)
 	}
 }

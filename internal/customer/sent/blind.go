@@ -44,6 +44,9 @@ var doubtsOf = sync.OnceValue(func() *[1 << 16]uint32 {
 
 // eachBlind shows a document's blind forms.
 func (f *former) eachBlind(doc Document, isASCII bool, show func(_ blindKind, blind []byte)) {
+	if isBinary(doc.Text) {
+		return
+	}
 	if saved := f.savedBytes(doc, isASCII); bytes.IndexByte(saved, datBreak) >= 0 {
 		f.decoded = append(f.decoded[:0], saved...)
 		show(doubtfulKind, blinded(f.decoded))
@@ -83,6 +86,6 @@ func (m *marker) markBlind(row uint32, kind blindKind, blind []byte) {
 	case !isASCII(blind):
 		m.forms = append(m.forms, fingerprint{m.keyed(kind, form), onlyRecorded, row}, fingerprint{m.keyed(kind^doubtfulKind^soundKind, form), onlySought, row})
 	case kind == soundKind: // A DAT file's row reads as just that, and leaves no doubt.
-		m.forms = append(m.forms, fingerprint{text: m.keyed('t', xxh3.Hash(m.letters.inCase(blind))), row: row})
+		m.forms = append(m.forms, fingerprint{text: m.keyed('t', xxh3.Hash(appendCaseless(nil, blind))), row: row})
 	}
 }

@@ -6,6 +6,7 @@
 package sent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -47,8 +48,7 @@ type Book struct {
 	lists map[ident.Job]List
 	// unreadable has the cause for each list that is in the folder and not in lists.
 	unreadable map[ident.Job]error
-	// unread has the jobs that a Review has passed over because nobody read them, and that have yet to be released.
-	unread []ident.Job
+	unread     Unread
 	// keptNothing has the jobs of which only their folders tell that.
 	keptNothing map[ident.Job]bool
 	// fetchingLarge lets one list of several parts be downloaded at a time.
@@ -90,11 +90,13 @@ func (b *Book) readFolder(dir string) error {
 		}
 		l, err := ReadList(filepath.Join(dir, file.Name()), id)
 		if err == nil && l.Version == profileVersion {
-			if l.Key, err = readKey(filepath.Join(dir, ownKeyFile)); err == nil && l.Key == (api.Secret{}) {
+			l.Key, err = readKey(filepath.Join(dir, ownKeyFile))
+			if err == nil && l.Key == (api.Secret{}) {
 				err = damaged(filepath.Join(dir, ownKeyFile))
 			}
 		}
-		if b.lists[id] = l; err != nil {
+		b.lists[id] = l
+		if err != nil {
 			delete(b.lists, id)
 			b.unreadable[id] = err
 		}
@@ -133,12 +135,17 @@ func (b *Book) Earlier() (jobs []ident.Job) {
 	return jobs
 }
 
-// Borrow takes, until the book is next opened, the lists that the cluster has and the folder lacks from among some that are at hand.
-// One whose file has gone by the time that it is read is fetched after all.
+// Borrow takes the lists that the cluster has and the folder lacks from among some that are at hand.
+// It links their files, since a job's folder may drop its list at any time. One that cannot be linked is fetched after all.
 func (b *Book) Borrow(atHand func(ident.Job) (List, bool)) {
 	for _, upload := range b.index.Uploads {
-		if l, found := atHand(upload.Job); found && b.canFetch(upload) && !b.Has(upload.Job) {
-			b.lists[upload.Job] = l
+		l, found := atHand(upload.Job)
+		if !found || !b.canFetch(upload) || b.Has(upload.Job) {
+			continue
+		}
+		path := b.listPath(upload.Job)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.Link(l.path, path)); err == nil || errors.Is(err, fs.ErrExist) {
+			_ = b.load(upload.Job) // Without it, the list is fetched.
 		}
 	}
 }
@@ -162,6 +169,15 @@ func (b *Book) Add(l List) error {
 		return err
 	}
 	return b.load(l.Job)
+}
+
+// AddPublished is Add for a list that Publish has just found sound. It links the file where it can, since the upload waits meanwhile.
+func (b *Book) AddPublished(l List) error {
+	path := b.listPath(l.Job)
+	if cmp.Or(safefile.MkdirAll(filepath.Dir(path)), os.Link(l.path, path)) != nil {
+		return b.Add(l)
+	}
+	return cmp.Or(safefile.SyncDir(filepath.Dir(path)), b.load(l.Job))
 }
 
 func (b *Book) listPath(job ident.Job) string { return filepath.Join(b.dir, listsDir, job.String()) }
@@ -192,52 +208,24 @@ func (b *Book) writeIDs(ctx context.Context, path string, job ident.Job, ids ite
 	keyed := entry.kind().keyer()
 	for id := range ids {
 		digest := keyed('i', intake.DigestOfID([]byte(id)))
-		t.fingerprints = append(t.fingerprints, fingerprint{text: digest, id: entry.kind().narrow(digest)})
+		t.fingerprints = append(t.fingerprints, fingerprint{text: digest, id: uint64(uint32(digest))})
 	}
 	slices.SortFunc(t.fingerprints, fingerprint.compare)
-	return entry.write(path, t, func(uint32) Fate { return fate })
+	return entry.write(path, digests{table: t, fateOf: func(uint32) Fate { return fate }})
 }
 
-// Contents are what a job's list says of it, besides its input's documents.
-type Contents struct {
-	// Request, Readers, Kinship and KeptOnlyKnown are as in an Entry.
-	Readers       job.Readers
-	Request       ident.Hash
-	Kinship       uint64
-	KeptOnlyKnown bool
-	// Fates has each row's, or is nil if all are sent.
-	Fates []Fate
-	// Secret has the rows of the families that no owner may read, and so no later member of them either.
-	Secret []uint32
-	// Families has a digest of the members of each family of the input, and of whatever else a later batch may ask about those.
-	// It is run through twice, and may be nil.
-	Families iter.Seq[uint64]
-}
-
-func (c Contents) fateOf(row uint32) Fate {
-	if c.Fates == nil {
-		return Send
+// Lists returns all that the book has, oldest first.
+func (b *Book) Lists() (lists []List) {
+	uploads := b.uploads()
+	for id, l := range b.lists {
+		upload, known := uploads[id]
+		l.Gone = upload.Gone || !known
+		lists = append(lists, l)
 	}
-	return c.Fates[row]
-}
-
-// WriteList writes a job's list to a file outside the book.
-func (b *Book) WriteList(ctx context.Context, path string, job ident.Job, x *Index, c Contents) (err error) {
-	entry := Entry{Version: version, Job: job, Request: c.Request, Readers: c.Readers, Kinship: c.Kinship, KeptOnlyKnown: c.KeptOnlyKnown, Key: b.fingerprintKey()}
-	if b.key == (api.Secret{}) {
-		if entry.Key, err = b.ensureKeyFile(ctx, filepath.Join(b.dir, ownKeyFile), api.NewSecret()); err != nil {
-			return err
-		}
-	}
-	t, err := x.tableFor(ctx, entry.kind())
-	if err != nil {
-		return err
-	}
-	entry.Set, t.families = t.set, c.Families
-	if t.names, err = x.source.namesOf(t.kind, c.Secret); err != nil {
-		return err
-	}
-	return entry.write(path, t, c.fateOf)
+	slices.SortFunc(lists, func(l, m List) int {
+		return cmp.Or(cmp.Compare(b.Age(l.Job), b.Age(m.Job)), bytes.Compare(l.Job[:], m.Job[:]))
+	})
+	return lists
 }
 
 // Age is as the cluster's index has it.

@@ -23,17 +23,12 @@ import (
 )
 
 const (
-	// partsAtOnce is how many parts of a list are on their way at a time, unless one alone takes slowPart.
+	// partsAtOnce is how many parts of a list are fetched at a time, unless one alone takes slowPart.
 	partsAtOnce = 4
 	slowPart    = 2 * time.Second
 	// listsAtOnce is how many lists are fetched at a time. A ledger prepares 16 bulky replies at once for one token.
 	listsAtOnce = 12
 )
-
-// partInfo binds a sealed part to its place.
-func partInfo(job ident.Job, number int) []byte {
-	return fmt.Appendf(nil, "capline sent list %s %d", job, number)
-}
 
 // eachLaterPart works on all parts of a list but the first, side by side.
 func eachLaterPart(ctx context.Context, list iter.Seq[[]byte], work func(ctx context.Context, number int, part []byte) error) error {
@@ -47,7 +42,8 @@ func eachLaterPart(ctx context.Context, list iter.Seq[[]byte], work func(ctx con
 			if err := work(ctx, number, part); err != nil {
 				return err
 			}
-			if parts.SetLimit(partsAtOnce); time.Since(began) > slowPart {
+			parts.SetLimit(partsAtOnce)
+			if time.Since(began) > slowPart {
 				parts.SetLimit(1)
 			}
 		} else if number > 1 {
@@ -57,10 +53,38 @@ func eachLaterPart(ctx context.Context, list iter.Seq[[]byte], work func(ctx con
 	return parts.Wait()
 }
 
-// A place is where a list lies among a job's parts. The job's own has the zero place.
-type place struct{ first, gap int }
+// A place is where a list lies among a job's parts, or in one of its supplements. The job's own has the zero place.
+type place struct {
+	first, gap int
+	supplement api.Supplement
+}
 
 func (p place) ofPart(number int) int { return p.first + number*(1+p.gap) }
+
+// info binds a sealed part to its place.
+func (p place) info(part api.ListPart) []byte {
+	if p.supplement != (api.Supplement{}) {
+		return fmt.Appendf(nil, "capline sent supplement %s %s %d", part.Job, p.supplement.Name, part.Number)
+	}
+	return fmt.Appendf(nil, "capline sent list %s %d", part.Job, part.Number)
+}
+
+func (p place) put(ctx context.Context, caller *api.Caller, part api.ListPart) (err error) {
+	if p.supplement != (api.Supplement{}) {
+		_, err = api.PutSupplement.Call(ctx, caller, api.SupplementPart{ListPart: part, Name: p.supplement.Name})
+	} else {
+		_, err = api.PutList.Call(ctx, caller, part)
+	}
+	return err
+}
+
+func (p place) get(ctx context.Context, caller *api.Caller, part api.ListPart) ([]byte, error) {
+	if p.supplement != (api.Supplement{}) {
+		part.StoredBy = p.supplement.StoredBy
+		return api.GetSupplement.Call(ctx, caller, api.SupplementPart{ListPart: part, Name: p.supplement.Name})
+	}
+	return api.GetList.Call(ctx, caller, part)
+}
 
 // notStored is the cluster's error for the lack of a list's first part, which stands for the whole.
 type notStored struct{ error }
@@ -70,31 +94,33 @@ func (e notStored) Unwrap() error { return e.error }
 func isNotStored(err error) bool { return errors.As(err, new(notStored)) }
 
 // Publish gives a list to the cluster. That takes only the public half of the account's key.
-func (b *Book) Publish(ctx context.Context, l List) error {
-	if err := b.markKeeper(ctx, l); err != nil {
-		return err
-	}
-	return b.publishAt(ctx, l, place{})
-}
+func (b *Book) Publish(ctx context.Context, l List) error { return b.publishAt(ctx, l, place{}) }
 
 func (b *Book) publishAt(ctx context.Context, l List, at place) error {
 	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(b.index.Key[:])
 	if err != nil {
 		return err
 	}
-	put := func(ctx context.Context, number int, part []byte) error {
-		number = at.ofPart(number)
-		sealed, err := hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), partInfo(l.Job, number), part)
-		if err == nil {
-			_, err = api.PutList.Call(ctx, b.caller, api.ListPart{Job: l.Job, Number: uint32(number), Sealed: sealed})
-		}
-		return err
+	pace, isLarge := newFlow(), l.Bytes() > smallListParts*api.ListPartBytes
+	if isLarge {
+		pace = b.keys.largeLists
 	}
-	return l.putParts(ctx, put)
+	put := func(ctx context.Context, number int, data []byte) (err error) {
+		part := api.ListPart{Job: l.Job, Number: uint32(at.ofPart(number))}
+		part.Sealed, err = hpke.Seal(public, hpke.HKDFSHA256(), hpke.AES256GCM(), at.info(part), data)
+		if err != nil {
+			return err
+		}
+		if isLarge && number > 0 {
+			return at.put(ctx, pace.way(b.caller, number), part)
+		}
+		return at.put(ctx, b.caller, part)
+	}
+	return l.putParts(ctx, pace, put)
 }
 
 // putParts holds only the parts that are on their way. The first goes last, and none goes of a list that is damaged.
-func (l List) putParts(ctx context.Context, put func(ctx context.Context, number int, part []byte) error) error {
+func (l List) putParts(ctx context.Context, pace *flow, put func(ctx context.Context, number int, part []byte) error) error {
 	if err := l.copyTo(io.Discard); err != nil {
 		return err
 	}
@@ -102,14 +128,21 @@ func (l List) putParts(ctx context.Context, put func(ctx context.Context, number
 	defer func() { _ = from.Close() }() // That ends the copy.
 	go func() { to.CloseWithError(l.copyTo(to)) }()
 	var unread error
-	next := func() (part []byte) {
-		part, unread = io.ReadAll(io.LimitReader(from, api.ListPartBytes))
+	left := l.Bytes()
+	next := func() []byte {
+		part := make([]byte, min(left, api.ListPartBytes))
+		if _, unread = io.ReadFull(from, part); unread == nil && len(part) == 0 {
+			_, unread = io.Copy(io.Discard, from) // That has the copy's verdict.
+		}
+		left -= len(part)
 		return part
 	}
 	first := next()
-	err := eachLaterPart(ctx, func(yield func([]byte) bool) {
-		for part := first; unread == nil && len(part) > 0 && yield(part); {
-			part = next()
+	err := pace.send(ctx, func(yield func([]byte) bool) {
+		for unread == nil {
+			if part := next(); unread != nil || len(part) == 0 || !yield(part) {
+				return
+			}
 		}
 	}, put)
 	if err = cmp.Or(err, unread); err != nil {
@@ -118,7 +151,7 @@ func (l List) putParts(ctx context.Context, put func(ctx context.Context, number
 	return put(ctx, 0, first)
 }
 
-// BringIn publishes the lists that the folder has and the cluster lacks: an earlier release's, or those of a store that was lost.
+// BringIn publishes the lists and supplements that the folder has and the cluster lacks: an earlier release's, or those of a store that was lost.
 // It does nothing while the account has no key.
 func (b *Book) BringIn(ctx context.Context) error {
 	for i, upload := range b.index.Uploads {
@@ -129,7 +162,7 @@ func (b *Book) BringIn(ctx context.Context) error {
 			b.index.Uploads[i].StoredBy = b.index.Incarnation
 		}
 	}
-	return nil
+	return b.shareSupplements(ctx)
 }
 
 // CatchUp makes the folder whole, but for the lists that skip takes, or says why documents cannot be told from those sent before.
@@ -170,14 +203,28 @@ func (b *Book) CatchUp(ctx context.Context, allowed Allowance, skip func(ident.J
 	return b.BringIn(ctx)
 }
 
+// FetchAll puts in the folder each list and supplement that it lacks and this login can read. It passes over one that is damaged.
+func (b *Book) FetchAll(ctx context.Context) error {
+	lacking := slices.DeleteFunc(b.Unseen(), func(upload api.Upload) bool { return !b.canFetch(upload) })
+	for _, err := range b.fetchAll(ctx, lacking) {
+		if err != nil && api.CodeOf(err) != api.Damaged {
+			return err
+		}
+	}
+	_, err := b.fetchSupplements(ctx)
+	return err
+}
+
 // doWithout returns the reason why an upload's list cannot be had, unless the submit does not need it.
 // A job that nobody read has spent no budget, but its list still tells what it kept.
 func (b *Book) doWithout(ctx context.Context, upload api.Upload, allowed Allowance, reason error) (err error) {
 	if !upload.Released && !allowed.FreshBudget {
-		if upload.Released, err = b.passOverIfUnread(ctx, upload.Job); err != nil || !upload.Released {
+		upload.Released, err = b.passOverIfUnread(ctx, upload.Job)
+		if err != nil || !upload.Released {
 			return cmp.Or(err, reason)
 		}
 	}
+	b.noteResent(upload.Job, upload.Released)
 	if !upload.Listed || allowed.waives(upload) { // A release that made no lists put nothing on record as kept.
 		return nil
 	}
@@ -212,13 +259,31 @@ func (b *Book) IsUnread(ctx context.Context, job ident.Job) (bool, error) {
 func (b *Book) passOverIfUnread(ctx context.Context, job ident.Job) (bool, error) {
 	isUnread, err := b.IsUnread(ctx, job)
 	if isUnread {
-		b.unread = append(b.unread, job)
+		b.unread.ToRelease = append(b.unread.ToRelease, job)
 	}
 	return isUnread, err
 }
 
-// PassedOver returns the unread jobs that must be released before what was reviewed is sent.
-func (b *Book) PassedOver() []ident.Job { return b.unread }
+// Unread has the jobs that nobody read, and that may have some of what was reviewed.
+type Unread struct {
+	// Resent are all of them, and ToRelease those that must be released before it is sent.
+	Resent, ToRelease []ident.Job
+}
+
+// With adds those of another review.
+func (u Unread) With(other Unread) Unread {
+	return Unread{slices.Concat(u.Resent, other.Resent), slices.Concat(u.ToRelease, other.ToRelease)}
+}
+
+// PassedOver returns those that a Review has found.
+func (b *Book) PassedOver() Unread { return b.unread }
+
+// noteResent does nothing for a job that was read.
+func (b *Book) noteResent(job ident.Job, isUnread bool) {
+	if isUnread {
+		b.unread.Resent = append(b.unread.Resent, job)
+	}
+}
 
 func (b *Book) canFetch(upload api.Upload) bool {
 	return b.key != (api.Secret{}) && upload.StoredBy != (ident.Hash{})
@@ -235,10 +300,7 @@ func (b *Book) fetchAll(ctx context.Context, uploads []api.Upload) []error {
 	fetching.SetLimit(listsAtOnce)
 	for i, upload := range uploads {
 		fetching.Go(func() error {
-			data, err := b.download(ctx, upload, place{})
-			if err == nil {
-				err = safefile.Write(b.listPath(upload.Job), data)
-			}
+			err := safefile.WriteWith(b.listPath(upload.Job), func(w io.Writer) error { return b.download(ctx, w, upload, place{}) })
 			failures[i] = err
 			if api.CodeOf(err) == api.Damaged {
 				return nil
@@ -257,16 +319,17 @@ func (b *Book) fetchAll(ctx context.Context, uploads []api.Upload) []error {
 	return failures
 }
 
-func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byte, error) {
+// download holds only the parts that are on their way.
+func (b *Book) download(ctx context.Context, w io.Writer, upload api.Upload, at place) error {
 	private := privateOf(b.key)
 	errDamaged := api.Errorf(api.Damaged, "the cluster's list of the documents in job %s is damaged: tell the operator", upload.Job)
 	get := func(ctx context.Context, number int) ([]byte, error) {
-		number = at.ofPart(number)
-		sealed, err := api.GetList.Call(ctx, b.caller, api.ListPart{Job: upload.Job, Number: uint32(number), StoredBy: upload.StoredBy})
+		wanted := api.ListPart{Job: upload.Job, Number: uint32(at.ofPart(number)), StoredBy: upload.StoredBy}
+		sealed, err := at.get(ctx, b.caller, wanted)
 		if err != nil {
 			return nil, err
 		}
-		part, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), partInfo(upload.Job, number), sealed)
+		part, err := hpke.Open(private, hpke.HKDFSHA256(), hpke.AES256GCM(), at.info(wanted), sealed)
 		if err != nil {
 			return nil, errDamaged
 		}
@@ -274,25 +337,47 @@ func (b *Book) download(ctx context.Context, upload api.Upload, at place) ([]byt
 	}
 	first, err := get(ctx, 0)
 	if api.CodeOf(err) == api.Damaged && !errors.Is(err, errDamaged) {
-		return nil, notStored{err}
+		return notStored{err}
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	line := first[:bytes.IndexByte(first, '\n')+1]
 	entry, ok := parseEntry(line)
 	if !ok {
-		return nil, errDamaged
+		return errDamaged
 	}
-	if len(line)+entry.bodyBytes() > api.ListPartBytes { // Such a list fills the link by itself, and may take much memory.
+	if len(line)+entry.bodyBytes() > api.ListPartBytes { // Such a list fills the link by itself.
 		b.fetchingLarge <- struct{}{}
 		defer func() { <-b.fetchingLarge }()
 	}
-	data := make([]byte, len(line)+entry.bodyBytes())
-	copy(data, first)
-	err = eachLaterPart(ctx, slices.Chunk(data, api.ListPartBytes), func(ctx context.Context, number int, into []byte) error {
-		part, err := get(ctx, number)
-		copy(into, part)
-		return err
-	})
-	return data, err
+	return copyParts(ctx, w, first, len(line)+entry.bodyBytes(), get)
+}
+
+// copyParts writes a list of some size in order, from parts that are fetched side by side.
+func copyParts(ctx context.Context, w io.Writer, first []byte, size int, get func(ctx context.Context, number int) ([]byte, error)) error {
+	const partsHeld = 8 * partsAtOnce
+	for from := 0; size > 0; from += partsHeld {
+		data := make([]byte, min(size, partsHeld*api.ListPartBytes))
+		var err error
+		if from > 0 {
+			first, err = get(ctx, from)
+		}
+		if err != nil {
+			return err
+		}
+		copy(data, first)
+		err = eachLaterPart(ctx, slices.Chunk(data, api.ListPartBytes), func(ctx context.Context, number int, into []byte) error {
+			part, err := get(ctx, from+number)
+			copy(into, part)
+			return err
+		})
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+		size -= len(data)
+	}
+	return nil
 }

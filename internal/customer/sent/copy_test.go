@@ -20,7 +20,7 @@ func TestAListIsAddedAndPublishedInPieces(t *testing.T) {
 	for i := range docs {
 		docs[i] = document(fmt.Sprint(i), fmt.Sprint("The contract and the invoice, number ", i))
 	}
-	data := encoded(t, version, api.Secret{1}, nil, docs...)
+	data := encoded(t, api.Secret{1}, nil, docs...)
 	list, book := must.Get(saved(t, data)), &Book{dir: t.TempDir(), lists: map[ident.Job]List{}}
 	must.Get(0, os.MkdirAll(filepath.Dir(book.listPath(testJob)), 0o700))
 	var before, after runtime.MemStats
@@ -37,7 +37,7 @@ func TestAListIsAddedAndPublishedInPieces(t *testing.T) {
 		parts[number] = part
 		return nil
 	}
-	if err := list.putParts(t.Context(), put); err != nil || !bytes.Equal(bytes.Join(parts, nil), data) {
+	if err := list.putParts(t.Context(), newFlow(), put); err != nil || !bytes.Equal(bytes.Join(parts, nil), data) {
 		t.Errorf("the parts are not the list: %v", err)
 	}
 	spoiled := bytes.Clone(data)
@@ -45,7 +45,7 @@ func TestAListIsAddedAndPublishedInPieces(t *testing.T) {
 	if err := book.Add(must.Get(saved(t, spoiled))); api.CodeOf(err) != api.Damaged {
 		t.Errorf("adding a damaged list gave %v", err)
 	}
-	if err := must.Get(saved(t, spoiled)).putParts(t.Context(), put); api.CodeOf(err) != api.Damaged {
+	if err := must.Get(saved(t, spoiled)).putParts(t.Context(), newFlow(), put); api.CodeOf(err) != api.Damaged {
 		t.Errorf("publishing a damaged list gave %v", err)
 	}
 	if !bytes.Equal(must.Get(os.ReadFile(book.listPath(testJob))), data) {

@@ -34,7 +34,8 @@ func (s Source) namesOf(k kind, rows []uint32) (names []uint64, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if isMember[kin.Name] = true; kin.Family != 0 {
+		isMember[kin.Name] = true
+		if kin.Family != 0 {
 			families[kin.Family], headings[kin.Column] = true, true
 		}
 		if kin.IsParent {
@@ -126,10 +127,10 @@ func (n nameSearch) judge(kin intake.Kin) (isMember bool, doubted *intake.Headin
 	}
 	for _, cell := range kin.Unread {
 		switch {
-		case n.readsSameColumn && (kin.Family != 0 || cell.MayBeCount || !cell.MayTie), !n.isInCell(cell.Name, cell.IsParent):
+		case n.readsSameColumn && (kin.Family != 0 || !cell.MayTie), !n.isInCell(cell.Name, cell.IsParent):
 		case n.has(asHeading, cell.Digest), cell.IsUsual && kin.Family == 0:
 			return true, nil
-		case cell.MayTie, !cell.MayBeCount && cell.Name != kin.Name:
+		case cell.MayTie, cell.Name != kin.Name: // A count of pages can have the same bytes, so the customer is asked.
 			doubted = cell.Heading
 		}
 	}

@@ -2,6 +2,7 @@ package sent
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"unicode/utf8"
 
@@ -55,17 +56,19 @@ func (f *former) of(doc Document, own *letters) []uint64 {
 	if !own.isASCII {
 		f.addPattern(own.text, utf8.DecodeRune)
 	}
-	if own.isFolded { // Another charset reads those characters as plain letters.
+	if own.isFolded && !isBinary(doc.Text) { // Another charset reads those characters as plain letters.
 		f.addPattern(norm.NFC.Bytes(doc.Text), utf8.DecodeRune)
 	}
 	saved := f.savedBytes(doc, own.isASCII)
 	if len(saved) < 2 { // Some charset makes any sign of any other.
 		return f.forms
 	}
-	if !f.addPattern(saved, func(text []byte) (rune, int) { return rune(text[0]), 1 }) && !own.isASCII {
-		f.eachReading(saved, singleByte, f.addReading)
+	if !isBinary(saved) {
+		if !f.addPattern(saved, func(text []byte) (rune, int) { return rune(text[0]), 1 }) && !own.isASCII {
+			f.eachReading(saved, singleByte, f.addReading)
+		}
+		f.eachReading(saved, multiByte, f.addReading)
 	}
-	f.eachReading(saved, multiByte, f.addReading)
 	if bytes.IndexByte(saved, 0) >= 0 || saved[0] >= 0xfe {
 		f.eachReading(saved, wide, f.addReading)
 	}
@@ -92,7 +95,8 @@ func (f *former) savedBytes(doc Document, isASCII bool) []byte {
 		if r > 0xff {
 			b, fits = charmap.Windows1252.EncodeRune(r)
 		}
-		if stretch++; !fits {
+		stretch++
+		if !fits {
 			return nil
 		} else if !isBeyondASCII(b) {
 			stretch = 0
@@ -127,7 +131,8 @@ func (f *former) addPattern(text []byte, next func([]byte) (rune, int)) bool {
 		} else if f.numbers[r] == 0 {
 			f.numbers[r], f.used = byte(utf8.RuneSelf+len(f.used)), append(f.used, r)
 		}
-		if uses[f.numbers[r]-utf8.RuneSelf]++; uses[f.numbers[r]-utf8.RuneSelf] == 2 {
+		uses[f.numbers[r]-utf8.RuneSelf]++
+		if uses[f.numbers[r]-utf8.RuneSelf] == 2 {
 			recurring++
 		}
 		inARow = inARow || len(f.pattern) > 0 && isBeyondASCII(f.pattern[len(f.pattern)-1])
@@ -170,7 +175,8 @@ func (f *former) eachReading(saved []byte, charsets []encoding.Encoding, visit f
 }
 
 func (f *former) addReading(text []byte) {
-	if f.reading.set(text); len(f.reading.text) > 0 {
+	f.reading.set(text)
+	if len(f.reading.text) > 0 {
 		f.forms = append(f.forms, xxh3.Hash(f.reading.text))
 	}
 }
@@ -178,4 +184,68 @@ func (f *former) addReading(text []byte) {
 func appendDecoded(dst []byte, decoder *encoding.Decoder, saved []byte) []byte {
 	dst, _, _ = transform.Append(decoder, dst, saved) // It replaces what it cannot read.
 	return dst
+}
+
+// notLatin are the charsets whose texts Windows-1252 leaves nothing of.
+var notLatin = slices.Concat(multiByte, []encoding.Encoding{
+	charmap.Windows1251, charmap.Windows1253, charmap.Windows1255, charmap.Windows1256, charmap.Windows874,
+	charmap.KOI8U, charmap.CodePage866, charmap.ISO8859_5, charmap.ISO8859_7,
+})
+
+// formsOf yields all that the rule for changed copies goes by: a document's text, what that may be if it looks misread, and its Others.
+// Each lasts until the next.
+func (r *reading) formsOf(doc Document) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		goesOn := true
+		show := func(text []byte) { goesOn = goesOn && yield(text) }
+		eachPiece(doc.Text, func(piece []byte) {
+			show(piece)
+			r.former.eachTrueReading(piece, show)
+		})
+		for _, other := range doc.Others {
+			eachPiece(other, show)
+		}
+	}
+}
+
+// eachPiece shows a text whole, unless it is so large that its words would take too much memory. Pieces overlap, so that no passage is cut.
+func eachPiece(text []byte, visit func([]byte)) {
+	const pieceBytes, overlap = 4 << 20, 64 << 10
+	characterAt := func(at int) int {
+		for least := at - utf8.UTFMax; at > least && !utf8.RuneStart(text[at]); {
+			at--
+		}
+		return at
+	}
+	for len(text) > pieceBytes {
+		visit(text[:characterAt(pieceBytes)])
+		text = text[characterAt(pieceBytes-overlap):]
+	}
+	visit(text)
+}
+
+// eachTrueReading shows none unless a text looks as if another charset had been read as Windows-1252, or as none.
+func (f *former) eachTrueReading(text []byte, visit func([]byte)) {
+	saved, beyond := f.savedBytes(Document{Text: text}, isASCII(text)), 0
+	for _, b := range saved {
+		beyond += oneIf(isBeyondASCII(b))
+	}
+	if beyond > 0 && utf8.Valid(saved) {
+		visit(saved)
+	} else if 4*beyond > len(saved) && !isBinary(saved) {
+		f.eachReading(saved, notLatin, visit)
+	}
+}
+
+// isBinary reports whether some bytes are not UTF-8, and over one in fifty is a control character. Of all charsets only UTF-16 has so many,
+// so no time goes into trying the others, or into Unicode's forms.
+func isBinary(content []byte) bool {
+	if utf8.Valid(content) {
+		return false
+	}
+	controls := 0
+	for _, b := range content {
+		controls += oneIf(b < ' ' && b != '\x1b' && (b < '\t' || b > '\r'))
+	}
+	return controls > max(3, len(content)/50)
 }

@@ -21,6 +21,10 @@ const blockBytes, blocksInRow = PassageBytes / (blocksInRow + 1), 4
 
 // WriteImprint writes that of all documents, in any order.
 func (s Source) WriteImprint(ctx context.Context, w io.Writer) error {
+	return s.writeImprint(ctx, w, func(uint32) Fate { return Send }, appendImprint)
+}
+
+func (s Source) writeImprint(ctx context.Context, w io.Writer, fateOf func(uint32) Fate, appendTo func(dst, document, text []byte) []byte) error {
 	const bytesAtOnce = 1 << 16
 	var mu sync.Mutex
 	var pending []*[]byte
@@ -37,9 +41,15 @@ func (s Source) WriteImprint(ctx context.Context, w io.Writer) error {
 		defer mu.Unlock()
 		pending = append(pending, &out)
 		return func(row uint32, read func(uint32) (Document, error)) error {
+			if fateOf(row) == Leave {
+				return nil
+			}
 			doc, err := read(row)
-			text = appendAlphanumerics(text[:0], doc.Text)
-			if out = appendImprint(out, doc.Text, text); err != nil || len(out) < bytesAtOnce {
+			for form := range doc.givenForms {
+				text = appendAlphanumerics(text[:0], form)
+				out = appendTo(out, form, text)
+			}
+			if err != nil || len(out) < bytesAtOnce {
 				return err
 			}
 			return flush(&out)
@@ -67,7 +77,14 @@ func appendImprint(dst, document, text []byte) []byte {
 	} else if isShort(text) {
 		return binary.BigEndian.AppendUint64(dst, shortImprint(string(text)))
 	}
-	for at := 0; len(text) >= PassageBytes && at+blockBytes <= len(text); at += blockBytes {
+	if len(text) < PassageBytes {
+		return dst
+	}
+	return appendBlocks(dst, text)
+}
+
+func appendBlocks(dst, text []byte) []byte {
+	for at := 0; at+blockBytes <= len(text); at += blockBytes {
 		dst = binary.BigEndian.AppendUint16(dst, uint16(xxh3.Hash(text[at:at+blockBytes])))
 	}
 	return dst
@@ -79,19 +96,27 @@ func (p Passages) FindInImprint(imprint io.Reader) (found string, _ error) {
 	return found, err
 }
 
-// FindInOther is for another upload, whose list may be nil. withImprint runs a search on its imprint, if that is at hand.
-// It passes over tiny documents, and over what many have, since they may have had this very prompt in their texts.
-func (p Passages) FindInOther(list *List, withImprint func(search func(io.Reader) (string, error)) string) string {
+// HasImprint is false for a list of an earlier release, which shows only a document that is quoted nearly whole.
+func (e Entry) HasImprint() bool { return e.Version == version }
+
+// FindInOther is for another upload, whose list may be nil. withImprint runs a search on its folder's imprint, if that is at hand.
+// It passes over tiny documents, and over what a quarter of them have, since they may have had this very prompt in their texts.
+// A damaged list is that upload's trouble.
+func (p Passages) FindInOther(list *List, withImprint func(search func(io.Reader) (string, error)) string) (found string) {
 	var prompts []string
-	longestKept := 0
-	if list != nil {
-		var found string
-		if found, prompts, _ = p.findInList(*list); found != "" { // A damaged list is that upload's trouble.
+	thread := 0
+	if list != nil && list.HasImprint() {
+		var err error
+		if found, err = p.FindInList(*list); found != "" || err == nil {
 			return found
 		}
-		longestKept = min(list.Kept, longestThread, (list.Documents+list.Kept)/4)
+	} else if list != nil {
+		if found, prompts, _ = list.frozen().FindIn(p.readings); found != "" {
+			return found
+		}
+		thread = (list.Documents + list.Kept) / 4
 	}
-	return withImprint(func(imprint io.Reader) (string, error) { return p.findRare(imprint, prompts, longestKept) })
+	return withImprint(func(imprint io.Reader) (string, error) { return p.findRare(imprint, prompts, thread) })
 }
 
 // findRare returns a quotation that is none of some prompts, and that only a few documents have, or those of one thread.
@@ -111,7 +136,8 @@ func (p Passages) findRare(imprint io.Reader, prompts []string, thread int) (str
 		// A document that has a passage hits it once in each block's length. A prompt's last block may be filled by chance.
 		holders, sum := hits[place-blockBytes], 0
 		for at := place - blockBytes + 1; at < place+blockBytes; at++ {
-			if sum += hits[at]; at > place {
+			sum += hits[at]
+			if at > place {
 				sum -= hits[at-blockBytes]
 			}
 			holders = max(holders, sum)
@@ -144,7 +170,8 @@ func (p Passages) eachQuotation(imprint io.Reader, tiny map[uint64]string, visit
 				row = row<<16 | uint64(uint16(xxh3.HashString(rest[block*blockBytes:][:blockBytes])))
 			}
 			q := quotation{text: rest, place: place}
-			if starts[startOf(rest)] = append(starts[startOf(rest)], q); len(rest) >= blocksInRow*blockBytes {
+			starts[startOf(rest)] = append(starts[startOf(rest)], q)
+			if len(rest) >= blocksInRow*blockBytes {
 				quotations[row] = q
 			}
 		}

@@ -14,17 +14,6 @@ import (
 
 // A login without the key can read no list. It goes by what the directory has of each upload.
 
-// keeperPart holds nothing. A client of release c84e5ac0 that lacks the key would send what a job kept, unless it finds this part.
-const keeperPart = 4799
-
-func (b *Book) markKeeper(ctx context.Context, l List) error {
-	if !l.KnowsKept() || l.KeptNothing() || int64(len(l.line())+l.bodyBytes()) > keeperPart*api.ListPartBytes {
-		return nil
-	}
-	_, err := api.PutList.Call(ctx, b.caller, api.ListPart{Job: l.Job, Number: keeperPart, Sealed: []byte{0}})
-	return err
-}
-
 // KeptNothing reports whether the list shows that its job kept no document from volunteers that none had been sent.
 func (e Entry) KeptNothing() bool { return e.KnowsKept() && (e.Kept == 0 || e.KeptOnlyKnown) }
 

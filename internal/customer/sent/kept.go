@@ -1,6 +1,7 @@
 package sent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -137,11 +138,12 @@ func (b *Book) storersOf(upload api.Upload) (storers []ident.Hash) {
 	return storers
 }
 
-func (b *Book) downloadKept(ctx context.Context, upload api.Upload, at place) (data []byte, err error) {
+func (b *Book) downloadKept(ctx context.Context, upload api.Upload, at place) (_ []byte, err error) {
+	var data bytes.Buffer
 	for _, upload.StoredBy = range b.storersOf(upload) {
-		if data, err = b.download(ctx, upload, at); !isNotStored(err) {
+		if err = b.download(ctx, &data, upload, at); !isNotStored(err) {
 			break
 		}
 	}
-	return data, err
+	return data.Bytes(), err
 }

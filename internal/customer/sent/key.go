@@ -24,14 +24,18 @@ var ErrNoKey = api.Errorf(api.Refused, "someone else has submitted for this cust
 	"Without it an owner could be given a further share of those. Ask them for the login that `capline login --share` prints, and give it to `capline login`")
 
 // A Keyring is the key that one client has, or would give an account that has none. It is safe for concurrent use.
-type Keyring struct{ key atomic.Pointer[api.Secret] }
+type Keyring struct {
+	key atomic.Pointer[api.Secret]
+	// largeLists is shared by the client's books, as its link is.
+	largeLists *flow
+}
 
 // NewKeyring takes the key that came with a token, which may be zero.
 func NewKeyring(key api.Secret) *Keyring {
 	if key == (api.Secret{}) {
 		key = api.NewSecret()
 	}
-	k := new(Keyring)
+	k := &Keyring{largeLists: newFlow()}
 	k.key.Store(&key)
 	return k
 }
@@ -40,7 +44,8 @@ func derive(key api.Secret, purpose string) api.Secret {
 	return api.Secret(must.Get(hkdf.Expand(sha256.New, key[:], "capline sent "+purpose, sha256.Size)))
 }
 
-func publicOf(key api.Secret) ident.Hash { return api.EnvelopePublic(privateOf(key)) }
+// PublicOf returns the half of a key that the cluster has.
+func PublicOf(key api.Secret) ident.Hash { return api.EnvelopePublic(privateOf(key)) }
 
 func (b *Book) fingerprintKey() api.Secret { return derive(b.key, "fingerprints") }
 
@@ -62,10 +67,10 @@ func (b *Book) findKey() error {
 	}
 	saved, err := readKey(b.keyPath())
 	switch held := *b.keys.key.Load(); {
-	case err == nil && publicOf(saved) == b.index.Key:
+	case err == nil && PublicOf(saved) == b.index.Key:
 		b.key = saved
 		b.keys.key.Store(&saved)
-	case publicOf(held) == b.index.Key:
+	case PublicOf(held) == b.index.Key:
 		b.key = held
 		return safefile.Write(b.keyPath(), held[:])
 	case api.CodeOf(err) != api.Damaged:
@@ -82,7 +87,7 @@ func (b *Book) EnsureKey(ctx context.Context) error {
 	// It is on disk before the cluster hears of it, so that no crash leaves an account whose key nobody has.
 	key, err := b.ensureKeyFile(ctx, b.keyPath(), *b.keys.key.Load())
 	if err == nil {
-		b.index.Key, err = api.SetListKey.Call(ctx, b.caller, publicOf(key))
+		b.index.Key, err = api.SetListKey.Call(ctx, b.caller, PublicOf(key))
 	}
 	if err != nil {
 		return err

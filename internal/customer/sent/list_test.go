@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"capline/internal/base/must"
@@ -29,17 +28,14 @@ func indexOf(docs ...intake.Document) *Index {
 	}})
 }
 
-func encoded(t *testing.T, listVersion int, key api.Secret, fates []Fate, docs ...intake.Document) []byte {
-	e := Entry{Version: listVersion, Job: testJob, Key: key, Request: ident.Hash{1}, Kinship: uint64(listVersion - exactVersion)}
-	table, path := must.Get(indexOf(docs...).tableFor(t.Context(), e.kind())), filepath.Join(t.TempDir(), "list")
-	if e.Set = table.set; listVersion < casedVersion {
-		table.forms = nil
-	}
-	must.Get(0, e.write(path, table, Contents{Fates: fates}.fateOf))
+func encoded(t testing.TB, key api.Secret, fates []Fate, docs ...intake.Document) []byte {
+	book := &Book{key: key, dir: t.TempDir()}
+	path := filepath.Join(book.dir, "list")
+	must.Get(0, book.WriteList(t.Context(), path, testJob, indexOf(docs...), Contents{Fates: fates, Request: ident.Hash{1}}))
 	return must.Get(os.ReadFile(path))
 }
 
-func saved(t *testing.T, data []byte) (List, error) {
+func saved(t testing.TB, data []byte) (List, error) {
 	path := filepath.Join(t.TempDir(), "list")
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		t.Fatal(err)
@@ -47,39 +43,37 @@ func saved(t *testing.T, data []byte) (List, error) {
 	return ReadList(path, testJob)
 }
 
-func compare(t *testing.T, list []byte, docs ...intake.Document) Match {
+func compare(t testing.TB, list []byte, docs ...intake.Document) Match {
 	return must.Get(indexOf(docs...).Compare(t.Context(), must.Get(saved(t, list))))
 }
 
 func TestATextIsKnownWhateverItsLineEnds(t *testing.T) {
 	usual := []string{"Acme®\nsaid\n\nso\n", "Acme®\r\nsaid\r\n\r\nso\r\n"}
 	all := append([]string{"\ufeffAcme®\rsaid\r\rso\r", "Acme®\r\r\nsaid\n\r\nso\r", "Acme\n\nsaid\n\nso\n"}, usual...)
-	for listVersion, forms := range map[int][2][]string{version: {all, all}, exactVersion: {all[2:], usual}} {
-		for _, sent := range forms[0] {
-			list := encoded(t, listVersion, api.Secret{1}, nil, document("a", sent))
-			for _, again := range forms[1] {
-				m := compare(t, list, document("a", again), document("b", again), document("c", "Acme® said no"))
-				if !slices.Equal(m.Likeness, []Likeness{Same, Copy, New}) || m.Known != 2 {
-					t.Errorf("in version %d, %q after %q is %v", listVersion, again, sent, m.Likeness)
-				}
+	for _, sent := range all {
+		list := encoded(t, api.Secret{1}, nil, document("a", sent))
+		for _, again := range all {
+			m := compare(t, list, document("a", again), document("b", again), document("c", "Acme® said no"))
+			if !slices.Equal(m.Likeness, []Likeness{Same, Copy, New}) || m.Known != 2 {
+				t.Errorf("%q after %q is %v", again, sent, m.Likeness)
 			}
-			if !compare(t, list, document("a", sent)).SameSet {
-				t.Errorf("in version %d, %q is not the set that it was", listVersion, sent)
-			}
+		}
+		if !compare(t, list, document("a", sent)).SameSet {
+			t.Errorf("%q is not the set that it was", sent)
 		}
 	}
 }
 
 func TestDocumentsThatWereKeptAreOnTheList(t *testing.T) {
 	docs := []intake.Document{document("a", "sent"), document("b", "kept"), document("c", "left")}
-	m := compare(t, encoded(t, version, api.Secret{1}, []Fate{Send, Keep, Leave}, docs...), append(docs, document("d", "kept"))...)
+	m := compare(t, encoded(t, api.Secret{1}, []Fate{Send, Keep, Leave}, docs...), append(docs, document("d", "kept"))...)
 	if !slices.Equal(m.Likeness, []Likeness{Same, Kept, New, Copy}) || !slices.Equal(slices.Sorted(slices.Values(m.Withheld)), []uint32{1, 3}) {
 		t.Errorf("got %v, and %v withheld", m.Likeness, m.Withheld)
 	}
 }
 
 func TestABlankDocumentIsKnownOnlyInItsOwnMatter(t *testing.T) {
-	list := encoded(t, version, api.Secret{1}, nil, document("1", "one"), document("2", ""), document("3", "three"))
+	list := encoded(t, api.Secret{1}, nil, document("1", "one"), document("2", ""), document("3", "three"))
 	if m := compare(t, list, document("1", "another matter"), document("2", "")); m.Known != 0 {
 		t.Errorf("another matter has %v", m.Likeness)
 	}
@@ -91,41 +85,23 @@ func TestABlankDocumentIsKnownOnlyInItsOwnMatter(t *testing.T) {
 func TestNoFlippedBitHidesADocument(t *testing.T) {
 	book, doc := &Book{key: api.Secret{7}, dir: t.TempDir()}, document("a", "text")
 	path := filepath.Join(book.dir, "list")
-	for _, listVersion := range []int{exactVersion, version} {
-		sound := encoded(t, listVersion, book.fingerprintKey(), nil, doc)
-		for bit := range 8 * len(sound) {
-			if at := bit / 8; at%64 > 0 && bytes.HasPrefix(sound[at:], make([]byte, 32)) { // Some of the padding stands for all.
-				continue
-			}
-			data := slices.Clone(sound)
-			data[bit/8] ^= 1 << (bit % 8)
-			if err := os.WriteFile(path, data, 0o600); err != nil {
-				t.Fatal(err)
-			}
-			l, err := ReadList(path, testJob)
-			if err != nil || !book.vouchesFor(l) {
-				continue
-			}
-			if m, err := indexOf(doc).Compare(t.Context(), l); err == nil && (m.Known == 0 || listVersion == version) {
-				t.Errorf("in version %d, this passes with %d known: %q", listVersion, m.Known, data)
-			}
+	sound := encoded(t, book.key, nil, doc)
+	for bit := range 8 * len(sound) {
+		if at := bit / 8; at%64 > 0 && bytes.HasPrefix(sound[at:], make([]byte, 32)) { // Some of the padding stands for all.
+			continue
 		}
-	}
-}
-
-func TestATextOfAnEarlierReleaseIsKnownByItsIDAmongOthersOfItsJob(t *testing.T) {
-	sent := []intake.Document{document("a", "one\r\ntwo\nthree"), document("b", "plain"), document("c", "")}
-	again := []intake.Document{document("a", "one\ntwo\nthree"), document("b", "plain"), document("c", "scanned since"), document("d", "new")}
-	if m := compare(t, encoded(t, exactVersion, api.Secret{1}, nil, sent...), again...); !slices.Equal(m.Likeness, []Likeness{Copy, Same, New, New}) || m.Known != 2 {
-		t.Errorf("got %v", m.Likeness)
-	}
-}
-
-func TestAnExactListCountsAKnownID(t *testing.T) {
-	list := encoded(t, exactVersion, api.Secret{1}, nil, document("a", strings.Repeat("one\r\ntwo\n", 10)))
-	m := compare(t, list, document("a", strings.Repeat("one\ntwo\n", 10)), document("b", "new"))
-	if !slices.Equal(m.Likeness, []Likeness{Namesake, New}) {
-		t.Errorf("got %v", m.Likeness)
+		data := slices.Clone(sound)
+		data[bit/8] ^= 1 << (bit % 8)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		l, err := ReadList(path, testJob)
+		if err != nil || !book.vouchesFor(l) {
+			continue
+		}
+		if m, err := indexOf(doc).Compare(t.Context(), l); err == nil {
+			t.Errorf("this passes with %d known: %q", m.Known, data)
+		}
 	}
 }
 
@@ -143,7 +119,7 @@ func lettersOf(seed uint64, rows int, wrap func(row int, text string) string) (d
 }
 
 func TestAnEditedExportIsKnownUnderAnyIDs(t *testing.T) {
-	list := encoded(t, version, api.Secret{1}, nil, lettersOf(1, 100, func(_ int, text string) string { return text })...)
+	list := encoded(t, api.Secret{1}, nil, lettersOf(1, 100, func(_ int, text string) string { return text })...)
 	edited := lettersOf(1, 100, func(_ int, text string) string { return text[:500] + "[REDACTED]" + text[505:] })
 	if m := compare(t, list, edited...); m.Known != 100 || slices.Contains(m.Likeness, Same) {
 		t.Errorf("got %v", m.Likeness)
@@ -161,14 +137,14 @@ func TestBoilerplateMakesNoOtherMatterKnownHoweverFewDocumentsHaveIt(t *testing.
 	footers := lettersOf(3, rows, func(_ int, text string) string { return text[:300] })
 	for _, sharers := range []int{rows, 100, 20} {
 		wrap := func(row int, text string) string { return text[:200] + string(footers[row/sharers].Bytes) }
-		if m := compare(t, encoded(t, version, api.Secret{1}, nil, lettersOf(1, rows, wrap)...), lettersOf(2, rows, wrap)...); m.Known != 0 {
+		if m := compare(t, encoded(t, api.Secret{1}, nil, lettersOf(1, rows, wrap)...), lettersOf(2, rows, wrap)...); m.Known != 0 {
 			t.Errorf("with a footer for every %d, %d are known", sharers, m.Known)
 		}
 	}
 }
 
 func TestAShortTextIsNotFoundWithinAWordOrANumber(t *testing.T) {
-	list := encoded(t, version, api.Secret{1}, nil, document("a", "page 1"), document("b", "no"))
+	list := encoded(t, api.Secret{1}, nil, document("a", "page 1"), document("b", "no"))
 	if m := compare(t, list, document("a", "page 12"), document("b", "a note")); m.Known != 0 {
 		t.Errorf("within others: %v", m.Likeness)
 	}
@@ -179,7 +155,7 @@ func TestAShortTextIsNotFoundWithinAWordOrANumber(t *testing.T) {
 
 func TestAListsLengthDoesNotShowOneDocumentsForms(t *testing.T) {
 	length := func(text string) int {
-		return len(encoded(t, version, api.Secret{1}, nil, document("a", "plain"), document("b", text)))
+		return len(encoded(t, api.Secret{1}, nil, document("a", "plain"), document("b", text)))
 	}
 	if plain := length("other"); length("") != plain || length("le café est servi dans le salon") != plain {
 		t.Error("a list's length follows its texts")
@@ -188,7 +164,7 @@ func TestAListsLengthDoesNotShowOneDocumentsForms(t *testing.T) {
 
 func TestTheLostListOfAJobThatNobodyReadStopsASubmit(t *testing.T) {
 	key := api.Secret{7}
-	book := &Book{key: key, index: api.ListIndex{Key: publicOf(key), Uploads: []api.Upload{{Job: testJob, Listed: true, Released: true}}}}
+	book := &Book{key: key, index: api.ListIndex{Key: PublicOf(key), Uploads: []api.Upload{{Job: testJob, Listed: true, Released: true}}}}
 	none := func(ident.Job) bool { return false }
 	if err := book.CatchUp(t.Context(), Allowance{FreshBudget: true}, none); api.CodeOf(err) != api.Refused {
 		t.Errorf("got %v", err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +61,8 @@ func (p *Passages) add(text []byte) {
 	p.texts, p.readings = append(p.texts, letters), append(p.readings, asText(text))
 	p.addTiny(text)
 	for rest := letters; len(rest) >= ShortestQuoted; rest = rest[1:] {
-		if p.starts[startOf(rest)] = append(p.starts[startOf(rest)], rest); len(rest) >= halfPassage {
+		p.starts[startOf(rest)] = append(p.starts[startOf(rest)], rest)
+		if len(rest) >= halfPassage {
 			p.halves[rest[:halfPassage]] = true
 		}
 		if len(rest) >= PassageBytes {
@@ -88,7 +90,7 @@ func wordsOf(text []byte) [][]byte {
 
 // isTelling reports whether a tiny document has a number, or more words than a label such as "privileged and confidential" has.
 func isTelling(document, letters []byte) bool {
-	const leastDigits, leastWords = 4, 5
+	const leastDigits, leastWords = 4, 4
 	return ShortestTelling <= len(letters) && len(letters) < ShortestQuoted && (countDigits(letters) >= leastDigits || len(bytes.Fields(document)) >= leastWords)
 }
 
@@ -112,7 +114,8 @@ func appendAlphanumerics(out, text []byte) []byte {
 		n := len(out)
 		out = slices.Grow(out, len(text))[:n+len(text)]
 		for _, b := range text {
-			if out[n] = alphanumeric[b]; out[n] != 0 {
+			out[n] = alphanumeric[b]
+			if out[n] != 0 {
 				n++
 			}
 		}
@@ -160,8 +163,10 @@ func (p Passages) FindIn(ctx context.Context, documents Source) (found string, _
 	err := documents.each(ctx, func() visitor {
 		return func(row uint32, read func(uint32) (Document, error)) error {
 			doc, err := read(row)
-			if passage := p.Find(doc.Text); passage != "" {
-				first.Do(func() { found = passage })
+			for form := range doc.givenForms {
+				if passage := p.Find(form); passage != "" {
+					first.Do(func() { found = passage })
+				}
 			}
 			return err
 		}
@@ -169,57 +174,22 @@ func (p Passages) FindIn(ctx context.Context, documents Source) (found string, _
 	return found, err
 }
 
-// FindInList is for documents that no imprint at hand has. It finds a document's core, or both of its runs, so most of it must be quoted.
-func (p Passages) FindInList(list List) (string, error) {
-	found, prompts, err := p.findInList(list)
-	return cmp.Or(found, cmp.Or(prompts...)), err
+// FindInList is for documents that no imprint at hand has.
+// A list of an earlier release has only a document's core and two of its runs, so most of it must be quoted.
+func (p Passages) FindInList(list List) (found string, _ error) {
+	if !list.HasImprint() {
+		found, prompts, err := list.frozen().FindIn(p.readings)
+		return cmp.Or(found, cmp.Or(prompts...)), err
+	}
+	err := list.readPart(imprintPart, func(imprint io.Reader) error {
+		return p.eachQuotation(imprint, nil, func(q quotation) { found = cmp.Or(found, q.text) })
+	})
+	return found, err
 }
 
-// findInList sets apart the sent documents that had nothing but their export's prompt.
-func (p Passages) findInList(list List) (found string, prompts []string, _ error) {
-	base, l := list.kind().roller(), list.kind().letters()
-	text := bytes.Join(p.readings, []byte("\n"))
-	if bare := unstamped(text); l.isCaseless && len(bare) != len(text) {
-		text = slices.Concat(text, bare)
+func countDigits(text []byte) (count int) {
+	for _, b := range text {
+		count += oneIf(isDigit(b))
 	}
-	l.setBare(text)
-	anchors := map[anchor]bool{0: true}
-	for _, width := range anchorWidths {
-		for _, p := range base.windows(l.text, width) {
-			anchors[anchor(p)&anchorHash] = true
-		}
-	}
-	places := map[piece]int{}
-	isIndexed := map[int]bool{0: true}
-	find := func(sought piece) string {
-		if width := sought.width(); !isIndexed[width] {
-			isIndexed[width] = true
-			for at, p := range base.windows(l.text, width) {
-				places[p] = at
-			}
-		}
-		if at, isThere := places[sought]; isThere {
-			return string(l.text[at:][:sought.width()])
-		}
-		return ""
-	}
-	err := list.eachRecord(func(s section, record []byte) {
-		if s.part != sketchesPart || found != "" {
-			return
-		}
-		// Where there are runs or an anchor, only a text that has those is worth the search for its core.
-		listed := decodeSketched(record)
-		switch k := listed.sketch; {
-		case k[0].width() < ShortestQuoted, k[1].width() != runBytes && !anchors[listed.anchor&anchorHash], k[1].width() == runBytes && find(k[1]) == "":
-		case s.fate == Send && k.isOnlyPrompt():
-			if prompt := find(k[0]); prompt != "" && !slices.Contains(prompts, prompt) {
-				prompts = append(prompts, prompt)
-			}
-		case k[1].width() == runBytes && k[2].width() == runBytes:
-			found = find(k[2])
-		default:
-			found = find(k[0])
-		}
-	})
-	return found, prompts, err
+	return count
 }

@@ -49,11 +49,11 @@ func TestATinyDocumentIsFoundUnlessItCouldBeALabel(t *testing.T) {
 func TestAnotherUploadsDocumentIsFoundAndItsPromptIsNot(t *testing.T) {
 	prompt := someWords(rand.New(rand.NewPCG(0, 9)), 100)
 	for _, form := range []string{prompt + " * AB000#", "* " + prompt} {
-		docs := prose(100).matter(1, within(form))
+		docs := wordy(100).matter(1, within(form))
 		var imprint bytes.Buffer
 		must.Get(0, indexOf(docs...).source.WriteImprint(t.Context(), &imprint))
-		list := must.Get(saved(t, encoded(t, version, api.Secret{1}, nil, docs...)))
-		for params, want := range map[string]bool{prompt: false, "Like " + string(prose(100).matter(1, unchanged)[3].Bytes): true} {
+		list := must.Get(saved(t, encoded(t, api.Secret{1}, nil, docs...)))
+		for params, want := range map[string]bool{prompt: false, "Like " + string(wordy(100).matter(1, unchanged)[3].Bytes): true} {
 			p := PassagesOf([]byte(params))
 			if a, b := must.Get(p.findRare(bytes.NewReader(imprint.Bytes()), nil, 0)), must.Get(p.FindInList(list)); (a != "") != want || (b != "") != want {
 				t.Errorf("in %.20q, found %.20q and %.20q", params, a, b)
@@ -64,10 +64,10 @@ func TestAnotherUploadsDocumentIsFoundAndItsPromptIsNot(t *testing.T) {
 
 // quotesOther returns what tells whether parameters quote an upload, which has one fate for all its documents.
 func quotesOther(t *testing.T, fate Fate, c change) func(params string) bool {
-	docs := prose(100).matter(1, c)
+	docs := wordy(100).matter(1, c)
 	var imprint bytes.Buffer
 	must.Get(0, indexOf(docs...).source.WriteImprint(t.Context(), &imprint))
-	list := must.Get(saved(t, encoded(t, version, api.Secret{1}, slices.Repeat([]Fate{fate}, len(docs)), docs...)))
+	list := must.Get(saved(t, encoded(t, api.Secret{1}, slices.Repeat([]Fate{fate}, len(docs)), docs...)))
 	return func(params string) bool {
 		return PassagesOf([]byte(params)).FindInOther(&list, func(search func(io.Reader) (string, error)) string {
 			return must.Get(search(bytes.NewReader(imprint.Bytes())))
@@ -90,7 +90,7 @@ func TestNeitherRepliesNorAFooterExcuseAQuotationOfAnotherUpload(t *testing.T) {
 	if !quotesOther(t, Keep, inFirst(20, passage))(passage[50:400]) {
 		t.Error("a kept mail passes, since replies quote it")
 	}
-	quotes, part := quotesOther(t, Keep, inFirst(100, passage)), string(prose(100).matter(1, unchanged)[150].Bytes[:300])
+	quotes, part := quotesOther(t, Keep, inFirst(100, passage)), string(wordy(100).matter(1, unchanged)[150].Bytes[:300])
 	if quotes(passage) || !quotes(part+passage) || !quotes(`["`+part+`", "`+passage+`"]`) {
 		t.Error("a footer is refused, or excuses a quotation")
 	}
@@ -104,5 +104,31 @@ func TestAnEmptyTextOfAnotherUploadDoesNotBarItsPrompt(t *testing.T) {
 				t.Errorf("%d words are refused as in %.10q", words, form)
 			}
 		}
+	}
+}
+
+func TestParametersMayNotQuoteAMailThatManyRepliesOfAnotherUploadQuote(t *testing.T) {
+	mail := someWords(rand.New(rand.NewPCG(0, 9)), 100)
+	if sent, kept := quotesOther(t, Send, inFirst(6, mail)), quotesOther(t, Keep, inFirst(40, mail)); !sent(mail) || !kept(mail) || !sent(mail[100:350]) {
+		t.Errorf("found a sent one: %v, a part of it: %v, and a kept one: %v", sent(mail), sent(mail[100:350]), kept(mail))
+	}
+}
+
+func TestAListAloneShowsAQuotedPartOfADocument(t *testing.T) {
+	docs := wordy(1000).matter(1, within("Is this privileged? * PRD#"))
+	for _, fate := range []Fate{Send, Keep} {
+		list := must.Get(saved(t, encoded(t, api.Secret{1}, slices.Repeat([]Fate{fate}, len(docs)), docs...)))
+		for i, doc := range docs[:50] {
+			if PassagesOf(doc.Bytes[41*i:][:260]).FindInOther(&list, nil) == "" {
+				t.Errorf("a part of document %d passes", i)
+			}
+		}
+	}
+}
+
+func TestParametersMayNotQuoteADocumentOfFourWords(t *testing.T) {
+	const document = "Shred the Acme files."
+	if PassagesOf([]byte(`{"prompt": "Say whether a note gives away a secret, as this does: `+document+`"}`)).Find([]byte(document)) == "" {
+		t.Error("it passes")
 	}
 }

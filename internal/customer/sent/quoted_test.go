@@ -24,18 +24,18 @@ func threadsOf(mails, words int, seed uint64) writer {
 	}
 }
 
-// onEachLongPage is onEachPage, with at most one stamp in a mail's own part.
-func onEachLongPage(stamp string, words int) change {
+// onEachLongPage is onEachPage, with at most one endorsement in a mail's own part.
+func onEachLongPage(endorsement string, words int) change {
 	return func(row int, text string) string {
 		all := strings.Fields(text)
 		for at := words; at < len(all); at += words {
-			all[at] += fmt.Sprintf(stamp, 100*row+at/words)
+			all[at] += fmt.Sprintf(endorsement, 100*row+at/words)
 		}
 		return strings.Join(all, " ")
 	}
 }
 
-func TestQuotedMailsAreKnownWhateverTheirStampsAndFields(t *testing.T) {
+func TestQuotedMailsAreKnownWhateverTheirEndorsementsAndFields(t *testing.T) {
 	withFields := func(row int, text string) string {
 		return fmt.Sprintf("Is this privileged?\nCustodian: %s\nSubject: %s\n\n%s", someWords(rand.New(rand.NewPCG(uint64(row%7), 1)), 1), someWords(rand.New(rand.NewPCG(uint64(row/4), 2)), 4), text)
 	}
@@ -47,8 +47,8 @@ func TestQuotedMailsAreKnownWhateverTheirStampsAndFields(t *testing.T) {
 		{withFields, within("Which topic has this?\n*")},
 	} {
 		for _, mails := range []int{2, 4} {
-			list := encoded(t, version, api.Secret{1}, nil, threadsOf(mails, 100, 1).matter(1, c[0])...)
-			same, renamed := compare(t, list, threadsOf(mails, 100, 1).matter(1, c[1])...).sure(), compare(t, list, renumbered(threadsOf(mails, 100, 1).matter(1, c[1]))...).sure()
+			list := encoded(t, api.Secret{1}, nil, threadsOf(mails, 100, 1).matter(1, c[0])...)
+			same, renamed := compare(t, list, threadsOf(mails, 100, 1).matter(1, c[1])...).Known, compare(t, list, renumbered(threadsOf(mails, 100, 1).matter(1, c[1]))...).Known
 			if other := compare(t, list, threadsOf(mails, 100, 2).matter(1, c[0])...).Known; same != matterRows || renamed != matterRows || other != 0 {
 				t.Errorf("under change %d, in threads of %d: %d are known, %d under new IDs, and %d of another matter", i, mails, same, renamed, other)
 			}
@@ -60,7 +60,7 @@ func TestAFewSendersDisclaimersMakeNoNewMailKnown(t *testing.T) {
 	signed := func(dice *rand.Rand, row int) string {
 		return someWords(dice, []int{3, 3, 3, 60}[row%4]) + "\n" + someWords(rand.New(rand.NewPCG(uint64(row/4), 3)), 80)
 	}
-	list := encoded(t, version, api.Secret{1}, nil, writer(signed).matter(1, unchanged)...)
+	list := encoded(t, api.Secret{1}, nil, writer(signed).matter(1, unchanged)...)
 	if known := compare(t, list, writer(signed).matter(2, unchanged)...).Known; known != 0 {
 		t.Errorf("%d are known", known)
 	}
@@ -85,7 +85,7 @@ func TestATextIsKnownWhateverEscapesItsCharacters(t *testing.T) {
 	plain := writer(mixed).matter(1, unchanged)
 	for i, escape := range []func(string) string{asJSON, asBytes, strconv.QuoteToASCII, html.EscapeString, func(text string) string { return "Classify: " + asJSON(asJSON(text)) }} {
 		escaped := renumbered(writer(mixed).matter(1, by(escape)))
-		there, back := compare(t, encoded(t, version, api.Secret{1}, nil, plain...), escaped...).sure(), compare(t, encoded(t, version, api.Secret{1}, nil, escaped...), plain...).sure()
+		there, back := compare(t, encoded(t, api.Secret{1}, nil, plain...), escaped...).Known, compare(t, encoded(t, api.Secret{1}, nil, escaped...), plain...).Known
 		if there != matterRows || back != matterRows {
 			t.Errorf("under escape %d, %d are known, and %d the other way round", i, there, back)
 		}
@@ -128,13 +128,13 @@ func TestThreadsThatTheSampleMissesAreKnown(t *testing.T) {
 		}
 		return docs
 	}
-	if known := compare(t, encoded(t, version, api.Secret{1}, nil, export("A", withFolder(5))...), export("B", withFolder(6))...).sure(); known != rows {
+	if known := compare(t, encoded(t, api.Secret{1}, nil, export("A", withFolder(5))...), export("B", withFolder(6))...).Known; known != rows {
 		t.Errorf("%d are known", known)
 	}
 }
 
 func TestACopyOfOneQuotedMailThatWasKeptIsKnown(t *testing.T) {
-	list := encoded(t, version, api.Secret{1}, slices.Repeat([]Fate{Keep}, matterRows), threadsOf(3, 100, 1).matter(1, withFolder(5))...)
+	list := encoded(t, api.Secret{1}, slices.Repeat([]Fate{Keep}, matterRows), threadsOf(3, 100, 1).matter(1, withFolder(5))...)
 	batch := renumbered(append(threadsOf(3, 100, 1).matter(1, withFolder(6))[:1], threadsOf(3, 100, 2).matter(1, withFolder(7))...))
 	if m := compare(t, list, batch...); !slices.Equal(slices.Compact(m.Withheld), []uint32{0}) {
 		t.Errorf("rows %d are withheld", m.Withheld)
@@ -148,7 +148,7 @@ func TestATextIsKnownOnceCleaningHasBrokenItsEscapes(t *testing.T) {
 		})
 		for _, clean := range []*strings.Replacer{strings.NewReplacer("&", "", "#", "", ";", "", ".", "", `\`, ""), strings.NewReplacer("&", "& ", ";", " ;", `\`, `\ `)} {
 			raw, cleaned := posts.matter(1, unchanged), renumbered(posts.matter(1, by(clean.Replace)))
-			there, back := compare(t, encoded(t, version, api.Secret{1}, nil, raw...), cleaned...).sure(), compare(t, encoded(t, version, api.Secret{1}, nil, cleaned...), raw...).sure()
+			there, back := compare(t, encoded(t, api.Secret{1}, nil, raw...), cleaned...).Known, compare(t, encoded(t, api.Secret{1}, nil, cleaned...), raw...).Known
 			if there != matterRows || back != matterRows {
 				t.Errorf("as %q, %d are known, and %d the other way round", clean.Replace(escape), there, back)
 			}
@@ -196,8 +196,8 @@ var asPythonsASCII = strings.NewReplacer("é", `\xe9`, "ü", `\xfc`, "à", `\xe0
 
 func TestATextIsKnownAsPythonsASCIIWritesIt(t *testing.T) {
 	plain, escaped := writer(accented).matter(1, unchanged), renumbered(writer(accented).matter(1, by(asPythonsASCII.Replace)))
-	list := encoded(t, version, api.Secret{1}, nil, escaped...)
-	there, back := compare(t, encoded(t, version, api.Secret{1}, nil, plain...), escaped...).sure(), compare(t, list, plain...).sure()
+	list := encoded(t, api.Secret{1}, nil, escaped...)
+	there, back := compare(t, encoded(t, api.Secret{1}, nil, plain...), escaped...).Known, compare(t, list, plain...).Known
 	if other := compare(t, list, writer(accented).matter(2, by(asPythonsASCII.Replace))...).Known; there != matterRows || back != matterRows || other != 0 {
 		t.Errorf("%d are known, %d the other way round, and %d of another matter", there, back, other)
 	}
@@ -212,8 +212,8 @@ func TestATextIsKnownThoughSomeOfItsEscapesSpellUTF8(t *testing.T) {
 		"déjà payé":             `d\xc3\xa9j\xc3\xa0 pay\xe9`,
 	} {
 		mails := func(middle string) []intake.Document { return filled("* "+middle+" *").matter(1, unchanged) }
-		there := compare(t, encoded(t, version, api.Secret{1}, nil, mails(plain)...), renumbered(mails(escaped))...).sure()
-		back := compare(t, encoded(t, version, api.Secret{1}, nil, mails(escaped)...), renumbered(mails(plain))...).sure()
+		there := compare(t, encoded(t, api.Secret{1}, nil, mails(plain)...), renumbered(mails(escaped))...).Known
+		back := compare(t, encoded(t, api.Secret{1}, nil, mails(escaped)...), renumbered(mails(plain))...).Known
 		if there != matterRows || back != matterRows {
 			t.Errorf("as %s, %d are known, and %d the other way round", escaped, there, back)
 		}
@@ -231,17 +231,16 @@ func knownBySignature(t *testing.T) int {
 		}
 		return docs
 	}
-	return compare(t, encoded(t, version, api.Secret{1}, nil, matter(1)...), matter(2)...).Known
+	return compare(t, encoded(t, api.Secret{1}, nil, matter(1)...), matter(2)...).Known
 }
 
-func TestARunThatSeveralMailsChoseIsNoSureSignOfOne(t *testing.T) {
-	// One has two runs that no others chose, which is a known issue.
-	if known := knownBySignature(t); known > 1 {
+func TestARareSignatureMakesNoNewMailKnown(t *testing.T) {
+	if known := knownBySignature(t); known > 0 {
 		t.Errorf("%d are known", known)
 	}
 }
 
-func TestStandardClausesThatTheSampleMissesMakeFewNewContractsKnown(t *testing.T) {
+func TestStandardClausesThatTheSampleMissesMakeNoNewContractKnown(t *testing.T) {
 	const clauses, contracts = 2000, 5000
 	matter := func(seed uint64) (docs []intake.Document) {
 		dice := rand.New(rand.NewPCG(seed, 0))
@@ -254,8 +253,7 @@ func TestStandardClausesThatTheSampleMissesMakeFewNewContractsKnown(t *testing.T
 		}
 		return docs
 	}
-	// A clause that only two new contracts have is as the signature of the known issue.
-	if known := compare(t, encoded(t, version, api.Secret{1}, nil, matter(1)...), matter(2)...).Known; known > contracts/1000 {
+	if known := compare(t, encoded(t, api.Secret{1}, nil, matter(1)...), matter(2)...).Known; known > 0 {
 		t.Errorf("%d are known", known)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"capline/internal/base/must"
+	"capline/internal/customer/intake"
+	"capline/internal/proto/api"
 )
 
 // mailsSharing has a kept mail in row 0, and then so many that share something with it. In each form,
@@ -72,5 +74,56 @@ func TestBoilerplateThatOpensAKeptMailKeepsNoOtherMail(t *testing.T) {
 		if rows := holdersOfFirst(t, mails, unchanged); len(rows) > 0 {
 			t.Errorf("for %s, rows %d are kept", name, rows)
 		}
+	}
+}
+
+func TestRepliesThatQuoteAnyPartOfAKeptMailAreKept(t *testing.T) {
+	for replies, form := range map[int]string{3: "*@", 7: "*@*", 30: "^*Ann wrote:\n@"} {
+		if rows := holdersOfFirst(t, mailsSharing(25, "**@**", slices.Repeat([]string{form}, replies)...), unchanged); len(rows) != replies {
+			t.Errorf("of %d replies that quote its middle, rows %d are kept", replies, rows)
+		}
+	}
+}
+
+func TestAnyPassageOfAKeptTextIsKnownInALaterBatch(t *testing.T) {
+	kept := wordy(300).matter(1, within("Is this privileged? *"))
+	list := encoded(t, api.Secret{1}, slices.Repeat([]Fate{Keep}, matterRows), kept...)
+	later := renumbered(wordy(80).matter(2, func(row int, text string) string {
+		if letters := strings.ReplaceAll(string(kept[row].Bytes), " ", ""); row%10 == 0 {
+			text += "\n> " + letters[30+7*row/2:][:passageLetters+passageStride-1] + "\n" + text[:50]
+		}
+		return "Is this privileged? " + text
+	}))
+	withheld := compare(t, list, later...).Withheld
+	if len(withheld) != matterRows/10 || slices.ContainsFunc(withheld, func(row uint32) bool { return row%10 != 0 }) {
+		t.Errorf("rows %d are withheld", withheld)
+	}
+}
+
+func TestAPassageOfATextThatWasKeptOnlyAsKnownIsNoSecret(t *testing.T) {
+	list := listOf(t, indexOf(mailsSharing(30, "@*****").matter(1, unchanged)...), Contents{Fates: slices.Repeat([]Fate{Keep}, matterRows), KeptOnlyKnown: true})
+	if m := must.Get(indexOf(renumbered(mailsSharing(30, "***Ann wrote:\n@").matter(2, unchanged))...).Compare(t.Context(), list)); m.Known != 0 {
+		t.Errorf("%d are known", m.Known)
+	}
+}
+
+func TestKeptNoticesKeepNoOthersOfTheirForm(t *testing.T) {
+	var docs []intake.Document
+	var kept []uint32
+	for row := range 900 {
+		docs = append(docs, document(fmt.Sprint(row), fmt.Sprint("Subject: ", row, " of the many mails about the matter\n\ncontract")))
+		if row < 800 {
+			kept = append(kept, uint32(row))
+		}
+	}
+	if holders := must.Get(indexOf(docs...).source.Holders(t.Context(), kept)); len(holders) > 0 {
+		t.Errorf("%d are kept", len(holders))
+	}
+}
+
+func TestARawMailsRoutingKeepsNoOtherMailOfItsSender(t *testing.T) {
+	routed := func(form string) string { return "Return-Path: <ann>\nReceived: from @Subject: *\n" + form }
+	if rows := holdersOfFirst(t, mailsSharing(30, routed("*****"), routed("*******"), routed("***")), unchanged); len(rows) > 0 {
+		t.Errorf("rows %d are kept", rows)
 	}
 }

@@ -32,8 +32,8 @@ func someWords(dice *rand.Rand, count int) string {
 	return strings.Join(words, " ")
 }
 
-// prose has texts of so many words, in turn.
-func prose(words ...int) writer {
+// wordy has texts of so many words, in turn.
+func wordy(words ...int) writer {
 	return func(dice *rand.Rand, row int) string { return someWords(dice, words[row%len(words)]) }
 }
 
@@ -91,15 +91,15 @@ func TestEveryRowOfAChangedExportIsKnownAndNoneOfAnotherMatter(t *testing.T) {
 		"curly quotes":           {mail, by(strings.NewReplacer(`"`, "”", "'", "’").Replace), unchanged, true},
 		"compatibility forms":    {filled("*（株）ｶﾞｽ１２ * ﬁn… * น้ำ *"), unchanged, by(norm.NFKC.String), true},
 		"entities":               {filled("* * * * * * & * * * * * * <*> * * * *"), unchanged, by(html.EscapeString), false},
-		"some short texts":       {prose(1, 9, 100), prompts(1, 10), unchanged, false},
-		"only short texts":       {prose(1), prompts(1, 10), prompts(1, 10), false},
+		"some short texts":       {wordy(1, 9, 100), prompts(1, 10), unchanged, false},
+		"only short texts":       {wordy(1), prompts(1, 10), prompts(1, 10), false},
 		"only digits differ":     {account, prompts(1, 10), unchanged, false},
-		"a number in a prompt":   {prose(4, 8, 12), within("Document #. Say whether it is privileged: *"), within("Is number # responsive? *"), false},
-		"a numbered stamp":       {prose(4, 8), within("* ABC-#"), within("* XYZ-#"), false},
-		"a prompt for each kind": {prose(4, 8, 12), prompts(7, 20), prompts(7, 20), false},
-		"very long prompts":      {prose(30), prompts(1, 9000), prompts(1, 9000), false},
+		"a number in a prompt":   {wordy(4, 8, 12), within("Document #. Say whether it is privileged: *"), within("Is number # responsive? *"), false},
+		"a numbered stamp":       {wordy(4, 8), within("* ABC-#"), within("* XYZ-#"), false},
+		"a prompt for each kind": {wordy(4, 8, 12), prompts(7, 20), prompts(7, 20), false},
+		"very long prompts":      {wordy(30), prompts(1, 9000), prompts(1, 9000), false},
 	} {
-		list, again := encoded(t, version, api.Secret{1}, nil, c.matter(1, c.first)...), c.matter(1, c.again)
+		list, again := encoded(t, api.Secret{1}, nil, c.matter(1, c.first)...), c.matter(1, c.again)
 		for i := range again {
 			if c.anyID {
 				again[i].ID += "b"
@@ -130,41 +130,24 @@ func TestAnotherMatterIsNewThoughItHasAShortTextOrANumberOfTheFirst(t *testing.T
 		{numbered("Acme's page 10000# of #"), numbered("Zenith's page 10000# of #")},
 		{numbered("# is a memo on the Acme merger, #"), numbered("# is a memo on the Acme lease, #")},
 	} {
-		if m := compare(t, encoded(t, version, api.Secret{1}, nil, pair[0].matter(1, unchanged)...), pair[1].matter(2, unchanged)...); m.Known != 0 {
+		if m := compare(t, encoded(t, api.Secret{1}, nil, pair[0].matter(1, unchanged)...), pair[1].matter(2, unchanged)...); m.Known != 0 {
 			t.Errorf("in pair %d, %d are known", i, m.Known)
 		}
 	}
 }
 
 func TestANewTextUnderAKnownIDIsNewBesideAFewEditedOnes(t *testing.T) {
-	list, others := encoded(t, version, api.Secret{1}, nil, prose(1, 50).matter(1, unchanged)...), prose(50).matter(2, unchanged)
-	again := prose(1, 50).matter(1, within("*", "*", "* DRAFT"))
+	list, others := encoded(t, api.Secret{1}, nil, wordy(1, 50).matter(1, unchanged)...), wordy(50).matter(2, unchanged)
+	again := wordy(1, 50).matter(1, within("*", "*", "* DRAFT"))
 	again[0], again[1] = others[0], others[1]
 	if m := compare(t, list, again...); m.Known != matterRows-2 || m.Likeness[0] != New || m.Likeness[1] != New {
 		t.Errorf("got %v", m.Likeness)
 	}
 }
 
-func TestAPlaceholderDoesNotMakeAnotherMatterKnownToAListWithoutSketches(t *testing.T) {
-	withPlaceholders := within("Produced in native format", "*", "*", "*")
-	list := encoded(t, unsketchedVersion, api.Secret{1}, nil, prose(20).matter(1, withPlaceholders)...)
-	if known := compare(t, list, prose(20).matter(2, withPlaceholders)...).asOtherMatter(t, matterRows); known != matterRows/4 {
-		t.Errorf("%d are known", known)
-	}
-}
-
-func TestATrimmedExportIsKnownToAListWithoutSketches(t *testing.T) {
-	for _, forms := range [][2]string{{"*\n", "*"}, {"*", " *\r\n"}} {
-		list := encoded(t, unsketchedVersion, api.Secret{1}, nil, prose(20).matter(1, within(forms[0]))...)
-		if m := compare(t, list, prose(20).matter(1, within(forms[1]))...); m.Known != matterRows || slices.Contains(m.Likeness, Same) {
-			t.Errorf("%q: %d are known", forms, m.Known)
-		}
-	}
-}
-
 // A program with a fresh budget reads no more than the first line of a list that kept nothing.
 func TestNoFlippedBitMakesAListSayThatItKeptNothing(t *testing.T) {
-	sound := encoded(t, version, api.Secret{1}, []Fate{Send, Keep}, document("a", "sent"), document("b", "kept"))
+	sound := encoded(t, api.Secret{1}, []Fate{Send, Keep}, document("a", "sent"), document("b", "kept"))
 	const field = `"kept":1`
 	for bit := range 8 * len(field) {
 		data := slices.Clone(sound)

@@ -51,23 +51,40 @@ func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip fun
 	if err = cmp.Or(err, b.checkUnseenReaders(allowed, skip)); err != nil {
 		return err
 	}
+	lacking, err := b.fetchSupplements(ctx)
+	if err != nil {
+		return err
+	}
 	uploads := b.uploads()
 	lists, err := b.listsToReview(uploads, allowed, skip)
 	if err != nil {
 		return err
 	}
+	supplements, err := b.supplements(ctx, x, lists)
+	if err != nil {
+		return err
+	}
 	for i, l := range lists {
-		if k := l.kind(); k.isSketched() && (i == 0 || lists[i-1].kind() != k) {
+		if k := l.kind(); i == 0 || lists[i-1].kind() != k {
 			if err := x.seek(ctx, slices.DeleteFunc(slices.Clone(lists), func(other List) bool { return other.kind() != k })); err != nil {
 				return err
 			}
 		}
 		upload := uploads[l.Job]
 		m, err := b.compareOrFetch(ctx, x, l, upload)
-		if upload.Job = l.Job; api.CodeOf(err) == api.Damaged && allowed.waives(upload) {
+		upload.Job = l.Job
+		if api.CodeOf(err) == api.Damaged && allowed.waives(upload) {
+			b.noteResent(l.Job, upload.Released)
 			continue
 		}
-		if m.AllReaders = m.Readers.And(upload.Readers); slices.Contains(allowed.SameMatters, l.Job) {
+		if err == nil {
+			err = b.relist(ctx, x, m, upload)
+		}
+		if s, found := supplements[l.Job]; found && err == nil && !l.isOfKept {
+			m.add(s)
+		}
+		m.AllReaders = m.Readers.And(upload.Readers)
+		if slices.Contains(allowed.SameMatters, l.Job) {
 			m.settleNamesakes(Copy)
 		} else if slices.Contains(allowed.OtherMatters, l.Job) {
 			m.dropNamesakes()
@@ -76,11 +93,12 @@ func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip fun
 			m.Known = 0
 		}
 		isUnread := upload.Released
-		if err == nil && m.Known > 0 && !isUnread {
+		if err == nil && m.Known > 0 && !isUnread && !l.sentNothing() {
 			isUnread, err = b.passOverIfUnread(ctx, l.Job)
 		}
 		if isUnread {
 			m.Known, m.Unread = 0, m.Known
+			b.noteResent(l.Job, m.Unread > 0)
 		}
 		if slices.Contains(allowed.SendKept, l.Job) {
 			m.Withheld, m.Named = nil, Named{}
@@ -92,7 +110,7 @@ func (b *Book) Review(ctx context.Context, x *Index, allowed Allowance, skip fun
 			return err
 		}
 	}
-	return nil
+	return b.checkSupplemented(lacking, allowed, skip)
 }
 
 // listsToReview puts the account's own kind last, since a new list will be of that.
@@ -101,14 +119,10 @@ func (b *Book) listsToReview(uploads map[ident.Job]api.Upload, allowed Allowance
 		if !skip(id) && !allowed.waives(api.Upload{Job: id, Released: uploads[id].Released}) {
 			return nil, err
 		}
+		b.noteResent(id, !skip(id) && uploads[id].Released)
 	}
 	lists, err := b.Kept()
-	for id, l := range b.lists {
-		upload, known := uploads[id]
-		l.Gone = upload.Gone || !known
-		lists = append(lists, l)
-	}
-	lists = slices.DeleteFunc(lists, func(l List) bool { return skip(l.Job) })
+	lists = slices.DeleteFunc(append(lists, b.Lists()...), func(l List) bool { return skip(l.Job) })
 	rank := map[api.Secret]int{b.fingerprintKey(): 1}
 	slices.SortFunc(lists, func(l, m List) int {
 		return cmp.Or(cmp.Compare(l.Version, m.Version), cmp.Compare(rank[l.Key], rank[m.Key]), bytes.Compare(l.Key[:], m.Key[:]),
@@ -117,7 +131,7 @@ func (b *Book) listsToReview(uploads map[ident.Job]api.Upload, allowed Allowance
 	return lists, err
 }
 
-// compareOrFetch replaces a copy that is damaged, or was borrowed and has gone, with the cluster's.
+// compareOrFetch replaces a copy that is damaged or missing with the cluster's.
 func (b *Book) compareOrFetch(ctx context.Context, x *Index, l List, upload api.Upload) (Match, error) {
 	m, err := x.Compare(ctx, l)
 	isLost := api.CodeOf(err) == api.Damaged || errors.Is(err, fs.ErrNotExist)

@@ -1,111 +1,115 @@
 package sent
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
-	"iter"
-	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 )
 
-// A search looks for the texts of some lists at every place of every row. It reads the input once for each wantedAtOnce of them,
-// however many lists they are in. A text is found by two hashes together, with 80 bits or more between them.
+// A search looks for the sketches of some lists at every place of every row.
+// It reads the input once for each entriesAtOnce of their marks, however many lists they are in.
 type search struct {
-	table  *table
 	source Source
-	wanted []wanted
-	// entries are sorted. Each has the top of a hash, above the number of a wanted text and the part of it that has that hash.
-	entries []uint64
-	// sieve has three bits, in one word, for each hash that is sought at every place, and widths has those stretches' widths.
-	sieve      []uint64
-	sieveShift int
-	widths     []int
+	common *boilerplate
+	seed   seed
+	// expected is about how many entries will be wanted.
+	expected int
+
+	wanted  []wanted
+	entries *multimap
+	room    int
+	// hasShort tells that some wanted stretch is narrower than a run.
+	hasShort bool
+	// hasLong tells that some wanted sketch is of longRuns.
+	hasLong bool
+
+	mu sync.Mutex
+	// finds wait until it is known how many rows have one of each text.
+	finds []find
 }
 
+// A wanted is a sketch without its marks.
 type wanted struct {
-	parts [anchorPart + 1]piece
+	kind             sketchKind
+	id, letters, own uint32
+	marks            uint8
+	weights          [ownMarks]uint8
+	offsets          [ownMarks]offset
+	// hasReturned tells that into.returned counts it.
+	hasReturned  bool
+	check, first uint32
+	// original is the row that was sketched, in a search of one input for its own texts.
+	original uint32
+	// texts has a bit for each that gave a find, so that it has no more bits than there were texts. It goes by the find's side.
+	texts [2]uint64
 	into  *findings
-	// quoted has a bit for each part that is a quoted run.
-	quoted uint8
 }
 
-const (
-	corePart = iota
-	heartPart
-	firstRunPart
-	secondRunPart
-	anchorPart
+func (w *wanted) note(row uint32, e evidence) {
+	if !w.hasReturned && (e >= edited || e == half && w.kind >= wholeText) {
+		w.hasReturned = true
+		w.into.returned++
+	}
+	w.into.note(row, e, w.original)
+}
 
-	partBits, numberBits = 3, 19
-	wantedAtOnce         = 1 << numberBits
-	entryMask            = 1<<(partBits+numberBits) - 1
+// crowd returns the least number of texts that gave a find.
+func (w *wanted) crowd() int { return max(bits.OnesCount64(w.texts[0]), bits.OnesCount64(w.texts[1])) }
+
+func (w *wanted) placeOf(mark int) int { return w.offsets[mark].in(int(w.letters)) }
+
+// An entry's value has one of these in its top bits. The rest is a width, or the number of a wanted text above that of a mark.
+const (
+	isRun = (iota + 1) << 29
+	isStart
+	isDigest
+	isID
+	entryKind = 7 << 29
+
+	entriesAtOnce, wantedAtOnce = 6_000_000, 400_000
+	// mostHolders is how many sketches are sought by one run. The rest have others, or are as good as the same.
+	mostHolders = 32
 )
 
-// seek leaves the findings for some lists, which are of one kind, in x.found. It passes over a list that cannot be read.
-func (x *Index) seek(ctx context.Context, lists []List) error {
-	t, err := x.tableFor(ctx, lists[0].kind())
-	if err != nil {
-		return err
-	}
-	s, total := &search{table: t, source: x.source}, 0
-	for _, l := range lists {
-		total += l.Sketches[Send] + l.Sketches[Keep]
-	}
-	for _, l := range lists {
-		if l.Set == t.set || x.found[l.Job] != nil {
-			continue
-		}
-		found, rest, exact := new([Leave]findings), t.fingerprints, new(rowSet)
-		found[Send].exact, found[Keep].exact = exact, exact
-		unread := l.eachRecord(func(in section, record []byte) {
-			switch {
-			case in.part == fingerprintsPart:
-				for text := binary.BigEndian.Uint64(record); in.fate == Send && len(rest) > 0 && rest[0].text <= text; rest = rest[1:] {
-					if rest[0].text == text {
-						exact.add(rest[0].row, x.source.Rows)
-					}
-				}
-			case in.part == sketchesPart && err == nil:
-				s.wanted = slices.Grow(s.wanted, min(total, wantedAtOnce)-len(s.wanted))
-				err = s.want(ctx, decodeSketched(record), &found[in.fate])
-			}
-		})
-		if err != nil {
+// want adds a sketch, and runs the search if that has no room for it.
+func (s *search) want(ctx context.Context, k sketch, original uint32, into *findings) error {
+	if s.entries != nil && (s.room <= len(k.marks) || len(s.wanted) == cap(s.wanted)) {
+		if err := s.run(ctx); err != nil {
 			return err
-		} else if unread == nil {
-			x.found[l.Job] = found
 		}
 	}
-	return s.run(ctx)
-}
-
-// A rowSet takes no memory while it is empty.
-type rowSet []uint64
-
-func (s *rowSet) add(row uint32, rows int) {
-	if *s == nil {
-		*s = make(rowSet, rows/64+1)
+	if s.entries == nil { // Every pass uses this memory again.
+		entries := min(entriesAtOnce, max(s.expected, 1<<10))
+		s.entries, s.wanted = newMultimap(entries), make([]wanted, 0, min(entries/3, wantedAtOnce))
+		s.room = s.entries.room()
 	}
-	(*s)[row/64] |= 1 << (row % 64)
-}
-
-func (s *rowSet) has(row uint32) bool { return s != nil && *s != nil && (*s)[row/64]>>(row%64)&1 == 1 }
-
-func (s *search) want(ctx context.Context, k sketched, into *findings) error {
-	w := wanted{parts: [...]piece{k.sketch[0], k.heart, k.sketch[1], k.sketch[2], piece(k.anchor)}, into: into}
-	for part := firstRunPart; part <= secondRunPart; part++ {
-		if w.parts[part].isQuoted() {
-			w.parts[part], w.quoted = w.parts[part].withWidth(runBytes), w.quoted|1<<part
-		} else if w.parts[part].width() != runBytes {
-			w.parts[part] = 0
+	w, number := wanted{kind: k.kind, id: k.id, letters: k.letters, own: k.own, check: k.check, first: k.first, original: original, into: into}, uint32(len(s.wanted))<<8
+	s.room -= len(k.marks) + 1
+	if k.id != 0 {
+		s.entries.add(k.id, isID|number, mostCopies)
+	}
+	switch {
+	case k.kind < wholeText:
+		s.hasLong = s.hasLong || k.kind == longRuns
+		for i, m := range k.marks[:min(len(k.marks), ownMarks)] {
+			w.weights[i], w.offsets[i], w.marks = m.weight, m.offset, w.marks+1
+			s.entries.add(m.hash, isRun|number|uint32(i), mostHolders)
 		}
+	case len(k.marks) == 2: // Anything else is damage, which the list's checksum shows.
+		if k.letters >= runLetters {
+			s.entries.add(k.marks[0].hash, isStart|k.letters&longestStretch, math.MaxInt)
+		}
+		s.entries.add(k.marks[1].hash, isDigest|number, mostHolders)
+		s.hasShort = s.hasShort || k.letters < runLetters
 	}
-	if s.wanted = append(s.wanted, w); len(s.wanted) < wantedAtOnce {
-		return nil
-	}
-	return s.run(ctx)
+	s.wanted = append(s.wanted, w)
+	into.marks += int(w.marks)
+	return nil
 }
 
 // run seeks what has been wanted since it last ran.
@@ -113,105 +117,57 @@ func (s *search) run(ctx context.Context) error {
 	if len(s.wanted) == 0 {
 		return nil
 	}
-	s.index()
-	var mu sync.Mutex
+	var known rowSet // A row that has the exact letters of a sent text needs no search of that list.
+	if first, last := s.wanted[0].into, s.wanted[len(s.wanted)-1].into; first == last {
+		known = first.exact
+	}
 	err := s.source.each(ctx, func() visitor {
-		r := &rowSearch{search: s, letters: s.table.kind.letters(), seen: map[int]sighting{}}
+		r := &rowSearch{search: s}
 		return func(row uint32, read func(uint32) (Document, error)) error {
-			if first, last := s.wanted[0].into, s.wanted[len(s.wanted)-1].into; first == last && first.exact.has(row) {
+			if known.has(row) {
 				return nil
 			}
 			doc, err := read(row)
-			if err != nil {
-				return err
-			}
-			r.look(doc.Text)
-			for into, f := range r.finds(row) {
-				mu.Lock()
-				if f.clue <= closeQuotedClue {
-					into.quoted = append(into.quoted, f)
-				} else {
-					into.all = append(into.all, f)
-				}
-				mu.Unlock()
-			}
-			return nil
+			r.look(row, doc)
+			return err
 		}
 	})
-	s.wanted = s.wanted[:0]
+	s.settle()
+	for _, w := range s.wanted {
+		w.into.marks = 0
+	}
+	s.entries.clear()
+	s.wanted, s.finds, s.room, s.hasShort, s.hasLong = s.wanted[:0], s.finds[:0], s.entries.room(), false, false
 	return err
 }
 
-func (s *search) index() {
-	const bitsEach = 64
-	sieveBits := bits.Len(uint(bitsEach*max(len(s.wanted), 1<<10) - 1))
-	s.sieve, s.sieveShift, s.entries = make([]uint64, 1<<sieveBits/64), 64-sieveBits, slices.Grow(s.entries[:0], len(s.wanted)*anchorPart)
-	widths := map[int]bool{}
-	for number, w := range s.wanted {
-		for part, p := range w.parts {
-			hash, width := uint64(p), 0
-			switch {
-			case p == 0, part == heartPart && p == w.parts[corePart]:
-				continue
-			case part == anchorPart:
-				hash, width = hash&anchorHash, anchorWidth(w.parts[heartPart].width())
-			case part >= firstRunPart, s.table.kind.version == casedVersion: // With no anchor, a core must be sought by itself.
-				width = p.width()
-			}
-			if s.entries = append(s.entries, hash&^entryMask|uint64(number<<partBits|part)); width >= leastCore {
-				widths[width] = true
-				s.sieve[hash>>s.sieveShift/64] |= holesOf(hash)
-			}
-		}
+// keep holds a find back, unless no crowd can change it, or one is certain.
+func (s *search) keep(f find) {
+	w := &s.wanted[f.number]
+	// Rows that are only alike are no crowd around a text's own runs, but they show all its runs to be a form's.
+	if f.evidence > alike || f.evidence == alike && w.kind >= allRuns {
+		w.texts[f.side] |= 1 << (f.text % 64)
 	}
-	s.widths = slices.Sorted(maps.Keys(widths))
-	slices.Sort(s.entries)
-	// Many texts may have one hash. Those that would lead to the same finding need one entry between them.
-	type lead struct {
-		parts [heartPart + 2]piece
-		into  *findings
+	if inCrowd := f.among(math.MaxInt, s.source.Rows); inCrowd == f.evidence || w.crowd() > longestThread {
+		w.note(f.row, inCrowd)
+		return
 	}
-	var hash uint64
-	var leads map[lead]bool
-	var first lead
-	s.entries = slices.DeleteFunc(s.entries, func(entry uint64) bool {
-		number, part := splitEntry(entry)
-		w := &s.wanted[number]
-		l := lead{[...]piece{w.parts[part], piece(part), 0}, w.into}
-		switch part {
-		case firstRunPart, secondRunPart: // Each text of a thread has a length of its own.
-			l.parts[2] = w.parts[corePart] & widthMask
-		case anchorPart:
-			l = lead{parts: [...]piece{w.parts[part], w.parts[corePart] & widthMask, w.parts[heartPart] & widthMask}}
-		}
-		if entry&^entryMask != hash {
-			hash, first, leads = entry&^entryMask, l, nil
-			return false
-		} else if leads == nil {
-			leads = map[lead]bool{first: true}
-		}
-		isRepeat := leads[l]
-		leads[l] = true
-		return isRepeat
+	s.finds = append(s.finds, f)
+}
+
+// settle notes the finds that were held back.
+func (s *search) settle() {
+	slices.SortFunc(s.finds, func(a, b find) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.side, b.side), cmp.Compare(a.text, b.text))
 	})
-}
-
-// holesOf goes only by the bits that an anchor has.
-func holesOf(hash uint64) uint64 {
-	mixed := hash >> 32 * 0x9e3779b97f4a7c15
-	return 1<<(mixed>>58) | 1<<(mixed>>52%64) | 1<<(mixed>>46%64)
-}
-
-func splitEntry(entry uint64) (number, part int) {
-	return int(entry & entryMask >> partBits), int(entry % (1 << partBits))
-}
-
-// having yields the number and the part of what may have a hash.
-func (s *search) having(hash uint64) iter.Seq2[int, int] {
-	return func(yield func(int, int) bool) {
-		i, _ := slices.BinarySearch(s.entries, hash&^entryMask)
-		for i < len(s.entries) && s.entries[i]&^entryMask == hash&^entryMask && yield(splitEntry(s.entries[i])) {
-			i++
+	for rest, n := s.finds, 0; len(rest) > 0; rest = rest[n:] {
+		var texts [2]int
+		for n = 0; n < len(rest) && rest[n].number == rest[0].number; n++ {
+			texts[rest[n].side] += oneIf(n == 0 || rest[n].side != rest[n-1].side || rest[n].text != rest[n-1].text)
+		}
+		w := &s.wanted[rest[0].number]
+		for _, f := range rest[:n] {
+			w.note(f.row, f.among(max(texts[0], texts[1], w.crowd()), s.source.Rows))
 		}
 	}
 }
@@ -219,102 +175,206 @@ func (s *search) having(hash uint64) iter.Seq2[int, int] {
 // A rowSearch serves one goroutine.
 type rowSearch struct {
 	*search
-	letters letters
-	// sums has the hash of each stretch that starts at from.
-	sums []uint64
-	from int
-	// seen has what the row holds, by the number of the wanted text.
-	seen map[int]sighting
+	reading
+	row, id  uint32
+	hits     []hit
+	mostHits int
+	// stretches wait until the strays are known.
+	stretches []stretch
+	hasBody   bool
+	// strays counts, for each list and fate, the hits on sketches that have too few to mean anything.
+	strays map[*findings]int
+	// own has the finds in the row.
+	own []find
 }
 
-// A sighting has a bit for each part that was found, and the place of the core, or else of the heart.
-type sighting struct {
-	parts uint8
-	stretch
+// A hit is a mark at some place of a row.
+type hit struct {
+	value uint32
+	at    int32
 }
 
-func (r *rowSearch) look(content []byte) {
-	const lettersAtOnce = 1 << 18
-	clear(r.seen)
-	r.letters.setBare(r.table.common.toSketch(content))
-	text, base := r.letters.text, r.table.common.base
-	widths := r.widthsFor(len(text))
-	for start := 0; start < len(text); start += lettersAtOnce {
-		r.from, r.sums = max(0, start-widthMask), append(r.sums[:0], 0)
-		sum := uint64(0)
-		for _, b := range text[r.from:min(len(text), start+lettersAtOnce+widthMask)] {
-			sum = (sum + uint64(b)) * uint64(base)
-			r.sums = append(r.sums, sum)
+func (h hit) mark() int { return int(uint8(h.value)) }
+
+// A find is what a row shows of a wanted text.
+type find struct {
+	number, row uint32
+	// text is the same for rows that are copies of each other.
+	text uint32
+	// side is 1 if only the row's Others show it. A mail's source repeats its attachments, so the two sides are no one crowd.
+	side uint8
+	verdict
+}
+
+func (r *rowSearch) look(row uint32, doc Document) {
+	r.row, r.id, r.own = row, r.seed.id(doc.ID), r.own[:0]
+	for value := range r.entries.values(r.id) {
+		if number := value &^ entryKind >> 8; value&entryKind == isID && r.wanted[number].id == r.id {
+			r.own = append(r.own, find{number: number, verdict: verdict{evidence: namesake}})
 		}
-		for _, width := range widths {
-			power, sums, sieve, shift := base.toThe(width), r.sums[start-r.from:], r.sieve, uint(r.sieveShift)%64
-			for i := range min(lettersAtOnce, len(sums)-width) {
-				if hash := sums[i+width] - sums[i]*power; holesOf(hash)&^sieve[hash>>shift/64] == 0 {
-					r.follow(hash, stretch{start + i, start + i + width})
-				}
+	}
+	namesakes := len(r.own)
+	for form := range r.formsOf(Document{Text: doc.Text}) {
+		r.lookInForm(form)
+	}
+	inText := len(r.own)
+	for _, other := range doc.Others {
+		eachPiece(other, r.lookInForm)
+	}
+	markSides(r.own[namesakes:inText], r.own[inText:])
+	if len(r.own) == 0 {
+		return
+	}
+	text := uint32(xxh3.Hash(doc.Text))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, f := range r.own {
+		f.row, f.text = row, text
+		r.keep(f)
+	}
+}
+
+func (r *rowSearch) lookInForm(form []byte) {
+	r.set(form)
+	r.hasBody = false
+	r.lookForRuns()
+	if r.hasShort {
+		r.lookForShortStretches()
+	}
+}
+
+func markSides(inText, inOthers []find) {
+	if len(inOthers) == 0 {
+		return
+	}
+	shown := make(map[uint32]bool, len(inText))
+	for _, f := range inText {
+		shown[f.number] = true
+	}
+	for i, f := range inOthers {
+		inOthers[i].side = uint8(oneIf(!shown[f.number]))
+	}
+}
+
+func (r *rowSearch) lookForRuns() {
+	r.hits, r.stretches, r.mostHits = r.hits[:0], r.stretches[:0], 1<<16
+	entries, key, letters := r.entries, r.seed, r.letters
+	for at := 0; at+runLetters <= len(letters); at++ {
+		if run := key.run(letters[at:]); entries.mayHave(run) {
+			r.follow(run, at)
+		}
+	}
+	for at := 0; r.hasLong && at+2*runLetters <= len(letters); at++ {
+		if run := key.longRun(letters[at:]); entries.mayHave(run) {
+			r.follow(run, at)
+		}
+	}
+	r.sortHits()
+	if r.strays == nil {
+		r.strays = map[*findings]int{}
+	}
+	clear(r.strays)
+	for w, hits := range r.eachHitSketch {
+		if len(hits) < leastHits {
+			r.strays[r.wanted[w].into] += len(hits)
+		}
+	}
+	for w, hits := range r.eachHitSketch {
+		if len(hits) > 1 || r.wanted[w].marks == 1 {
+			r.found(w, r.judgeRuns(&r.wanted[w], hits))
+		}
+	}
+	r.tryStretches()
+}
+
+// follow notes each mark that is a run of the row, and each stretch that may start with it.
+func (r *rowSearch) follow(run uint32, at int) {
+	for value := range r.entries.values(run) {
+		switch value & entryKind {
+		case isRun:
+			r.hits = append(r.hits, hit{value, int32(at)})
+		case isStart:
+			r.stretches = append(r.stretches, stretch{at, at + int(value&^entryKind)})
+		}
+	}
+	if len(r.stretches) > 1<<16 {
+		r.tryStretches()
+	}
+	if len(r.hits) > r.mostHits { // A text that repeats itself hits the same marks again.
+		r.sortHits()
+		r.mostHits = max(r.mostHits, 2*len(r.hits))
+	}
+}
+
+func (r *rowSearch) tryStretches() {
+	for _, s := range r.stretches {
+		r.try(s)
+	}
+	r.stretches = r.stretches[:0]
+}
+
+// eachHitSketch yields the number of each, with its hits.
+func (r *rowSearch) eachHitSketch(yield func(uint32, []hit) bool) {
+	for hits, n := r.hits, 0; len(hits) > 0; hits = hits[n:] {
+		for n = 1; n < len(hits) && hits[n].value>>8 == hits[0].value>>8; {
+			n++
+		}
+		if !yield(hits[0].value&^entryKind>>8, hits[:n]) {
+			return
+		}
+	}
+}
+
+// sortHits puts those of each sketch together, and leaves the first hit of each mark.
+func (r *rowSearch) sortHits() {
+	slices.SortFunc(r.hits, func(a, b hit) int {
+		if a.value != b.value {
+			return int(a.value) - int(b.value)
+		}
+		return int(a.at - b.at)
+	})
+	r.hits = slices.CompactFunc(r.hits, func(a, b hit) bool { return a.value == b.value })
+}
+
+// lookForShortStretches tries whole words only: "no" is not in "note".
+func (r *rowSearch) lookForShortStretches() {
+	for i, start := range r.starts {
+		for _, end := range r.starts[i+1:] {
+			if end-start >= runLetters {
+				break
 			}
+			r.try(stretch{int(start), int(end)})
 		}
 	}
 }
 
-// widthsFor bounds the work for a list with no anchors, whose cores have any width. Those nearest to a row's own come first.
-func (r *rowSearch) widthsFor(letters int) []int {
-	const mostPlaces, always = 1 << 32, 4
-	fitting, _ := slices.BinarySearch(r.widths, letters+1)
-	most := max(always, int(mostPlaces/int64(r.source.Rows)/int64(letters+1)))
-	if fitting <= most {
-		return r.widths[:fitting]
-	}
-	return append([]int{runBytes}, r.widths[fitting-most:fitting]...)
-}
-
-func (base roller) toThe(n int) uint64 {
-	power := uint64(1)
-	for square := uint64(base); n > 0; n, square = n/2, square*square {
-		if n%2 == 1 {
-			power *= square
-		}
-	}
-	return power
-}
-
-func (r *rowSearch) follow(hash uint64, at stretch) {
-	if at.width() == runBytes || r.table.kind.version == casedVersion {
-		r.try(at.start, at.width())
+// try judges the row by each wanted stretch that has just these letters.
+func (r *rowSearch) try(s stretch) {
+	if s.end > len(r.letters) {
 		return
 	}
-	for number, part := range r.having(hash & anchorHash) {
-		if w := &r.wanted[number]; part == anchorPart {
-			r.try(at.start-anchor(w.parts[part]).inCore(), w.parts[corePart].width())
-			r.try(at.start-anchor(w.parts[part]).inHeart(), w.parts[heartPart].width())
+	digest := r.seed.digest(s.of(r.letters))
+	if !r.entries.mayHave(uint32(digest >> 32)) {
+		return
+	}
+	for value := range r.entries.values(uint32(digest >> 32)) {
+		number := value &^ entryKind >> 8
+		if value&entryKind == isDigest && r.wanted[number].check == uint32(digest) && !r.splitsNumber(s.start) && !r.splitsNumber(s.end) {
+			r.found(number, r.judgeStretch(&r.wanted[number], s))
 		}
 	}
 }
 
-// try notes each wanted text that has some stretch of the row for a part.
-func (r *rowSearch) try(start, width int) {
-	i := start - r.from
-	if i < 0 || i+width >= len(r.sums) {
-		return
-	}
-	p := piece((r.sums[i+width]-r.sums[i]*r.table.common.base.toThe(width))&^widthMask | uint64(width))
-	for number, part := range r.having(uint64(p)) {
-		if r.wanted[number].parts[part] == p && part != anchorPart {
-			r.note(number, part, stretch{start, start + width})
-		}
+func (r *rowSearch) found(number uint32, v verdict) {
+	if f := (find{number: number, verdict: v}); v.evidence != none && (len(r.own) == 0 || r.own[len(r.own)-1] != f) {
+		r.own = append(r.own, f)
 	}
 }
 
-func (r *rowSearch) note(number, part int, at stretch) {
-	if part == corePart && r.letters.cuts(at) {
-		return
+// needBody finds it only for the few rows that have a hit.
+func (r *rowSearch) needBody() {
+	if !r.hasBody {
+		r.findBody(r.common)
+		r.hasBody = true
 	}
-	s := r.seen[number]
-	if part <= heartPart && !s.has(corePart) {
-		s.stretch = at
-	}
-	s.parts |= 1 << part
-	r.seen[number] = s
 }
-
-func (s sighting) has(part int) bool { return s.parts>>part&1 == 1 }

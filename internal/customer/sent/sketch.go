@@ -1,418 +1,152 @@
 package sent
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"iter"
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
 	"math"
-	"slices"
-	"strconv"
-	"unicode/utf8"
+
+	"capline/internal/base/codec"
 )
 
-// A sketch has some pieces of a document's letters. Under the document's ID, any text that has one of them is that document.
-//
-// The first piece is the core: all but what many documents of the input start or end with. It outlasts any prompt or stamp that is
-// added, changed or taken away, however short the text. The others are the runs with the least hashes, which outlast edits.
-// No run is common in the input, unless it isQuoted, since another matter may have the same boilerplate under the same ID.
-// A text with too little of its own for two runs ends in a hint, which is any last piece narrower than a phrase.
-type sketch [3]piece
+// A sketch is what a list has of a text, so that a row can be known by how much of it the row has. See judge.go for the rule.
+type sketch struct {
+	kind sketchKind
+	fate Fate
+	// id is the document's keyed ID, or zero.
+	id uint32
+	// letters counts those of the text or the stretch, and own those that the marks stand for.
+	letters, own uint32
+	// check is the lower half of the digest of those letters, and first is just where the first mark lies in them.
+	check, first uint32
+	// marks are runs of the text. Those of a stretch are its first run, and the upper half of its digest.
+	marks []mark
+}
 
-// isOnlyPrompt reports whether all of the text is what many of its input start or end with. Such a sketch ends in its core again.
-func (s sketch) isOnlyPrompt() bool { return s[0].width() >= ShortestQuoted && s[2] == s[0] }
-
-// A piece is 48 bits of a stretch's hash above 16 of its width, or zero for none.
-type piece uint64
-
-func (p piece) width() int { return int(p & widthMask) }
+type sketchKind uint8
 
 const (
-	// runBytes are about nine words. Runs are counted in bytes, since many scripts have no spaces.
-	runBytes = 48
-	// phraseBytes is the least that is boilerplate if two documents have it.
-	phraseBytes = runBytes / 2
-	// leastCore is how many letters a core needs, besides digits. What is left of "memo 17" is no sign of a document.
-	leastCore = 8
-	// shortBytes is the most that another text may well have by chance, as it may "thank you".
-	shortBytes = 15
-	// mostSharers is how many documents of an input may have a run or a text that still tells them from another matter's.
-	mostSharers = 2
-	// leastChanged is how many changed texts it takes to tell what became of their whole export.
-	leastChanged = 8
-	// mostModels is how many texts show what an input's documents start and end with.
-	mostModels = 8
-	widthMask  = math.MaxUint16
+	// ownRuns lie in what the text has of its own: in its body, and most of all where no other text has them.
+	ownRuns sketchKind = iota
+	// numberRuns take their place in a notice, which has little but numbers of its own.
+	numberRuns
+	// longRuns serve where runs are common and their pairs are not, as in texts of a small vocabulary.
+	longRuns
+	// allRuns are spread evenly, for a text of which others have much.
+	allRuns
+	// A text with too short a body for runs to tell it by has the digests of two stretches: all of it, and its body.
+	wholeText
+	wholeBody
 )
 
-// A roller is the odd base of a polynomial hash, which moves along a text at two multiplications a byte.
-// A collision can only make a document known.
-type roller uint64
-
-// windows yields the place and the piece of each stretch of some width.
-func (base roller) windows(text []byte, width int) iter.Seq2[int, piece] {
-	return func(yield func(int, piece) bool) {
-		if width == 0 || width > len(text) {
-			return
-		}
-		hash, power := uint64(0), uint64(base)
-		for _, b := range text[:width] {
-			hash, power = (hash+uint64(b))*uint64(base), power*uint64(base)
-		}
-		for at := 0; yield(at, piece(hash&^widthMask|uint64(width))) && at+width < len(text); at++ {
-			hash = hash*uint64(base) + (uint64(text[at+width])*uint64(base) - uint64(text[at])*power)
-		}
-	}
+// A mark stands for a share of its sketch's letters, in parts of fullWeight.
+type mark struct {
+	hash   uint32
+	weight uint8
+	offset offset
 }
 
-func (base roller) pieceOf(text []byte) piece {
-	for _, p := range base.windows(text, min(len(text), widthMask)) {
-		return p
-	}
-	return 0
+// An offset is where a mark lies in a text, in 255 steps that are finest at the start.
+type offset uint8
+
+func offsetOf(at, letters int) offset {
+	return offset(math.Sqrt(float64(at)/float64(letters))*math.MaxUint8 + 0.5)
 }
 
-// A sign is what a text has of a sketch.
-type sign uint8
+func (p offset) in(letters int) int {
+	return int(int64(p) * int64(p) * int64(letters) / (math.MaxUint8 * math.MaxUint8))
+}
 
 const (
-	noSign sign = iota
-	hintSign
-	shortSign // A core of at most shortBytes.
-	sureSign
+	fullWeight = math.MaxUint8
+	// A text has so many candidates, of which a sketch of ownRuns takes at most ownMarks.
+	candidates, ownMarks, evenMarks = 32, 16, 8
+	// leastBody is the fewest letters that runs are chosen from, and tellingLetters the fewest that no text has of another by chance.
+	leastBody, tellingLetters = 2 * runLetters, 3 * runLetters
+	// longestStretch is the most letters that are sought by their digest.
+	longestStretch = 1<<22 - 1
+	// rowsAtOnce is among how many texts runs are counted, which bounds the memory.
+	rowsAtOnce = 1 << 16
+
+	markBytes = 6
 )
 
-// finds returns the best sign.
-func (base roller) finds(s sketch, in *letters) (found sign) {
-	width := s[0].width()
-	for at, p := range base.windows(in.text, width) {
-		if p != s[0] || in.cuts(stretch{at, at + width}) {
-			continue
-		} else if width <= shortBytes {
-			return shortSign
+// A sketch is stored as its kind with these flags, its count of marks, any ID, its other fields, and its marks.
+const (
+	keptFlag = 1 << iota
+	idFlag
+	kindShift = iota
+)
+
+// isWeighed is false for the kinds whose marks have only their hashes.
+func (k sketchKind) isWeighed() bool { return k < allRuns }
+
+func (k sketch) appendTo(dst []byte) []byte {
+	dst = append(dst, byte(k.kind)<<kindShift|byte(idFlag*oneIf(k.id != 0))|byte(keptFlag*oneIf(k.fate == Keep)), byte(len(k.marks)))
+	if k.id != 0 {
+		dst = binary.BigEndian.AppendUint32(dst, k.id)
+	}
+	if k.kind != allRuns {
+		dst = binary.BigEndian.AppendUint32(dst, k.check)
+	}
+	for _, field := range [...]uint32{k.letters, k.own, k.first} {
+		dst = codec.AppendUint(dst, field)
+	}
+	for _, m := range k.marks {
+		if dst = binary.BigEndian.AppendUint32(dst, m.hash); k.kind.isWeighed() {
+			dst = append(dst, m.weight, byte(m.offset))
 		}
-		return sureSign
 	}
-	if s.isOnlyPrompt() {
-		s[2] = 0
-	}
-	for _, p := range s[1:] {
-		if p.isQuoted() || !base.has(in.text, p) && (in.isASCII || !base.has(appendASCII(nil, in.text), p)) {
-			continue
-		} else if p.width() >= phraseBytes {
-			return sureSign
-		}
-		found = hintSign
-	}
-	return found
+	return dst
 }
 
-func (base roller) has(text []byte, sought piece) bool {
-	for _, p := range base.windows(text, sought.width()) {
-		if p == sought {
-			return true
-		}
+// read writes over k, and keeps the room of its marks.
+func (k *sketch) read(r *codec.Reader) {
+	var head [2]byte
+	var word [4]byte
+	nextWord := func() uint32 {
+		r.Fill(word[:])
+		return binary.BigEndian.Uint32(word[:])
 	}
-	return false
+	r.Fill(head[:])
+	*k = sketch{kind: sketchKind(head[0] >> kindShift), fate: Fate(head[0] & keptFlag), marks: k.marks[:0]}
+	if head[0]&idFlag != 0 {
+		k.id = nextWord()
+	}
+	if k.kind != allRuns {
+		k.check = nextWord()
+	}
+	k.letters, k.own, k.first = codec.Uint[uint32](r), codec.Uint[uint32](r), codec.Uint[uint32](r)
+	for range head[1] {
+		m := mark{hash: nextWord()}
+		if k.kind.isWeighed() {
+			r.Fill(word[:2])
+			m.weight, m.offset = word[0], offset(word[1])
+		}
+		k.marks = append(k.marks, m)
+	}
 }
 
-// boilerplate is what a sample shows an input's documents to share. Whatever the sample misses makes more documents known, not fewer.
-type boilerplate struct {
-	base roller
-	// models are a few different texts, against which a core is trimmed.
-	models [][]byte
-	// The digits of phrases count as zeros, since boilerplate often has the document's number in it.
-	phrases    map[piece]bool
-	quotations map[piece]sharing
-	// rowDigits is how many it takes to count the input's rows.
-	rowDigits int
-	// dropsStamps is never set for a list: what passes for a stamp depends on a layout that the next export may not have.
-	// forms are as in sampleForms.
-	dropsStamps bool
-	forms       []uint64
-}
-
-func sampleBoilerplate(ctx context.Context, s Source, k kind, dropsStamps bool) (_ *boilerplate, err error) {
-	const mostDocuments, mostBytes, endBytes = 1024, 1 << 20, 128 << 10
-	base, l := k.roller(), k.letters()
-	b, read, seen := &boilerplate{base: base, rowDigits: len(strconv.Itoa(s.Rows))}, s.Reader(ctx), map[piece]bool{}
-	if b.dropsStamps = dropsStamps; dropsStamps {
-		if b.forms, err = sampleForms(ctx, s); err != nil {
-			return nil, err
-		}
-	}
-	var all []piece
-	var lengths []int
-	// Rows rise, so each takes a stride that spreads what is left of the sample over what is left of the input.
-	for row, taken := 0, 1; row < s.Rows; taken++ {
-		doc, err := read(uint32(row))
-		if err != nil {
-			return nil, err
-		}
-		if len(doc.Text) > 2*endBytes {
-			doc.Text = slices.Concat(doc.Text[:endBytes], doc.Text[len(doc.Text)-endBytes:])
-		}
-		l.setBare(b.toSketch(doc.Text))
-		if whole := base.pieceOf(l.text); whole != 0 && doc.ID != noID && !seen[whole] {
-			seen[whole], b.models, lengths = true, append(b.models, bytes.Clone(l.text)), append(lengths, len(l.text))
-			for _, phrase := range base.windows(zeroDigits(l.text), phraseBytes) {
-				all = append(all, phrase&^widthMask|piece(len(seen)))
-			}
-		}
-		room := min(mostDocuments-taken, (mostBytes-len(all))/(len(all)/taken+1))
-		row += max(1, (s.Rows-row)/max(1, room, mostModels-taken))
-	}
-	slices.Sort(all)
-	all = slices.Compact(all)
-	b.phrases, b.quotations = map[piece]bool{}, quotationsIn(all, lengths)
-	for _, phrase := range sharedBy(2, all) {
-		b.phrases[phrase|phraseBytes] = true
-	}
-	if n := len(b.models); n > mostModels {
-		for i := range mostModels {
-			b.models[i] = b.models[i*n/mostModels]
-		}
-		b.models = slices.Clone(b.models[:mostModels])
-	}
-	return b, nil
-}
-
-// sharedBy takes different hashes in order, which have a document's tag in place of a width, and returns those that have so many tags.
-func sharedBy(documents int, tagged []piece) (shared []piece) {
-	for i := documents - 1; i < len(tagged); i++ {
-		if hash := tagged[i] &^ widthMask; hash == tagged[i-documents+1]&^widthMask && (len(shared) == 0 || shared[len(shared)-1] != hash) {
-			shared = append(shared, hash)
-		}
-	}
-	return shared
-}
-
-func (p piece) isAmong(shared []piece) bool {
-	_, found := slices.BinarySearch(shared, p&^widthMask)
-	return found
-}
-
-// zeroDigits writes over text.
-func zeroDigits(text []byte) []byte {
-	for i, b := range text {
-		if isDigit(b) {
-			text[i] = '0'
-		}
-	}
-	return text
-}
-
-// unshared is a text without the start and the end that it shares with three of the models, of which it may be one.
-func (b *boilerplate) unshared(text []byte, sharedEnds func(a, b []byte) (head, tail int)) stretch {
-	const sharers = 3
-	if len(b.models) < 2 {
-		return stretch{0, len(text)}
-	}
-	heads, tails := make([]int, 0, 8), make([]int, 0, 8)
-	for _, model := range b.models {
-		head, tail := sharedEnds(text, model)
-		heads, tails = append(heads, head), append(tails, tail)
-	}
-	slices.Sort(heads)
-	slices.Sort(tails)
-	rank := max(0, len(heads)-sharers)
-	return stretch{heads[rank], len(text) - tails[rank]}
-}
-
-// core returns what is unshared of a text. own is just that. The core has whole words, and is the whole text if they would be too few.
-func (b *boilerplate) core(l *letters) (core stretch, own []byte) {
-	text := l.text
-	if core = b.unshared(text, sharedEnds); core.width() <= 0 {
-		return stretch{0, len(text)}, nil
-	}
-	own = core.of(text)
-	for core.start > 0 && (l.splits(core.start, len(own)) || !utf8.RuneStart(text[core.start])) {
-		core.start--
-	}
-	for core.end < len(text) && (l.splits(core.end, len(own)) || !utf8.RuneStart(text[core.end])) {
-		core.end++
-	}
-	if core.width()-countDigits(core.of(text)) < leastCore {
-		return stretch{0, len(text)}, own
-	}
-	return core, own
-}
-
-// sharedEnds counts the bytes with which two texts start alike, and those with which they end alike.
-func sharedEnds(a, b []byte) (head, tail int) {
-	most := min(len(a), len(b))
-	for head < most && a[head] == b[head] {
-		head++
-	}
-	for tail < most && a[len(a)-1-tail] == b[len(b)-1-tail] {
-		tail++
-	}
-	return head, tail
-}
-
-func countDigits(text []byte) (count int) {
-	for _, b := range text {
-		if isDigit(b) {
-			count++
-		}
-	}
-	return count
-}
-
-// hint returns the middle of the longest stretch that has no digit and no common phrase. That is the document's own
-// even beside a prompt that the core still has, since it holds the row's number or is one of several.
-// Form letters that differ only in a number have that, unless it is so short that it may count the rows of another matter too.
-func (b *boilerplate) hint(own []byte) []byte {
-	const least = 4
-	var longest []byte
-	for start, at, common := 0, 0, -1; at < len(own); at++ {
-		if common < at {
-			common = at + b.firstCommon(own[at:])
-		}
-		if at == common {
-			for b.startsCommon(own[at+phraseBytes:]) {
-				at += phraseBytes
-			}
-			start = at + phraseBytes
-		} else if isDigit(own[at]) {
-			start = max(start, at+1)
-		} else if at+1-start > len(longest) {
-			longest = own[start : at+1]
-		}
-	}
-	if len(longest) < least {
-		if len(own) > phraseBytes || countDigits(own) <= 2*b.rowDigits {
+// eachSketch visits those of a stream. Their marks last until the next.
+func eachSketch(from io.Reader, visit func(sketch) error) error {
+	const longest = 32 + math.MaxUint8*markBytes
+	in, k := bufio.NewReaderSize(from, 1<<16), sketch{}
+	for {
+		ahead, err := in.Peek(longest)
+		if errors.Is(err, io.EOF) && len(ahead) == 0 {
 			return nil
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return err
 		}
-		longest = own
-	}
-	return longest[max(0, len(longest)-shortBytes)/2:][:min(len(longest), shortBytes)]
-}
-
-// startsCommon reports whether a text starts with a common phrase.
-func (b *boilerplate) startsCommon(text []byte) bool {
-	if len(text) < phraseBytes || len(b.phrases) == 0 {
-		return false
-	}
-	phrase := [phraseBytes]byte(text)
-	return b.phrases[b.base.pieceOf(zeroDigits(phrase[:]))]
-}
-
-// firstCommon returns where a text's first common phrase starts, or else its length.
-func (b *boilerplate) firstCommon(text []byte) int {
-	var room [256]byte
-	for from := 0; from < len(text) && len(b.phrases) > 0; from += len(room) - phraseBytes + 1 {
-		for at, phrase := range b.base.windows(zeroDigits(room[:copy(room[:], text[from:])]), phraseBytes) {
-			if b.phrases[phrase] {
-				return from + at
-			}
+		r := codec.NewReader(ahead)
+		k.read(&r)
+		if r.Err() != nil {
+			return io.ErrUnexpectedEOF
+		}
+		_, _ = in.Discard(len(ahead) - len(r.Rest())) // They are in the buffer.
+		if err := visit(k); err != nil {
+			return err
 		}
 	}
-	return len(text)
-}
-
-// touches reports whether a run starts, ends or has in its middle a common phrase.
-func (b *boilerplate) touches(run []byte) bool {
-	last := len(run) - phraseBytes
-	return b.startsCommon(run) || b.startsCommon(run[last/2:]) || b.startsCommon(run[last:])
-}
-
-// isIsland reports whether the run at some place has common text on both sides. It may be no more than a page's stamp within a quotation.
-func (b *boilerplate) isIsland(text []byte, at int) bool {
-	before, after := at-runBytes, at+runBytes+phraseBytes
-	return before >= 0 && after < len(text) && b.startsCommon(text[before:]) && b.startsCommon(text[after:])
-}
-
-// A sketcher makes sketches for one goroutine.
-type sketcher struct {
-	*boilerplate
-	candidates []candidate
-	// places has where the last runs start, and hasTouched tells that a common one was passed over for them.
-	places     [2]int
-	hasTouched bool
-}
-
-// A candidate is the run with the least hash of those that start near each other.
-type candidate struct {
-	piece   piece
-	at      int
-	quoters int32
-}
-
-func (k *sketcher) of(l *letters, id, row uint32) sketched {
-	core, own := k.core(l)
-	s, forRuns := sketched{id: id, row: row}, core
-	if l.isCaseless {
-		heart := k.heart(l.text, core)
-		if s.heart, s.anchor = k.base.pieceOf(heart.of(l.text)), k.anchorOf(heart.of(l.text), heart.start-core.start); heart.width() >= runBytes {
-			forRuns = heart
-		}
-	}
-	if s.sketch = k.ofCore(forRuns.of(l.text)); forRuns != core {
-		s.sketch[0] = k.base.pieceOf(core.of(l.text))
-	}
-	if l.isCaseless {
-		k.addQuoted(&s.sketch, forRuns.of(l.text), len(l.text))
-	}
-	if last := &s.sketch[len(s.sketch)-1]; *last == 0 {
-		*last = k.base.pieceOf(k.hint(own))
-	}
-	if l.isCaseless && own == nil && len(k.models) == mostModels && core.width() >= ShortestQuoted {
-		s.sketch[2] = s.sketch[0]
-	}
-	return s
-}
-
-func (k *sketcher) ofCore(core []byte) (s sketch) {
-	if s[0], k.hasTouched = k.base.pieceOf(core), false; len(core) < phraseBytes {
-		return s
-	}
-	width, all := min(runBytes, len(core)), k.candidates[:0]
-	least, blockEnd := candidate{piece: math.MaxUint64}, runBytes
-	for at, p := range k.base.windows(core, width) {
-		if at == blockEnd {
-			all, least, blockEnd = append(all, least), candidate{piece: p, at: at}, at+runBytes
-		} else if p < least.piece {
-			least = candidate{piece: p, at: at}
-		}
-	}
-	k.candidates = append(all, least)
-	slices.SortFunc(k.candidates, func(a, b candidate) int { return cmp.Compare(a.piece, b.piece) })
-	next, taken := 1, -2*runBytes
-	for _, takesIslands := range [...]bool{false, true} {
-		for _, c := range k.candidates {
-			run := core[c.at : c.at+width]
-			// Runs lie apart, so that one edit spoils at most one.
-			if next == len(s) || max(c.at-taken, taken-c.at) < 2*runBytes {
-				continue
-			} else if k.touches(run) || !takesIslands && k.isIsland(core, c.at) {
-				k.hasTouched = true
-				continue
-			}
-			// Without its few accents, a run outlasts a wrong encoding too.
-			if ascii := appendASCII(make([]byte, 0, runBytes), run); len(ascii) >= max(phraseBytes, 2*width/3) {
-				run = ascii
-			}
-			k.places[next-1] = c.at
-			s[next], next, taken = k.base.pieceOf(run), next+1, c.at
-		}
-	}
-	return s
-}
-
-// A sketched is a row's sketch under its keyed ID.
-type sketched struct {
-	id, row uint32
-	sketch  sketch
-	// Lists of casedVersion lack these. A heart that tells nothing has only its width.
-	heart  piece
-	anchor anchor
-}
-
-// shortHeart is zero unless form letters that differ in their numbers may well share the heart.
-func (s sketched) shortHeart() piece {
-	if s.heart == s.sketch[0] || s.heart.width() >= runBytes {
-		return 0
-	}
-	return s.heart
 }

@@ -1,13 +1,10 @@
 package sent
 
 import (
-	"cmp"
 	"context"
 	"runtime"
-	"slices"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/customer/intake"
@@ -20,6 +17,28 @@ type Document struct {
 	Text []byte
 	// Saved has the bytes from which a legacy charset made Text, if one did.
 	Saved []byte
+	// Others are further forms of the document, such as a mail's raw bytes beside its decoded text. It is known by any of them.
+	Others [][]byte
+	// Unread has the mark of a file that gave no text. Sending its blank row spends nothing, but to keep the row is to keep the file.
+	Unread [][]byte
+	// Source, if set, reads the file that the text was extracted from, where that is not among Others. Lists of earlier releases know only that.
+	Source func() ([]byte, error)
+	// IsAttachment tells that extraction made the document of another's attachment.
+	IsAttachment bool
+	// MayBeAttachment stands for that in a program's groups, which do not say: the document follows an extracted one, and is no mail.
+	MayBeAttachment bool
+	// columns stands for the values of the other columns that are sealed with it. It is zero if there are none.
+	columns uint64
+}
+
+// mayBeInSource reports whether the source of a mail before it may repeat the document.
+func (d Document) mayBeInSource() bool { return d.IsAttachment || d.MayBeAttachment }
+
+// givenForms yields Text, and then Others.
+func (d Document) givenForms(yield func([]byte) bool) {
+	for i, goesOn := 0, yield(d.Text); goesOn && i < len(d.Others); i++ {
+		goesOn = yield(d.Others[i])
+	}
 }
 
 // noID is the ID of a program's document that has none.
@@ -36,17 +55,30 @@ type Source struct {
 	Kin func() func(row uint32) (intake.Kin, error)
 	// FamilyColumns are those that gave any row its family.
 	FamilyColumns []string
+	// HasOthers tells that some document may have Others.
+	HasOthers bool
 }
 
 // SourceOf has every row that was scanned.
 func SourceOf(in *intake.Input) Source {
-	return Source{int(in.Rows()), in.Largest(), func(ctx context.Context) func(uint32) (Document, error) {
-		read := in.RowReader(ctx)
+	return Source{Rows: int(in.Rows()), Largest: in.Largest(), Reader: func(ctx context.Context) func(uint32) (Document, error) {
+		read, readOthers, sourceOf := in.RowReader(ctx), in.OtherFormsReader(ctx), in.SourceApart(ctx)
 		return func(row uint32) (Document, error) {
 			doc, saved, err := read(row)
-			return Document{intake.DigestOfID([]byte(doc.ID)), doc.Bytes, saved}, err
+			var others, unread [][]byte
+			if err == nil && readOthers != nil {
+				others, err = readOthers(row)
+			}
+			if err == nil && in.IsExtracted() {
+				unread, err = in.UnreadMarks(row)
+			} else if len(others) == 0 {
+				others = intake.MarksOf(doc.Bytes)
+			}
+			return Document{
+				ID: intake.DigestOfID([]byte(doc.ID)), Text: doc.Bytes, Saved: saved, Others: others, Unread: unread, Source: sourceOf(row), IsAttachment: in.IsAttachment(row),
+			}.Apart(), err
 		}
-	}, in.KinReader, in.Columns.Family}
+	}, Kin: in.KinReader, FamilyColumns: in.Columns.Family, HasOthers: in.HasRawMail() || in.IsExtracted() || len(in.Columns.Included) > 0}
 }
 
 // A visitor serves one goroutine. It reads a row only if it needs to.
@@ -77,7 +109,7 @@ func (s Source) each(ctx context.Context, newVisitor func() visitor) error {
 
 // Only has some of the rows, which rise.
 func (s Source) Only(rows []uint32) Source {
-	only := Source{Rows: len(rows), Largest: s.Largest, FamilyColumns: s.FamilyColumns, Reader: func(ctx context.Context) func(uint32) (Document, error) {
+	only := Source{Rows: len(rows), Largest: s.Largest, FamilyColumns: s.FamilyColumns, HasOthers: s.HasOthers, Reader: func(ctx context.Context) func(uint32) (Document, error) {
 		read := s.Reader(ctx)
 		return func(row uint32) (Document, error) { return read(rows[row]) }
 	}}
@@ -88,59 +120,4 @@ func (s Source) Only(rows []uint32) Source {
 		}
 	}
 	return only
-}
-
-// Texts returns a number for each row, which is the same for texts that have the same letters, and zero for a blank one.
-func (s Source) Texts(ctx context.Context) ([]uint64, error) {
-	texts := make([]uint64, s.Rows)
-	return texts, s.each(ctx, func() visitor {
-		l := letters{isCaseless: true}
-		return func(row uint32, read func(uint32) (Document, error)) error {
-			doc, err := read(row)
-			texts[row] = l.numberOf(doc.Text)
-			return err
-		}
-	})
-}
-
-// StampedTexts is Texts, but with one number also for copies that differ in their stamps.
-func (s Source) StampedTexts(ctx context.Context) ([]uint64, error) {
-	texts, bodies := make([]uint64, s.Rows), make([]uint64, s.Rows)
-	err := s.each(ctx, func() visitor {
-		l := letters{isCaseless: true}
-		return func(row uint32, read func(uint32) (Document, error)) error {
-			doc, err := read(row)
-			texts[row] = l.numberOf(doc.Text)
-			if body := bodyOf(doc.Text); len(body) != len(doc.Text) {
-				bodies[row] = l.numberOf(body)
-			}
-			return err
-		}
-	})
-	// What passes for a stamp depends on case and white space, which must part no copies.
-	rows := make([]uint32, s.Rows)
-	for row := range rows {
-		rows[row] = uint32(row)
-	}
-	slices.SortFunc(rows, func(a, b uint32) int {
-		if texts[a] != texts[b] {
-			return cmp.Compare(texts[a], texts[b])
-		}
-		return cmp.Compare(bodies[b], bodies[a])
-	})
-	var text, number uint64
-	for _, row := range rows {
-		if texts[row] != text {
-			text, number = texts[row], cmp.Or(bodies[row], texts[row])
-		}
-		texts[row] = number
-	}
-	return texts, err
-}
-
-func (l *letters) numberOf(text []byte) uint64 {
-	if l.set(text); len(l.text) == 0 {
-		return 0
-	}
-	return xxh3.Hash(l.text)
 }

@@ -35,6 +35,16 @@ type Shape struct {
 
 	// copiesByBytes groups as earlier releases did, which took texts for copies only if no more than their line ends differed.
 	copiesByBytes bool
+	// keepsNoMore takes the kept rows as they are given, as an earlier release chose them.
+	keepsNoMore bool
+	// numberCopies is how an earlier release told copies, or nil for today's way.
+	numberCopies func(sent.Source, context.Context) ([]uint64, error)
+}
+
+// ReadFor fits the reading of an input to the function that will get the documents.
+func ReadFor(program function.Program, o *intake.Options) {
+	o.Each, o.TakesBytes, o.Extract = program.Each(), program.TakesBytes(), function.TakesExtracted(program)
+	o.ExtractCollections = function.TakesEitherForm(program)
 }
 
 // An Arrangement is an input in the groups that the cluster gets, and those that run on this machine.
@@ -46,6 +56,8 @@ type Arrangement struct {
 	kept *intake.Input
 	// asked are the fates from before any arranging.
 	fates, asked []sent.Fate
+	// beside has the rows that are left out, and run with their families all the same.
+	beside map[uint32]bool
 	// secret has the rows of the families that are kept because they are large.
 	secret []uint32
 }
@@ -100,7 +112,7 @@ func keepFamiliesWhole(in *intake.Input, fates []sent.Fate, large Treatment) (be
 func (s Shape) Arrange(ctx context.Context, in *intake.Input, fates []sent.Fate, emit func(Event)) (*Arrangement, error) {
 	r := &Arrangement{Shape: s, Whole: in, fates: fates, asked: slices.Clone(fates)}
 	sending := count(r.fates, sent.Send)
-	beside := keepFamiliesWhole(in, fates, s.Large)
+	r.beside = keepFamiliesWhole(in, fates, s.Large)
 	if count(r.fates, sent.Send) < sending {
 		emit(KeptWithFamily(sending - count(r.fates, sent.Send)))
 	}
@@ -116,20 +128,23 @@ func (s Shape) Arrange(ctx context.Context, in *intake.Input, fates []sent.Fate,
 	if err := r.treatLargeFamilies(ctx, &grouping, room, emit); err != nil {
 		return nil, err
 	}
-	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || beside[row] }})
+	r.kept = in.Regroup(intake.Grouping{DocsPerGroup: grouping.DocsPerGroup, Only: func(row uint32) bool { return fates[row] == sent.Keep || r.beside[row] }})
 	if !s.copiesByBytes {
-		texts, err := sent.SourceOf(in).StampedTexts(ctx)
+		number := s.numberCopies
+		if number == nil {
+			number = sent.Source.EndorsedTexts
+		}
+		texts, err := number(sent.SourceOf(in), ctx)
 		if err != nil {
 			return nil, err
 		}
 		grouping.Texts = intake.TextsOf(texts)
 	}
-	if grouping.Copies = grouping.DocsPerGroup; !s.HasChosenSize { // As with a family, one group has at most the cap's share of the documents.
+	grouping.Copies = grouping.DocsPerGroup
+	if !s.HasChosenSize { // As with a family, one group has at most the cap's share of the documents.
 		grouping.Copies = max(grouping.Copies, min(MostCopies(s.Options.Function), int(s.Options.Cap.Fraction()*float64(count(r.fates, sent.Send)))))
 	}
-	if r.Sent = in.Regroup(grouping); r.Sent.Documents == 0 {
-		return nil, &Refusal{NothingLeft{}}
-	}
+	r.Sent = in.Regroup(grouping)
 	if terms, err := s.Options.Terms(r.Sent.Groups); err == nil && terms.Refusal() != "" && !s.HasChosenSize && grouping.DocsPerGroup > 1 {
 		// Groups shrink until the usual limit, half the cap, allows an owner one.
 		for err == nil && terms.FirstLimit() == 0 && grouping.DocsPerGroup > 1 {
@@ -143,6 +158,17 @@ func (s Shape) Arrange(ctx context.Context, in *intake.Input, fates []sent.Fate,
 	r.Repeats.Texts, r.Repeats.MostGroups = r.Sent.Repeats(grouping.Texts)
 	emit(Arranged{r})
 	return r, nil
+}
+
+// Kept tells which rows a first submit would keep on this machine, for a function whose results have room for so many documents.
+// Of the Options it takes only the cap.
+func (s Shape) Kept(ctx context.Context, in *intake.Input, room int) (isKept func(row uint32) bool, _ error) {
+	if s.Large != KeepLarge {
+		return func(uint32) bool { return false }, nil
+	}
+	r := &Arrangement{Shape: s, Whole: in, fates: make([]sent.Fate, in.Rows())}
+	err := r.treatLargeFamilies(ctx, &intake.Grouping{DocsPerGroup: s.DocsPerGroup}, room, Ignore)
+	return func(row uint32) bool { return !r.isSent(row) }, err
 }
 
 // Repeats counts the texts that are in several groups, as copies in different families are.
@@ -165,6 +191,9 @@ func MostCopies(f spec.Spec) (most int) {
 
 // treatLargeFamilies deals with those that are over the cap's share, or have more documents than a result has room for.
 func (r *Arrangement) treatLargeFamilies(ctx context.Context, grouping *intake.Grouping, room int, emit func(Event)) error {
+	if r.keepsNoMore && r.Large == KeepLarge {
+		return nil
+	}
 	in, limit := r.Whole, r.Options.Cap
 	// A family no larger than any other group exposes no more, and in a small sample every family is over the share.
 	share := func(documents int) int {

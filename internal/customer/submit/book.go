@@ -17,9 +17,8 @@ import (
 // sentDir is the default for Options.SentDir, beside the jobs' folders.
 const sentDir = "sent"
 
-// SharedLogin returns the client's token with the customer's key in it, for colleagues and programs that submit from
-// elsewhere. Keep it from the operator. root is the folder of this machine's jobs, whose record it brings into the cluster.
-func (e *Engine) SharedLogin(ctx context.Context, root string) (string, error) {
+// BringIn gives the cluster the record of the jobs under root. It returns the client's token with the key to that record, and no other.
+func (e *Engine) BringIn(ctx context.Context, root string) (api.Token, error) {
 	book, err := e.OpenBook(ctx, root)
 	if err == nil {
 		err = book.EnsureKey(ctx)
@@ -31,14 +30,12 @@ func (e *Engine) SharedLogin(ctx context.Context, root string) (string, error) {
 		err = book.ShareKept(ctx)
 	}
 	if err != nil {
-		return "", err
+		return api.Token{}, err
 	}
 	token := e.caller.Token()
-	token.Addrs = e.caller.ListedPlacers()
-	if token.Key, err = book.Key(); err != nil {
-		return "", err
-	}
-	return token.Encode(), nil
+	token.Addrs, token.DepositKey = e.caller.ListedPlacers(), api.Secret{}
+	token.Key, err = book.Key()
+	return token, err
 }
 
 // OpenBook returns the record of what the customer has sent. root is the folder of the jobs.
@@ -55,7 +52,7 @@ func (e *Engine) OpenBook(ctx context.Context, root string) (*sent.Book, error) 
 	}
 	for _, id := range book.Unlisted() {
 		if j, err := jobdir.OpenJob(filepath.Join(root, id.String())); err == nil {
-			if err := j.EnterIn(ctx, book); err != nil {
+			if err := j.Listing().EnterIn(ctx, book); err != nil {
 				return nil, err
 			}
 		}
@@ -81,7 +78,7 @@ func (e *Engine) bookDir(root string) string { return cmp.Or(e.sentDir, filepath
 func (e *Engine) HandIn(ctx context.Context, root string, id ident.Job, unshared func(error)) error {
 	book, err := sent.OpenLocal(e.bookDir(root))
 	if local, unread := jobdir.OpenUnder(root, id); err == nil && unread == nil {
-		err = local.EnterIn(ctx, book)
+		err = local.Listing().EnterIn(ctx, book)
 	}
 	if err != nil {
 		return err
@@ -95,7 +92,7 @@ func (e *Engine) HandIn(ctx context.Context, root string, id ident.Job, unshared
 	if err != nil || !list.IsEarlier() && !slices.ContainsFunc(kept, func(l sent.List) bool { return l.Job == id }) {
 		return err
 	}
-	switch _, err = e.SharedLogin(ctx, root); {
+	switch _, err = e.BringIn(ctx, root); {
 	case err == nil || errors.Is(err, sent.ErrNoKey): // Adding a list takes none.
 	case list.IsEarlier() || ctx.Err() != nil:
 		return err

@@ -27,9 +27,9 @@ func secretTexts(ctx context.Context, in *intake.Input, sendCopiesOf []string) (
 		}
 		named = append(named, row)
 	}
-	restamped, err := sent.SourceOf(in).Restamped(ctx, named)
+	reendorsed, err := sent.SourceOf(in).Reendorsed(ctx, named)
 	isLetGo := map[uint64]bool{}
-	for _, row := range append(restamped, named...) {
+	for _, row := range append(reendorsed, named...) {
 		isLetGo[texts[row]] = true
 	}
 	for row, text := range texts {

@@ -68,6 +68,8 @@ func Decide(w Wish, h *History) Decision {
 	for _, j := range slices.Backward(h.Jobs) {
 		switch {
 		case !w.owns(j):
+		case j.IsOutside: // It would pass for a batch of the matter.
+			return Decision{Verdict: Uploading, Job: j}
 		case j.Folder.Fits && j.isUploading():
 			return Decision{Verdict: CarryOn, Job: j}
 		default:
@@ -83,12 +85,26 @@ func Decide(w Wish, h *History) Decision {
 	switch whole := w.jobWithAll(h); {
 	case h.Known() == 0 || w.FreshBudget:
 		return w.unlessWider(Send, h)
+	case w.OnlyNew && h.Count(sent.Copy) > 0 && h.Count(sent.Namesake) == 0 && !w.asksAgainFor(whole):
+		return w.unlessWider(SendNew, h)
 	case whole != nil:
 		return Decision{Verdict: w.judge(whole, h), Job: whole}
 	case w.OnlyNew && refusalOfKnown(h) == SomeSent:
 		return w.unlessWider(SendNew, h)
 	}
 	return Decision{Verdict: refusalOfKnown(h)}
+}
+
+// asksAgainFor reports whether the command is judged against a job, which may be nil, although some documents need rows.
+// Otherwise it is a batch of its own: it changes or regroups that job's documents, or undoes what a later one changed.
+func (w Wish) asksAgainFor(j *Earlier) bool {
+	switch {
+	case j == nil:
+		return false
+	case j.isUploading(), w.Name != "" && j.Status != nil && j.Status.Name == w.Name: // It is that job's command, on an input that has changed since.
+		return true
+	}
+	return j.SameSet && (j.Request != w.Request || w.hasFamiliesOf(j) && !j.IsSuperseded)
 }
 
 // unlessWider refuses a later batch or a further budget that has lost a condition on who may read, since nothing can take a key back.
@@ -151,7 +167,7 @@ func (w Wish) jobWithAll(h *History) *Earlier {
 		func(j *Earlier) bool { return j.Known == len(h.Likeness) },
 	} {
 		for _, j := range slices.Backward(h.Jobs) {
-			if fits(j) {
+			if fits(j) && !j.IsOutside {
 				return j
 			}
 		}

@@ -58,7 +58,8 @@ func TestKnownDocumentsAreSentOnlyOnAFreshBudgetThatIsNoRepeat(t *testing.T) {
 		case Send:
 			isSound = len(h.Jobs) == 0 || w.FreshBudget && !slices.ContainsFunc(h.Jobs, isAwaited)
 		case SendNew:
-			isSound = w.OnlyNew && h.Likeness[1] == sent.New && slices.Equal(h.fatesOfNew(), []sent.Fate{sent.Leave, sent.Send})
+			fate, needsRow := map[sent.Likeness]sent.Fate{sent.New: sent.Send, sent.Copy: sent.Keep}[h.Likeness[1]]
+			isSound = w.OnlyNew && needsRow && slices.Equal(h.fatesOfNew(), []sent.Fate{sent.Leave, fate})
 		case CarryOn:
 			isSound = j.SameSet && j.Folder.Fits && j.Status.State == job.Running && j.Status.Stored == 0
 		case Exists:

@@ -1,8 +1,10 @@
 package submit
 
 import (
-	"fmt"
+	"strings"
+	"time"
 
+	"capline/internal/base/words"
 	"capline/internal/customer/intake"
 	"capline/internal/customer/jobdir"
 	"capline/internal/proto/api"
@@ -19,8 +21,17 @@ func Ignore(Event) {}
 // A Refusal is the error of a submit that sent nothing. The command gives its cause words, and adds the advice.
 type Refusal struct{ Cause Event }
 
-func (r *Refusal) Error() string { return fmt.Sprintf("nothing was sent (%T)", r.Cause) }
+func (r *Refusal) Error() string { return "nothing was sent: " + forPrograms(r.Cause) }
 func (r *Refusal) Unwrap() error { return api.Errorf(api.Refused, "%s", r.Error()) }
+
+// FlagForEach spells a flag for each of some jobs, as a refusal advises it.
+func FlagForEach(flag string, jobs []ident.Job) string {
+	flags := make([]string, len(jobs))
+	for i, id := range jobs {
+		flags[i] = flag + " " + words.ShortID(id)
+	}
+	return strings.Join(flags, " ")
+}
 
 // What the record says of the documents.
 type (
@@ -55,16 +66,42 @@ type (
 	}
 	// MayBeUnlisted causes a Refusal: the command may be meant to complete a Job whose list it cannot read, and does not give that job.
 	MayBeUnlisted struct{ Job ident.Job }
-	// Parted causes a Refusal: some Families have new members, and lack some that Jobs had. Rows has their first ones, job by job.
+	// Parted causes a Refusal: the input changes some Families of the matter of Jobs, and lacks at least so many Absent members of those.
+	// Row is in the first.
 	Parted struct {
-		Jobs     []ident.Job
-		Rows     []uint32
-		Families int
+		Jobs             []ident.Job
+		Row              uint32
+		Families, Absent int
 	}
-	// Regrouped causes a Refusal: these families have only known documents, which no job had as one family.
-	Regrouped []intake.Family
+	// MayBeParted causes a Refusal: each of Jobs had a family that the input changes, if they are of one matter. Row is in that of the first.
+	// Older tells that an earlier release recorded too little of some to tell whether all members are here.
+	MayBeParted struct {
+		Jobs  []ident.Job
+		Row   uint32
+		Older bool
+	}
 	// MayBeRegrouped causes a Refusal: nothing tells whether Job had its documents in the families that they form now.
 	MayBeRegrouped struct{ Job ident.Job }
+	// OfNamedMatter causes a Refusal: the batch looks like one of the matter of Job, or was said to be, and that has a Name. Its Own is another, or none.
+	OfNamedMatter struct {
+		Name string
+		Job  ident.Job
+		Own  string
+	}
+	// ChangedExport causes a Refusal: so many Documents, Of all in a matter's batch, resemble texts that were sent and equal none. Row is the first.
+	ChangedExport struct {
+		Documents, Of int
+		Row           uint32
+	}
+	// ReusedIDs causes a Refusal: so many Documents have IDs of their matter, and texts that resemble none. Row is the first.
+	ReusedIDs struct {
+		Documents int
+		Row       uint32
+	}
+	// Replaces counts the documents whose rows take the place of their matter's earlier ones.
+	Replaces int
+	// OtherFunction tells that Job, the latest run in the batch's matter, has another module, data or parameters.
+	OtherFunction struct{ Job ident.Job }
 	// Waiting tells that another submit of the profile is looking at the record.
 	Waiting struct{}
 )
@@ -94,8 +131,6 @@ type (
 	// ShrunkForResults and ShrunkForCap are the size to which groups were cut, and why.
 	ShrunkForResults int
 	ShrunkForCap     int
-	// NothingLeft causes a Refusal, since a job needs a document to send.
-	NothingLeft struct{}
 	// Arranged ends an arrangement.
 	Arranged struct{ *Arrangement }
 	// Planned has the cluster's word on the job, before a secret is made. It causes a Refusal if the Plan has one.
@@ -115,7 +150,18 @@ type (
 	// Aliased is a name that now opens a job which has another.
 	Aliased string
 	// Saved tells that from here on the same request carries on with this job.
-	Saved struct{ Job *jobdir.Job }
+	Saved struct {
+		Job *jobdir.Job
+		// WillBeDeposited tells that the login has the key for that.
+		WillBeDeposited bool
+	}
+	// TookRows counts the copies that have got the rows of earlier documents.
+	TookRows int
+	// WorkHere is about how long it Takes to run a batch's Documents on this machine. It causes a Refusal unless that is short, or confirmed.
+	WorkHere struct {
+		Documents int
+		Takes     time.Duration
+	}
 	// RunningHere counts the kept groups that have been run so far, RanHere all of them, and FailedHere the documents that got no label.
 	RunningHere int
 	RanHere     int

@@ -20,6 +20,11 @@ type Earlier struct {
 	Folder *Folder
 	// Lack is what the folder lacks, if this submit could not put that back.
 	Lack error
+	// IsSuperseded tells that a later batch has run some of the documents with other texts, or in other families,
+	// or that the request's matter has lost the rows of some.
+	IsSuperseded bool
+	// IsOutside tells that the request names a matter, and that the job is deleted or not of that.
+	IsOutside bool
 }
 
 // A Folder is what Decide goes by of a job's.
@@ -33,6 +38,10 @@ type Folder struct {
 	Fits bool
 	// HasOtherIDs tells that the job's rows would not have the IDs as this input gives them.
 	HasOtherIDs bool
+	// HasOtherForm tells that the job has its mail raw where this request's function reads it as a person does, or the reverse.
+	HasOtherForm bool
+	// KeptToday has the rows that an earlier release's upload has yet to send, and that this release would keep.
+	KeptToday []uint32
 
 	job *jobdir.Job
 }

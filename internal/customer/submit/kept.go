@@ -44,15 +44,15 @@ func (s *submission) namedInFolder(ctx context.Context, list sent.List) (none se
 	} else if local == nil {
 		return none, err
 	}
-	groups, err := local.KeptIDs()
+	groups, err := local.Contents().KeptIDs()
 	if len(groups) == 0 {
 		return none, err
 	}
-	names, err := local.CheckedOrigin(true)
+	names, err := local.Contents().CheckedOrigin(true)
 	if err != nil {
 		return none, err
 	}
-	program, err := local.Program(ctx)
+	program, err := local.Code().Program(ctx)
 	if err != nil {
 		return none, err
 	}
@@ -118,8 +118,8 @@ func (s *submission) withhold(ctx context.Context, withheld map[ident.Job]keepin
 	slices.Sort(kept)
 	if kept = slices.Compact(kept); len(kept) > 0 {
 		found := KeptBefore{len(kept), jobs}
-		// These choices may be meant for the kept documents, or for others.
-		if s.Large != KeepLarge && (s.Large != RefuseLarge || s.Options.FreshBudget) {
+		// These choices may be meant for the kept documents, or for others. An input with no families takes no choice that could say which.
+		if s.scanned.HasFamilyColumn && s.Large != KeepLarge && (s.Large != RefuseLarge || s.Options.FreshBudget) {
 			return nil, &Refusal{found}
 		}
 		emit(found)

@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/api"
 )
 
-// ListAhead writes a sealed job's list into its folder, which is all that Submit would compute from its documents.
+// ListAhead writes a sealed job's list and imprint into its folder, which is all that Submit would compute from its documents.
 // It sends nothing of the job, and Submit still compares it with whatever has been sent by then.
 func (e *Engine) ListAhead(ctx context.Context, j *jobdir.Job) error {
 	book, err := e.OpenBook(ctx, filepath.Dir(j.Dir()))
@@ -19,14 +19,17 @@ func (e *Engine) ListAhead(ctx context.Context, j *jobdir.Job) error {
 	if err != nil {
 		return err
 	}
-	k, err := j.StartPacking(ctx, jobdir.Input{}, api.Prepared{})
+	k, err := j.Packer().StartPacking(ctx, jobdir.Input{}, api.Prepared{})
 	if err != nil {
 		return err
 	}
 	defer k.Close()
 	documents, err := k.Sent(jobdir.Input{})
 	if err == nil {
-		_, err = j.ListWithKept(ctx, book, sent.NewIndex(documents), documents)
+		err = j.Listing().GuardParams(ctx, jobdir.Input{}, documents)
+	}
+	if err == nil {
+		_, err = j.Listing().ListWithKept(ctx, book, sent.NewIndex(documents), documents)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"capline/internal/base/words"
+	"capline/internal/customer/deposit"
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/sent"
 	"capline/internal/customer/upload"
@@ -48,22 +50,25 @@ type opening struct {
 	// seen is nil for a program's job.
 	seen *surveyed
 	// unread has the jobs that are clear only once they are released.
-	unread []ident.Job
+	unread sent.Unread
 	// readers has each upload's conditions as they were at the last look.
 	readers map[ident.Job]job.Readers
 }
 
 // surveyed is what a command's survey has settled for its job's opening.
 type surveyed struct {
-	clear, unread []ident.Job
-	readers       map[ident.Job]job.Readers
+	clear   []ident.Job
+	unread  sent.Unread
+	readers map[ident.Job]job.Readers
+	// alsoCheck may refuse the job for what has opened since the survey. It may be nil.
+	alsoCheck func(context.Context, *sent.Book) error
 }
 
 // A listing is what the directory is told of a new job.
 type listing struct {
 	compared              *api.Compared
 	keptNothing, repeated bool
-	unread                []ident.Job
+	unread, resends       []ident.Job
 	runDocuments, heeded  uint64
 }
 
@@ -71,13 +76,13 @@ type listing struct {
 //
 // The cluster opens the job only if it was compared with every list, so of two that race one is compared again.
 // Each such round means that another job has opened.
-func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.Source, seen *surveyed, manifest ident.Hash, room api.RoomRequest, offer func() error) (api.JobStatus, error) {
+func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, link *deposit.Link, documents sent.Source, seen *surveyed, manifest ident.Hash, room api.RoomRequest, offer func() error) (api.JobStatus, error) {
 	k := &opening{Engine: e, job: j, documents: documents, index: sent.NewIndex(documents), clear: map[ident.Job]bool{j.ID(): true}, seen: seen}
 	if seen != nil {
 		for _, id := range seen.clear {
 			k.clear[id] = true
 		}
-		k.unread, k.readers = slices.Clone(seen.unread), seen.readers
+		k.unread, k.readers = seen.unread, seen.readers
 	}
 	defer e.beingOpened.Delete(j.ID())
 	word := &listing{repeated: j.Offered()}
@@ -98,17 +103,18 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 				_, err = api.HasRoom.Call(ctx, e.caller, room)
 			}
 			if err == nil {
-				err = k.book.Publish(ctx, list)
+				err = depositBeside(ctx, link, func(ctx context.Context) error { return k.book.Publish(ctx, list) })
 			}
 		}
 		if err != nil {
 			return api.JobStatus{}, err
 		}
-		word.compared, word.keptNothing, word.unread = k.besideOthers(ctx, compared), list.KeptNothing(), k.unread
+		word.compared, word.keptNothing, word.unread = k.besideOthers(ctx, compared), list.KeptNothing(), k.unread.ToRelease
+		word.resends = k.resends()
 		word.heeded = k.book.Heeded()
 		status, err := e.openOffered(ctx, j, manifest, word, offerAgain)
 		if err == nil {
-			err = k.book.Add(list)
+			err = k.book.AddPublished(list)
 		} else if api.CodeOf(err) == api.Warning {
 			err = k.heed(ctx, err)
 		}
@@ -116,6 +122,16 @@ func (e *Engine) openUpload(ctx context.Context, j *jobdir.Job, documents sent.S
 			return status, err
 		}
 	}
+}
+
+// resends is nil if the job was not compared with every list.
+func (k *opening) resends() []ident.Job {
+	if k.sendsAnyAgain() || len(k.book.Unseen()) > 0 {
+		return nil
+	}
+	jobs := append([]ident.Job{}, k.unread.Resent...)
+	slices.SortFunc(jobs, func(a, b ident.Job) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(jobs)
 }
 
 // heed turns a warning into a refusal that is not repeated. If the cluster does not hear of it, the customer is stopped again.
@@ -148,7 +164,8 @@ func offeringAgain(open func() (api.JobStatus, error), offer func() error) (api.
 
 // check compares the job's documents with all lists that there are now.
 func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Compared, err error) {
-	if k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.Dir())); err != nil {
+	k.book, err = k.OpenBook(ctx, filepath.Dir(k.job.Dir()))
+	if err != nil {
 		return list, nil, err
 	}
 	// Jobs that wait together for a slow cluster would otherwise each download the others' lists.
@@ -169,9 +186,12 @@ func (k *opening) check(ctx context.Context) (list sent.List, compared *api.Comp
 	}
 	k.readers = readers
 	err = k.compare(ctx)
-	k.unread = append(k.unread, k.book.PassedOver()...)
+	k.unread = k.unread.With(k.book.PassedOver())
+	if err == nil && k.seen != nil && k.seen.alsoCheck != nil {
+		err = k.seen.alsoCheck(ctx, k.book)
+	}
 	if err == nil {
-		list, err = k.job.ListWithKept(ctx, k.book, k.index, k.documents)
+		list, err = k.job.Listing().ListWithKept(ctx, k.book, k.index, k.documents)
 	}
 	if err == nil {
 		k.beingOpened.Store(k.job.ID(), list)

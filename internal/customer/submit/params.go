@@ -20,24 +20,27 @@ func (e *Engine) checkParams(ctx context.Context, input *jobdir.Job, params []by
 	if len(params) < sent.ShortestTelling || bytes.Equal(params, input.Record().Params) {
 		return nil
 	}
-	passage, err := e.findInUpload(ctx, input, sent.PassagesOf(params))
+	book, err := e.OpenBook(ctx, filepath.Dir(input.Dir()))
+	if err == nil {
+		err = book.FetchAll(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	passage, err := e.findInUpload(ctx, book, input, sent.PassagesOf(params))
 	if passage != "" {
 		return jobdir.ErrQuotes(passage)
 	} else if err != nil {
 		return fmt.Errorf("the parameters cannot be checked against the job's documents: %w", err)
 	}
-	book, err := sent.OpenLocal(e.bookDir(filepath.Dir(input.Dir())))
-	if err != nil {
-		return err
-	}
 	return checkParamsAgainstOthers(book, input, params, "")
 }
 
-func (e *Engine) findInUpload(ctx context.Context, input *jobdir.Job, passages sent.Passages) (string, error) {
-	passage, isWhole, err := input.FindInImprint(passages.FindInImprint)
+func (e *Engine) findInUpload(ctx context.Context, book *sent.Book, input *jobdir.Job, passages sent.Passages) (string, error) {
+	passage, isWhole, err := input.Listing().FindInImprint(passages.FindInImprint)
 	if errors.Is(err, jobdir.ErrNoImprint) {
-		if err = input.MakeImprint(ctx, e.caller); err == nil {
-			passage, isWhole, err = input.FindInImprint(passages.FindInImprint)
+		if err = input.Listing().MakeImprint(ctx, e.caller); err == nil {
+			passage, isWhole, err = input.Listing().FindInImprint(passages.FindInImprint)
 		}
 	}
 	if passage != "" || isWhole || err != nil {
@@ -50,7 +53,7 @@ func (e *Engine) findInUpload(ctx context.Context, input *jobdir.Job, passages s
 	} else if !found {
 		return "", api.Errorf(api.Refused, "this profile has no list of them: rerun the job in the profile that submitted it")
 	}
-	return passages.FindInList(list)
+	return passages.FindInList(book.Fullest(list))
 }
 
 // checkParamsAgainstOthers refuses parameters that quote a document of another upload, since a prompt's examples often come from an earlier batch.
@@ -66,11 +69,11 @@ func checkParamsAgainstOthers(book *sent.Book, input *jobdir.Job, params []byte,
 		}
 		var listed *sent.List
 		if list, found, _ := book.Find(id); found {
-			listed = &list
+			listed = new(book.Fullest(list))
 		}
 		passage := passages.FindInOther(listed, func(search func(io.Reader) (string, error)) (found string) {
 			if other, err := jobdir.OpenUnder(filepath.Dir(input.Dir()), id); err == nil {
-				found, _, _ = other.FindInImprint(search)
+				found, _, _ = other.Listing().FindInImprint(search)
 			}
 			return found
 		})

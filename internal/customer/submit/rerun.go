@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 
 	"capline/internal/customer/jobdir"
 	"capline/internal/customer/results"
@@ -39,6 +40,9 @@ type RerunOptions struct {
 	NoFamilies bool
 	// SharedFamilies likewise says that a family's name means the same in all files of the input.
 	SharedFamilies bool
+	// SameMatters and OtherMatters answer for the jobs that have families under the names of this one's. Such a function needs that too,
+	// if submit did not ask. The rows of a family that has members in a job of the same matter are Outdated.
+	SameMatters, OtherMatters []ident.Job
 	// Readers are further conditions. A rerun keeps those of every run before it, so it never admits more owners.
 	Readers job.Readers
 	// These are as in JobOptions. A NoCombine of false is its Combine.
@@ -82,13 +86,16 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 		return rerun, err
 	}
 	defer unlock()
+	if err := e.FetchReruns(ctx, j); err != nil {
+		return rerun, err
+	}
 	if rerun, err = e.findFormerRerun(ctx, j, record, options); err != nil || rerun.Existing {
 		return rerun, err
 	}
 	if rerun, err = e.findRerun(ctx, j, record, options.noCombineAfter(j)); err != nil || rerun.Existing {
 		return rerun, err
 	}
-	if err := j.CheckReading(ctx, options.functionOf(record), options.answers()); err != nil {
+	if err := e.checkReading(ctx, j, record, options); err != nil {
 		return Rerun{}, err
 	}
 	manifest, err := e.rerunManifest(ctx, j, &record, options)
@@ -96,12 +103,30 @@ func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions)
 		return Rerun{}, err
 	}
 	if rerun.Job == nil || rerun.Job.Terms().Readers != record.Terms.Readers {
-		if rerun.Job, err = j.NewRerun(record, options.Module, options.Data); err != nil {
+		rerun.Job, err = j.NewRerun(record, options.Module, options.Data)
+		if err != nil {
 			return Rerun{}, err
 		}
 	}
 	rerun.Status, err = e.openRerun(ctx, rerun.Job, manifest)
 	return rerun, err
+}
+
+// checkReading refuses a function for which submit would have asked more about the job's input.
+func (e *Engine) checkReading(ctx context.Context, j *jobdir.Job, record jobdir.Record, options RerunOptions) error {
+	if err := j.Reading().CheckReading(ctx, options.functionOf(record), options.answers()); err != nil {
+		return err
+	}
+	if !jobdir.SeesFamilies(record.Terms.Function) || jobdir.SeesFamilies(j.Terms().Function) {
+		return nil
+	}
+	unasked, err := e.reader().Unasked(ctx, j, slices.Concat(record.OtherMatters, options.SameMatters))
+	if len(unasked) == 0 {
+		return err
+	}
+	return api.Errorf(api.Refused, "nothing was run: this function sees a family whole, and another job has IDs or names of this one's families. "+
+		"If that is another matter, pass %s. If it is the same, pass %s, and the rows of the families that this job has only in part will be in doubt",
+		FlagForEach("--other-matter", unasked), FlagForEach("--same-matter", unasked))
 }
 
 // functionOf takes the record that rerunRecord returned for the options.
@@ -112,7 +137,7 @@ func (o RerunOptions) functionOf(record jobdir.Record) jobdir.Function {
 // rerunRecord returns all of a rerun's record but its secrets. It gives the options the job's module and data, if they keep those.
 func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (record jobdir.Record, err error) {
 	before := j.Record().Terms
-	revised, err := j.Revise(ctx, options.Function, options.Module, options.Data, options.Params)
+	revised, err := j.Code().Revise(ctx, options.Function, options.Module, options.Data, options.Params)
 	if err != nil {
 		return record, err
 	}
@@ -125,6 +150,7 @@ func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (rec
 	}.Terms(int(before.Groups))
 	terms.Cap = before.Cap
 	record = jobdir.Record{Name: options.Name, Terms: j.WithParams(terms, revised.Params), Params: revised.Params, DiscardIDs: j.Record().DiscardIDs, Input: j.Input().ID()}
+	record.OtherMatters = slices.Concat(j.Record().OtherMatters, options.OtherMatters)
 	if options.Failed {
 		record.Completes = j.ID()
 	}
@@ -147,6 +173,9 @@ func (e *Engine) findRerun(ctx context.Context, of *jobdir.Job, record jobdir.Re
 		if r.Input != record.Input || r.Completes != record.Completes || r.Name != record.Name || !isRunOf(r.Terms, record.Terms, noCombine) {
 			continue
 		}
+		if err := e.fetchFunctions(ctx, j, jobdir.Options{}); err != nil && api.CodeOf(err) != api.NotFound {
+			return Rerun{}, err
+		}
 		switch status, err := e.caller.Status(ctx, j.ID()); {
 		case err == nil && !status.State.Ended():
 			return Rerun{j, status, true}, e.mend(ctx, j)
@@ -168,7 +197,8 @@ func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record,
 		if j.Rerun == nil || j.Rerun.Input != record.Input || j.Rerun.Completes != record.Completes || j.Name != record.Name {
 			continue
 		}
-		switch j.Terms.Documents = record.Terms.Documents; {
+		j.Terms.Documents = record.Terms.Documents
+		switch {
 		case j.Problem != "":
 			return api.Errorf(api.Unavailable, "job %s may be this very run, and cannot be read just now: %s", j.ID, j.Problem)
 		case j.State != job.Cancelled && isRunOf(j.Terms, record.Terms, noCombine):
@@ -179,23 +209,31 @@ func (e *Engine) checkNotRunElsewhere(ctx context.Context, record jobdir.Record,
 	return err
 }
 
-// rerunManifest returns all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation.
-// It narrows the record's readers to those of the latest run, which need not be j.
-func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record *jobdir.Record, options RerunOptions) (*pack.Manifest, error) {
+// A rerunDraft is all of a rerun's manifest that does not depend on its secrets or the cluster's incarnation, and what cuts it into slices.
+type rerunDraft struct {
+	*pack.Manifest
+	outline  jobdir.Outline
+	uploaded api.JobStatus
+}
+
+// rerunManifest narrows the record's readers to those of the latest run, which need not be j.
+func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record *jobdir.Record, options RerunOptions) (*rerunDraft, error) {
 	input := j.Input()
 	uploaded, err := e.caller.Status(ctx, input.ID())
 	if err != nil {
 		return nil, err
 	}
 	record.Terms.Readers = record.Terms.Readers.And(uploaded.LatestReaders)
-	o, err := input.Outline()
+	o, err := input.Contents().Outline()
 	if err != nil {
 		return nil, err
-	} else if o.Documents == 0 {
+	} else if o.Documents == 0 && record.Terms.Groups > 0 {
 		return nil, input.ErrUnsealed()
 	}
-	m := &pack.Manifest{Terms: record.Terms, Digest: o.Digest, Rerun: &pack.Source{Job: input.ID(), Manifest: uploaded.Manifest}, Completes: record.Completes}
-	if m.Terms.Documents = o.Documents; record.Completes == (ident.Job{}) {
+	m := &rerunDraft{outline: o, uploaded: uploaded}
+	m.Manifest = &pack.Manifest{Terms: record.Terms, Digest: o.Digest, Rerun: &pack.Source{Job: input.ID(), Manifest: uploaded.Manifest}, Completes: record.Completes}
+	m.Terms.Documents = o.Documents
+	if record.Completes == (ident.Job{}) {
 		return m, nil
 	}
 	if status, err := e.caller.Status(ctx, j.ID()); err != nil {
@@ -203,7 +241,7 @@ func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record *jobdi
 	} else if !status.State.Ended() {
 		return nil, api.Errorf(api.Refused, "%s has not ended, so what it lacks is not known yet: wait for it, or cancel it, which keeps its results", j)
 	}
-	next, err := j.FittingProgram(ctx, options.functionOf(*record))
+	next, err := j.Code().FittingProgram(ctx, options.functionOf(*record))
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +249,7 @@ func (e *Engine) rerunManifest(ctx context.Context, j *jobdir.Job, record *jobdi
 	return m, err
 }
 
-func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *pack.Manifest) (api.JobStatus, error) {
+func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *rerunDraft) (api.JobStatus, error) {
 	prepared, err := e.prepare(ctx, j)
 	if api.CodeOf(err) == api.Conflict { // This secret will never open a job, so the next call must make another.
 		return api.JobStatus{}, errors.Join(err, j.Settle())
@@ -221,18 +259,25 @@ func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *pack.Manifest)
 	hash, offer := prepared.Submitted, func() error { return nil }
 	if hash == (ident.Hash{}) {
 		m.Job, m.Nonce, m.Incarnation = j.ID(), j.Record().Nonce, prepared.Incarnation
-		var data []byte
-		if data, hash, err = m.Encode(); err != nil {
-			return api.JobStatus{}, api.Errorf(api.Invalid, "%v", err)
+		manifests, err := j.Slicer().Offer(m.Manifest, m.outline, m.uploaded)
+		if err != nil {
+			return api.JobStatus{}, err
 		}
-		offer = func() error {
-			return e.uploadHeader(ctx, j, upload.New(e.caller, j, prepared.Ticket), prepared.Incarnation, hash, data)
+		hash, offer = manifests[0].Hash, func() error {
+			return e.uploadHeader(ctx, j, upload.New(e.caller, j, prepared.Ticket), prepared.Incarnation, manifests)
 		}
 	}
-	if err := offer(); err != nil {
+	link, err := e.link(ctx, j, prepared.Submitted != ident.Hash{})
+	if err == nil {
+		err = offer()
+	}
+	if err == nil {
+		err = link.Push(ctx)
+	}
+	if err != nil {
 		return api.JobStatus{}, err
 	}
-	status, err := e.openOffered(ctx, j, hash, &listing{runDocuments: documentsToRun(j.Input(), m)}, offer)
+	status, err := e.openOffered(ctx, j, hash, &listing{runDocuments: documentsToRun(j.Input(), m.Manifest)}, offer)
 	if err != nil {
 		return status, err
 	}
@@ -244,7 +289,7 @@ func documentsToRun(input *jobdir.Job, m *pack.Manifest) uint64 {
 	if m.Skipped == nil {
 		return 0
 	}
-	sizes, err := input.Sizes()
+	sizes, err := input.Contents().Sizes()
 	if err != nil {
 		return 0
 	}
@@ -254,7 +299,7 @@ func documentsToRun(input *jobdir.Job, m *pack.Manifest) uint64 {
 			groups = append(groups, group)
 		}
 	}
-	return uint64(input.SizeOf(sizes, groups).Documents)
+	return uint64(input.Contents().SizeOf(sizes, groups).Documents)
 }
 
 // PlanRerun weighs what [Engine.Rerun] would do against the room that the owners seen in the last day have left. It changes nothing.
@@ -267,7 +312,7 @@ func (e *Engine) PlanRerun(ctx context.Context, j *jobdir.Job, options RerunOpti
 		return job.RerunPlan{}, err
 	}
 	revised := options.functionOf(record)
-	if err := j.CheckReading(ctx, revised, options.answers()); err != nil {
+	if err := e.checkReading(ctx, j, record, options); err != nil {
 		return job.RerunPlan{}, err
 	}
 	manifest, err := e.rerunManifest(ctx, j, &record, options)

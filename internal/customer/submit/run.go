@@ -6,9 +6,14 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"capline/internal/customer/deposit"
 	"capline/internal/customer/intake"
 	"capline/internal/customer/jobdir"
+	"capline/internal/customer/matter"
 	"capline/internal/customer/results"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
@@ -22,6 +27,13 @@ type Request struct {
 	Root string
 	// OnlyNew leaves out the documents that were sent before.
 	OnlyNew bool
+	// Matter is the name of the one that the documents are a batch of, if it has one. It implies OnlyNew. The next three are only for such a batch.
+	Matter string
+	// HasChangedTexts lets over a quarter of it resemble texts that were sent, and lets it give any of the matter's IDs to other texts.
+	HasChangedTexts bool
+	// RunHereFor is how long it may run on this machine before Confirm is asked. With no Confirm the answer is no.
+	RunHereFor time.Duration
+	Confirm    func(WorkHere) bool
 	// FormerModules has the modules that this very request stood for in earlier releases.
 	FormerModules []string
 	// SendKept chooses, among all jobs that have lists, those whose kept documents may be sent.
@@ -43,24 +55,33 @@ type Outcome struct {
 	Existing bool
 }
 
+// manyDocuments is the size of input from which memory is worth time.
+const manyDocuments = 1_000_000
+
 // A submission is one call of Run.
 type submission struct {
 	Request
 	engine  *Engine
 	emit    func(Event)
 	scanned *intake.Input
+	// hasHuge tells that one of its documents is huge.
+	hasHuge bool
 	book    *sent.Book
 	index   *sent.Index
 	// compared has the jobs whose lists the survey has been through.
 	compared []ident.Job
+	// sendKept has those that the request's SendKept has chosen.
+	sendKept []ident.Job
 	// doubt says why the families that an earlier job kept are not known. It stops only a new job, since a repeat may be what mends the folder.
-	doubt error
-	// isListed tells of each row whether any of those lists has its text, and hasRow whether that is under its ID.
-	isListed, hasRow []bool
-	// withFamilies are the lists that may have had some of the input's.
-	withFamilies []sent.List
+	doubt    error
+	standing *standing
+	// older are the lists that have no record of their rows, and may have to do with the input.
+	older []olderList
 	// mayBeMembers has those of each job's sent.Named.
 	mayBeMembers map[ident.Job]map[string][]uint32
+	// isLike has the jobs with any of the texts, and lettered is as noteLettered leaves it.
+	isLike   map[ident.Job]bool
+	lettered []bool
 
 	arranged *Arrangement
 	outcome  Outcome
@@ -72,19 +93,32 @@ func (e *Engine) Run(ctx context.Context, scanned *intake.Input, request Request
 	// The heap is large buffers without pointers, so collecting early costs little and saves a third of the memory.
 	defer debug.SetGCPercent(debug.SetGCPercent(40))
 	// The index doubles a large input's heap, and its list then takes its place. So until the job opens, little garbage may wait beside them.
-	if scanned.Documents >= 1_000_000 {
+	// Next to none may wait beside a huge document, of which there are several copies at once.
+	hasHuge := scanned.HasHuge()
+	if hasHuge {
 		debug.SetGCPercent(3)
 		debug.FreeOSMemory()
+	} else if scanned.Documents >= manyDocuments {
+		debug.SetGCPercent(20) // At 3 the collector stopped all cores many times a second. See journal/ten-million.md.
+		debug.FreeOSMemory()
 	}
-	s := &submission{Request: request, engine: e, emit: emit, scanned: scanned}
+	// The job's opening would refuse it too, but only after the kept documents had been run.
+	if _, err := e.DepositKey(ctx, request.Root); errors.Is(err, deposit.ErrReplaced) {
+		return Outcome{}, err
+	}
+	request.OnlyNew = request.OnlyNew || request.Matter != ""
+	s := &submission{Request: request, engine: e, emit: emit, scanned: scanned, hasHuge: hasHuge}
 	if err := s.prepare(ctx); err != nil || s.outcome.Existing {
 		return s.outcome, err
 	}
-	s.index = nil // Its memory is needed for the upload.
+	s.index, s.lettered, s.standing.hasRow = nil, nil, nil // Their memory is needed for the upload.
 	debug.FreeOSMemory()
 	local := s.outcome.Job
-	emit(Saved{local})
-	err := s.upload(ctx, local)
+	err := s.spareWorkHere(ctx, local, s.arranged)
+	if err == nil {
+		emit(Saved{local, s.willDeposit(local)})
+		err = s.upload(ctx, local)
+	}
 	if code := api.CodeOf(err); ctx.Err() == nil && (code == api.Refused || code == api.Invalid) && !local.Offered() && !s.book.Has(local.ID()) {
 		err = errors.Join(err, local.Discard())
 	}
@@ -102,11 +136,13 @@ func (s *submission) prepare(ctx context.Context) error {
 		return err
 	}
 	defer endTurn()
-	if s.book, err = s.engine.OpenBook(ctx, s.Root); err != nil {
+	s.book, err = s.engine.OpenBook(ctx, s.Root)
+	if err != nil {
 		return err
 	}
-	s.index = sent.NewIndex(sent.SourceOf(s.scanned))
-	h, err := s.survey(ctx, w)
+	spool := &matter.Spool{Dir: s.Root}
+	defer spool.Close()
+	h, err := s.surveyMatter(ctx, w, spool)
 	if err != nil {
 		return err
 	}
@@ -119,7 +155,7 @@ func (s *submission) prepare(ctx context.Context) error {
 		s.emit(d)
 		return s.begin(ctx, w, d)
 	case CarryOn:
-		s.outcome.Unsent = h.Count(sent.New)
+		s.outcome.Unsent = d.Count(sent.New)
 		return s.carryOn(ctx, d.Job)
 	}
 	return s.sendNothing(ctx, d)
@@ -128,7 +164,11 @@ func (s *submission) prepare(ctx context.Context) error {
 func (s *submission) carryOn(ctx context.Context, j *Earlier) error {
 	s.outcome.Job = j.Folder.job
 	s.emit(CarryingOn{s.outcome.Job})
-	if err := s.adopt(ctx); err != nil {
+	in := s.arranged.input(ctx)
+	if err := s.adopt(ctx, in); err != nil {
+		return err
+	}
+	if err := s.furnish(ctx, s.outcome.Job, in); err != nil {
 		return err
 	}
 	return s.giveName()
@@ -171,19 +211,19 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	fates := make([]sent.Fate, s.scanned.Documents)
 	if d.Verdict == SendNew {
 		fates = d.fatesOfNew()
-		s.keepRestored(d.History, fates)
-		if err := s.checkLeftFamilies(ctx, d.History, fates); err != nil {
-			return err
-		}
 	}
 	if s.doubt != nil {
 		return s.doubt
+	} else if s.standing.stray != nil {
+		return &Refusal{s.standing.stray}
 	}
+	s.noteChanges()
 	secret, err := s.withhold(ctx, d.withheld, fates, s.emit)
 	if err != nil {
 		return err
 	}
-	if s.arranged, err = s.Arrange(ctx, s.scanned, fates, s.emit); err != nil {
+	s.arranged, err = s.Arrange(ctx, s.scanned, fates, s.emit)
+	if err != nil {
 		return err
 	}
 	if j, err := s.findUnlisted(ctx, w); err != nil {
@@ -194,28 +234,65 @@ func (s *submission) begin(ctx context.Context, w Wish, d Decided) (err error) {
 	if err := s.checkUnreadColumns(fates); err != nil {
 		return err
 	}
-	if err := s.checkFamiliesAreWhole(ctx, d.withheld, fates); err != nil {
+	if err := s.checkFamiliesAreWhole(ctx, d.History, fates); err != nil {
 		return err
 	}
-	if err := s.adopt(ctx); err != nil {
+	in := s.arranged.input(ctx)
+	if err := s.adopt(ctx, in); err != nil {
 		return err
 	}
-	if err := s.noteEarlierRows(ctx, d.History); err != nil {
-		return err
+	if again := s.arranged.kept.Documents - count(fates, sent.Keep); again > 0 && s.scanned.FamiliesMatter() {
+		s.emit(RunsAgain(again))
 	}
 	secret = append(secret, s.arranged.secret...)
-	families, err := factsOf(s.scanned, secret)
-	if err != nil {
+	return s.furnishAndList(ctx, in, sent.Contents{
+		Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret,
+	})
+}
+
+// furnishAndList does both at once for an input of many documents, since furnishing takes one core for seconds.
+func (s *submission) furnishAndList(ctx context.Context, in jobdir.Input, contents sent.Contents) error {
+	local := s.outcome.Job
+	if err := local.Listing().DropUnofferedList(); err != nil {
 		return err
 	}
-	_, err = s.outcome.Job.List(ctx, s.book, s.index, sent.Contents{
-		Request: w.Request, Kinship: w.Kinship, KeptOnlyKnown: len(secret) == 0 && d.keepsOnlyKnown(fates), Fates: fates, Secret: secret, Families: families,
+	both, ctx := errgroup.WithContext(ctx)
+	if s.scanned.Documents < manyDocuments || s.hasHuge {
+		both.SetLimit(1)
+	}
+	both.Go(func() error {
+		err := s.furnish(ctx, local, in)
+		local.Shuffle()
+		return err
 	})
-	return err
+	both.Go(func() (err error) {
+		contents.Matter, err = s.record().Section()
+		if err == nil {
+			err = s.list(ctx, local, contents)
+		}
+		return err
+	})
+	return both.Wait()
+}
+
+// list refuses a folder that another command left, if its list may have gone out under another matter's name, or none.
+func (s *submission) list(ctx context.Context, local *jobdir.Job, contents sent.Contents) error {
+	l, isOpen, _ := s.book.Find(local.ID())
+	wasListed := local.HasList()
+	own, err := local.Listing().List(ctx, s.book, s.index, contents)
+	if err != nil || !isOpen && !wasListed {
+		return err
+	} else if !isOpen {
+		l = own
+	}
+	if r, _, unread := matter.OfList(l); unread == nil && r.Name != s.Matter {
+		return api.Errorf(api.Refused, "nothing was sent: %s was begun with these documents, but not for this matter: first repeat the command that began it", local)
+	}
+	return nil
 }
 
 // adopt stops a job that would be refused before a secret is made for it. It then finds or makes the folder, unless the outcome has one.
-func (s *submission) adopt(ctx context.Context) error {
+func (s *submission) adopt(ctx context.Context, in jobdir.Input) error {
 	terms, err := s.Options.Terms(s.arranged.Sent.Groups)
 	if err != nil {
 		return err
@@ -227,14 +304,15 @@ func (s *submission) adopt(ctx context.Context) error {
 		return &Refusal{Planned{s.arranged, terms, plan}}
 	}
 	s.emit(Planned{s.arranged, terms, plan})
-	in, o := s.arranged.input(ctx), &s.outcome
+	o := &s.outcome
 	if o.Job == nil {
-		if o.Job, err = s.findOrMakeJob(ctx, in); err != nil {
+		o.Job, err = s.findOrMakeJob(ctx, in)
+		if err != nil {
 			return err
 		}
 	}
 	o.Sent, o.Kept, o.Left = s.arranged.Sent.Documents, count(s.arranged.fates, sent.Keep), count(s.arranged.fates, sent.Leave)
-	return s.furnish(ctx, o.Job, in)
+	return nil
 }
 
 // findOrMakeJob passes over a folder whose job has ended unread, since its documents are to be sent again.
@@ -266,16 +344,15 @@ func (s *submission) furnish(ctx context.Context, local *jobdir.Job, in jobdir.I
 			return err
 		}
 	}
-	if err := local.Furnish(ctx, in, s.Options); err != nil {
+	if err := local.Packer().Furnish(ctx, in, s.Options); err != nil {
 		return err
 	}
-	return errors.Join(local.NoteReading(s.scanned), local.SaveOrigin(s.scanned))
+	return errors.Join(local.Reading().NoteReading(s.scanned), local.Contents().SaveOrigin(s.scanned))
 }
 
 // runKept labels the documents that are not sent.
 func (s *submission) runKept(ctx context.Context, local *jobdir.Job, arranged *Arrangement) error {
-	lacking, err := results.TallyKept(local)
-	if err != nil || lacking.Missing == 0 {
+	if awaits, err := results.AwaitsRun(local); err != nil || !awaits {
 		return err
 	}
 	finder := arranged.kept.Finder()
@@ -287,7 +364,8 @@ func (s *submission) runKept(ctx context.Context, local *jobdir.Job, arranged *A
 		return fmt.Errorf("running on this machine: %w", err)
 	}
 	s.emit(RanHere(groups))
-	if lacking, err = results.TallyKept(local); lacking.Failed > 0 {
+	lacking, err := results.TallyKept(local)
+	if lacking.Failed > 0 {
 		s.emit(FailedHere(lacking.Failed))
 	}
 	return err
@@ -299,10 +377,12 @@ func (s *submission) upload(ctx context.Context, local *jobdir.Job) (err error) 
 		return err
 	}
 	opened := sync.OnceFunc(func() { // The documents' digests are needed no more.
+		if !s.hasHuge {
+			debug.SetGCPercent(40)
+		}
 		s.scanned.Settle()
-		debug.SetGCPercent(40)
 	})
-	seen := &surveyed{s.compared, s.book.PassedOver(), s.book.Readers()}
+	seen := &surveyed{clear: s.compared, unread: s.book.PassedOver(), readers: s.book.Readers(), alsoCheck: s.checkLaterLists}
 	s.outcome.Status, err = s.engine.submitAfter(ctx, seen, local, s.arranged.input(ctx), func(p jobdir.Progress) {
 		opened()
 		s.emit(p)

@@ -34,20 +34,27 @@ func (s *submission) wish() (w Wish, err error) {
 func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 	allowed := sent.Allowance{FreshBudget: w.FreshBudget, Readers: w.Readers, WiderReaders: w.WiderReaders}
 	var err error
-	if allowed.SendKept, err = s.SendKept(s.book.Jobs()); err != nil {
+	allowed.SendKept, err = s.SendKept(s.book.Jobs())
+	if err != nil {
 		return nil, err
 	}
-	if allowed.OtherMatters, err = s.OtherMatters(s.book.Jobs()); err != nil {
+	allowed.OtherMatters, err = s.OtherMatters(s.book.Jobs())
+	if err != nil {
 		return nil, err
 	}
-	if allowed.SameMatters, err = s.SameMatters(s.book.Jobs()); err != nil {
+	allowed.SameMatters, err = s.SameMatters(s.book.Jobs())
+	if err != nil {
 		return nil, err
 	}
+	allowed.SameMatters = append(allowed.SameMatters, s.standing.members...)
+	allowed.OtherMatters = slices.DeleteFunc(allowed.OtherMatters, func(job ident.Job) bool { return slices.Contains(s.standing.members, job) })
+	s.sendKept, s.isLike = allowed.SendKept, map[ident.Job]bool{}
 	s.compared, s.Options.OtherMatters = slices.Clone(allowed.SendKept), allowed.OtherMatters
 	s.mayBeMembers = map[ident.Job]map[string][]uint32{}
 	h, err := review(ctx, s.book, s.index, allowed, func(ident.Job) bool { return false }, func(m *sent.Match) {
 		s.compared = append(s.compared, m.Job)
 		s.noteListed(m)
+		s.noteLettered(m)
 		if !slices.Contains(allowed.SendKept, m.Job) && !slices.Contains(allowed.OtherMatters, m.Job) {
 			named, err := s.membersByFolder(ctx, m.List)
 			if !m.KnowsFamilies() {
@@ -56,7 +63,8 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 			if len(m.MayBeMembers) > 0 {
 				s.mayBeMembers[m.Job] = m.MayBeMembers
 			}
-			if m.Members = append(m.Members, named.Members...); err != nil && s.doubt == nil {
+			m.Members = append(m.Members, named.Members...)
+			if err != nil && s.doubt == nil {
 				s.doubt = &Refusal{MayHaveKept{m.Job, err}}
 			}
 		}
@@ -71,9 +79,14 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 		s.emit(MadeKey{})
 	}
 	for _, j := range h.Jobs {
+		j.IsOutside, s.isLike[j.Job] = s.isOutside(j), true
+		if err := s.fetchIfRepeated(ctx, j); err != nil {
+			return nil, err
+		}
 		var local *jobdir.Job
-		if local, j.Lack = s.folderOf(j.Job); local != nil { // Without its folder, a job counts as sent.
-			j.Folder = &Folder{Weight: local.Terms().Weight, Awaited: local.AwaitsReceipt(), job: local}
+		local, j.Lack = s.folderOf(j.Job)
+		if local != nil { // Without its folder, a job counts as sent.
+			j.Folder = &Folder{Weight: local.Terms().Weight, Awaited: local.AwaitsReceipt(), HasOtherForm: s.hasOtherForm(local), job: local}
 		}
 	}
 	// Examining a job may take a pass over the input, so it ends with the first that is this command's own.
@@ -94,6 +107,12 @@ func (s *submission) survey(ctx context.Context, w Wish) (*History, error) {
 		}
 	}
 	return h, nil
+}
+
+// hasOtherForm reports whether a job has the input's mail in a form that this request's function does not read.
+func (s *submission) hasOtherForm(local *jobdir.Job) bool {
+	isExtracted, err := local.Reading().IsExtracted()
+	return err == nil && len(s.Options.Module) > 0 && (isExtracted && s.scanned.HasRawMail() || !isExtracted && s.scanned.IsExtracted())
 }
 
 // folderOf returns nil, and no error, for a job that was deleted or that another profile sent.
@@ -125,9 +144,11 @@ func (s *submission) examine(ctx context.Context, w Wish, h *History, j *Earlier
 		return err
 	}
 	local := j.Folder.job
-	if j.Lack = lackOf(ctx, local); j.Lack == nil && local.HasRoll() {
+	j.Lack = lackOf(ctx, local)
+	if j.Lack == nil && local.HasRoll() {
 		isAlike, err := spellsIDsAs(s.scanned, local)
-		if j.Folder.HasOtherIDs = !isAlike; !isAlike {
+		j.Folder.HasOtherIDs = !isAlike
+		if !isAlike {
 			return err
 		}
 	}
@@ -153,13 +174,16 @@ func lackOf(ctx context.Context, local *jobdir.Job) error {
 	if err := results.CheckFolder(ctx, local); err != nil {
 		return err
 	}
-	_, err := local.CheckedOrigin(false)
+	_, err := local.Contents().CheckedOrigin(false)
 	return err
 }
 
 func (s *submission) mend(ctx context.Context, arranged *Arrangement, j *Earlier) error {
 	local, in := j.Folder.job, arranged.input(ctx)
 	if err := s.furnish(ctx, local, in); err != nil {
+		return err
+	}
+	if err := s.spareWorkHere(ctx, local, arranged); err != nil {
 		return err
 	}
 	if err := s.runKept(ctx, local, arranged); err != nil {
@@ -204,7 +228,11 @@ func (s *submission) arrangeAs(ctx context.Context, h *History, j *Earlier) (*Ar
 	if err != nil {
 		return nil, unlessRefusal(err)
 	}
-	return s.fitTo(ctx, arranged, j.Folder.job)
+	fitting, err := s.fitTo(ctx, arranged, j.Folder.job)
+	if fitting == nil && err == nil && j.isUploading() && !j.HasImprint() {
+		return s.arrangeAsListed(ctx, j, own, arranged.fates)
+	}
+	return fitting, err
 }
 
 // fitTo returns an arrangement's rows in a job's very groups, or nil if they and this request do not give that job.
@@ -219,7 +247,11 @@ func (s *submission) fitTo(ctx context.Context, r *Arrangement, local *jobdir.Jo
 		return nil, nil
 	}
 	earlier := r.Shape
-	earlier.copiesByBytes = true
+	if earlier.numberCopies == nil { // Each release that told copies otherwise is tried in turn, from the latest.
+		earlier.numberCopies = sent.Source.EarlierEndorsedTexts
+	} else {
+		earlier.copiesByBytes = true
+	}
 	r, err = earlier.Arrange(ctx, r.Whole, slices.Clone(r.asked), Ignore)
 	if err != nil {
 		return nil, unlessRefusal(err)

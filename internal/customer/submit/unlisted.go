@@ -21,10 +21,12 @@ func (s *submission) findUnlisted(ctx context.Context, w Wish) (found *Earlier, 
 		} else if err := s.askStatus(ctx, j); err != nil {
 			return nil, err
 		}
-		if j.Folder, j.Lack = new(Folder), err; local != nil {
+		j.Folder, j.Lack = new(Folder), err
+		if local != nil {
 			j.Folder, j.Lack = &Folder{Awaited: local.AwaitsReceipt(), job: local}, lackOf(ctx, local)
 		}
-		if j.Folder.NeedsFreshRepeat = j.Lack != nil; !w.mayRepeat(j) {
+		j.Folder.NeedsFreshRepeat = j.Lack != nil
+		if !w.mayRepeat(j) {
 			continue
 		}
 		if isUnread, err := s.book.IsUnread(ctx, j.Job); err != nil {

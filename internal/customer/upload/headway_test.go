@@ -74,7 +74,7 @@ func uploaderOverSlowLink(t *testing.T, placer http.Handler) *Uploader {
 		must.Get(0, server.Close())
 		time.Sleep(time.Hour) // The link drains.
 	})
-	return New(c, nil, "")
+	return newUploader(c)
 }
 
 // tryOverSlowLink makes one attempt, for which the link needs over half a minute.
@@ -124,7 +124,7 @@ func TestHeadwayBeforeAStallTakesNoPatience(t *testing.T) {
 			}
 			_, _ = io.WriteString(w, ident.Hash{1}.String())
 		}))
-		if _, err := u.send(t.Context(), pack.Modules.Key(ident.Job{1}, ident.Hash{1}), make([]byte, 1<<20)); err != nil {
+		if _, err := u.send(t.Context(), new(slice), pack.Modules.Key(ident.Job{1}, ident.Hash{1}), make([]byte, 1<<20)); err != nil {
 			t.Error(err)
 		}
 	})

@@ -40,12 +40,12 @@ func (p *pacedPlacers) upload(t *testing.T, packs int, addrs ...string) time.Dur
 	c := api.NewCallerVia(api.Token{Role: api.Customer, Addrs: addrs}, nil)
 	defer c.Close()
 	c.HTTP().Transport = p
-	u, began := New(c, nil, ""), time.Now()
+	u, began := newUploader(c), time.Now()
 	var lanes sync.WaitGroup
 	for range 2 {
 		lanes.Go(func() {
 			for range packs / 2 {
-				if _, err := u.send(t.Context(), "pack", make([]byte, 4<<20)); err != nil {
+				if _, err := u.send(t.Context(), new(slice), "pack", make([]byte, 4<<20)); err != nil {
 					t.Error(err)
 				}
 			}

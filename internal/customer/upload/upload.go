@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
-	"os"
 	"sync"
 	"time"
 
@@ -21,7 +20,7 @@ import (
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
-	"capline/internal/worker/function"
+	"capline/internal/proto/pki"
 )
 
 const (
@@ -37,18 +36,22 @@ const (
 
 var errStalled = errors.New("the placer stopped answering")
 
+// errEnded is for a slice that takes no more of its upload.
+type errEnded struct{ error }
+
+func (e errEnded) Unwrap() error { return e.error }
+
 // An Uploader spreads one job's blobs over the placers that work.
 type Uploader struct {
 	caller *api.Caller
 	job    *jobdir.Job
+	slices []*slice
 	addrs  []string
 	lanes  lanes
-	turns  turns
 	// Resuming tells that the store may have packs that the ledger has not heard of.
 	Resuming bool
 
 	mu       sync.Mutex
-	ticket   string
 	turn     int
 	failedAt []time.Time
 	stall    time.Duration
@@ -58,52 +61,110 @@ type Uploader struct {
 	checkedAt time.Time
 }
 
-// New takes the ticket that the cluster gave for the job.
+// A slice has blobs and a ticket of its own.
+type slice struct {
+	jobdir.Slice
+	turns turns
+	// ticket is empty until it is needed. The Uploader's mu guards it.
+	ticket string
+}
+
+// New takes the ticket that the cluster gave for the job, which is its first slice's.
 func New(caller *api.Caller, j *jobdir.Job, ticket string) *Uploader {
+	u := newUploader(caller)
+	u.job = j
+	for _, s := range j.Slices() {
+		u.slices = append(u.slices, &slice{Slice: s})
+	}
+	u.slices[0].ticket = ticket
+	return u
+}
+
+func newUploader(caller *api.Caller) *Uploader {
 	addrs := caller.Placers()
 	return &Uploader{
-		caller: caller, job: j, addrs: addrs, lanes: newLanes(),
-		ticket: ticket, turn: rand.N(len(addrs)), failedAt: make([]time.Time, len(addrs)), stall: firstStall, pace: make([]float64, len(addrs)),
+		caller: caller, addrs: addrs, lanes: newLanes(),
+		turn: rand.N(len(addrs)), failedAt: make([]time.Time, len(addrs)), stall: firstStall, pace: make([]float64, len(addrs)),
 	}
 }
 
-// Put returns nil once the blob is durable.
-func (u *Uploader) Put(ctx context.Context, kind pack.Kind, hash ident.Hash, data []byte) error {
-	_, err := u.send(ctx, kind.Key(u.job.ID(), hash), data)
+// eachSlice does some work for each slice that has a ticket or can get one. One that has ended needs nothing, while the others go on.
+// The first goes ahead, so that the rest find the data that they share in the store.
+func (u *Uploader) eachSlice(ctx context.Context, work func(context.Context, *slice) error) error {
+	try := func(ctx context.Context, s *slice) error {
+		err := u.ensureTicket(ctx, s)
+		if err == nil {
+			err = work(ctx, s)
+		}
+		if _, hasEnded := errors.AsType[errEnded](err); hasEnded && len(u.slices) > 1 {
+			return nil
+		}
+		return err
+	}
+	if err := try(ctx, u.slices[0]); err != nil {
+		return err
+	}
+	later, ctx := errgroup.WithContext(ctx)
+	later.SetLimit(partsAtOnce)
+	for _, s := range u.slices[1:] {
+		later.Go(func() error { return try(ctx, s) })
+	}
+	return later.Wait()
+}
+
+// Manifests returns nil once each slice's is durable.
+func (u *Uploader) Manifests(ctx context.Context, offer jobdir.Offer) error {
+	return u.eachSlice(ctx, func(ctx context.Context, s *slice) error {
+		m := offer[s.Place.Index]
+		return u.put(ctx, s, pack.Manifests, m.Hash, m.Data)
+	})
+}
+
+// Module gives each slice the job's.
+func (u *Uploader) Module(ctx context.Context, wasm []byte) error {
+	return u.eachSlice(ctx, func(ctx context.Context, s *slice) error {
+		return u.put(ctx, s, pack.Modules, ident.Hash(u.job.Terms().Function.Module), wasm)
+	})
+}
+
+// put returns nil once the blob is durable.
+func (u *Uploader) put(ctx context.Context, s *slice, kind pack.Kind, hash ident.Hash, data []byte) error {
+	_, err := u.send(ctx, s, kind.Key(s.ID, hash), data)
 	return err
 }
 
 // putPack returns the hash of the pack that the store holds for these groups. That is an earlier sealing
 // of them, if one arrived before an upload broke off.
-func (u *Uploader) putPack(ctx context.Context, p *jobdir.Part, data []byte) (stored ident.Hash, err error) {
-	if err := u.turns.await(ctx, p.First); err != nil {
+func (u *Uploader) putPack(ctx context.Context, s *slice, p *jobdir.Part, data []byte) (stored ident.Hash, err error) {
+	if err := s.turns.await(ctx, p.First); err != nil {
 		return stored, err
 	}
 	err = u.lanes.run(ctx, func() error {
-		u.turns.give(p.First + p.Groups)
-		stored, err = u.send(ctx, pack.Packs.Key(u.job.ID(), p.Hash), data)
+		s.turns.give(p.First + p.Groups)
+		stored, err = u.send(ctx, s, pack.Packs.Key(s.ID, p.Hash), data)
 		return err
 	})
 	return stored, err
 }
 
 // findPack returns the hash of the pack that an earlier run stored for these groups, or zero.
-func (u *Uploader) findPack(ctx context.Context, p *jobdir.Part) (stored ident.Hash, err error) {
+func (u *Uploader) findPack(ctx context.Context, s *slice, p *jobdir.Part) (stored ident.Hash, err error) {
 	if u.Resuming {
-		stored, err = u.send(ctx, pack.Layout{Job: u.job.ID(), First: p.First}.Key(), nil)
+		stored, err = u.send(ctx, s, pack.Layout{Job: s.ID, First: p.First - s.Place.First}.Key(), nil)
 	}
 	if stored != (ident.Hash{}) {
-		u.turns.give(p.First + p.Groups)
+		s.turns.give(p.First + p.Groups)
 	}
 	return stored, err
 }
 
 // send repeats a request until it is answered, and returns the hash of what is stored. With no data it only asks.
-func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Hash, error) {
+func (u *Uploader) send(ctx context.Context, s *slice, key string, data []byte) (ident.Hash, error) {
 	var failingSince time.Time
 	stalls := 0
 	for backoff, rejections, mayMove := 20*time.Millisecond, 0, true; ; backoff = min(2*backoff, time.Second) {
-		placer, ticket, stall := u.pick()
+		placer, stall := u.pick()
+		ticket := u.ticketOf(s)
 		began := time.Now()
 		status, stored, err := u.try(ctx, placer, key, ticket, data, stall, mayMove)
 		// It moves only once, since the whole link may have become slow.
@@ -114,6 +175,9 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 		}
 		if err == nil || ctx.Err() != nil {
 			return stored, ctx.Err()
+		}
+		if rotated, is := errors.AsType[*pki.RotatedError](err); is {
+			return stored, api.Errorf(api.Unauthorized, "%v, and then submit again to carry on where the upload stopped", rotated)
 		}
 		if failingSince.IsZero() {
 			failingSince = time.Now()
@@ -127,7 +191,7 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 		u.shun(placer, stalled && stalls >= min(2, len(u.addrs)), stall)
 		switch {
 		case status == http.StatusUnauthorized: // A long upload outlives its ticket.
-			if err := u.RenewTicket(ctx); err != nil {
+			if err := u.renewTicket(ctx, s); err != nil {
 				return stored, err
 			}
 		case status == http.StatusServiceUnavailable && time.Since(failingSince) >= firstStall:
@@ -135,7 +199,8 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 				return stored, err
 			}
 		case status/100 == 4:
-			if rejections++; rejections == finalRejections && status == http.StatusFailedDependency {
+			rejections++
+			if rejections == finalRejections && status == http.StatusFailedDependency {
 				return stored, api.Errorf(api.Incomplete, "the upload was rejected: %v", err)
 			} else if rejections == finalRejections {
 				return stored, api.Errorf(api.Invalid, "the upload was rejected: %v", err)
@@ -151,20 +216,20 @@ func (u *Uploader) send(ctx context.Context, key string, data []byte) (ident.Has
 }
 
 // pick returns the next placer that has not failed lately, or else the one that failed longest ago.
-func (u *Uploader) pick() (placer int, ticket string, stall time.Duration) {
+func (u *Uploader) pick() (placer int, stall time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	placer = u.turn
 	for range u.addrs {
 		u.turn = (u.turn + api.Stride(len(u.addrs))) % len(u.addrs)
 		if time.Since(u.failedAt[u.turn]) >= shunFor {
-			return u.turn, u.ticket, u.stall
+			return u.turn, u.stall
 		}
 		if u.failedAt[u.turn].Before(u.failedAt[placer]) {
 			placer = u.turn
 		}
 	}
-	return placer, u.ticket, u.stall
+	return placer, u.stall
 }
 
 func (u *Uploader) shun(placer int, stalled bool, stall time.Duration) {
@@ -196,19 +261,40 @@ func (u *Uploader) checkLedgers(ctx context.Context) error {
 	return nil
 }
 
-// RenewTicket fails once the job has ended.
-func (u *Uploader) RenewTicket(ctx context.Context) error {
-	prepared, err := api.Prepare.Call(ctx, u.caller, api.PrepareRequest{Secret: u.job.Record().Secret})
+// RenewTickets gets those of a job that has just opened, since only they let packs in. It fails once the job has ended.
+func (u *Uploader) RenewTickets(ctx context.Context) error {
+	renewing, ctx := errgroup.WithContext(ctx)
+	for _, s := range u.slices {
+		renewing.Go(func() error { return u.renewTicket(ctx, s) })
+	}
+	return renewing.Wait()
+}
+
+func (u *Uploader) renewTicket(ctx context.Context, s *slice) error {
+	prepared, err := api.Prepare.Call(ctx, u.caller, api.PrepareRequest{Secret: s.Secret})
 	if err != nil {
 		return err
 	}
 	if prepared.Ticket == "" {
-		return api.Errorf(api.Conflict, "job %s has ended, and takes no more of its upload", u.job.ID())
+		return errEnded{api.Errorf(api.Conflict, "job %s has ended, and takes no more of its upload", u.job.ID())}
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.ticket = prepared.Ticket
+	s.ticket = prepared.Ticket
 	return nil
+}
+
+func (u *Uploader) ensureTicket(ctx context.Context, s *slice) error {
+	if u.ticketOf(s) != "" {
+		return nil
+	}
+	return u.renewTicket(ctx, s)
+}
+
+func (u *Uploader) ticketOf(s *slice) string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return s.ticket
 }
 
 func (u *Uploader) try(ctx context.Context, placer int, key, ticket string, data []byte, stall time.Duration, mayMove bool) (status int, stored ident.Hash, err error) {
@@ -246,64 +332,4 @@ func (u *Uploader) try(ctx context.Context, placer int, key, ticket string, data
 		return status, stored, nil
 	}
 	return status, stored, fmt.Errorf("%s answered %d %q", request.Host, status, bytes.TrimSpace(words))
-}
-
-// partsAtOnce keeps a distant link busy, in little memory.
-const partsAtOnce = 8
-
-// MendData is Data for a job that is open. It reads the job's file only if the store lacks some of it.
-func (u *Uploader) MendData(ctx context.Context) error {
-	if whole, err := u.hasData(ctx, ident.Hash(u.job.Record().Terms.Function.Data.Index)); whole || err != nil {
-		return err
-	}
-	return u.Data(ctx)
-}
-
-func (u *Uploader) hasData(ctx context.Context, index ident.Hash) (bool, error) {
-	whole, err := u.send(ctx, pack.DataIndexes.Key(u.job.ID(), index), nil)
-	return whole == index, err
-}
-
-// Data sends the parts that the store lacks, so an upload that broke off carries on, and data that any job has stored is not sent again.
-func (u *Uploader) Data(ctx context.Context) error {
-	data, err := u.job.Data()
-	if err != nil || data.IsZero() {
-		return err
-	}
-	file, err := os.Open(data.Path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }() // It was only read.
-	for losses := 0; ; losses++ {
-		if err := u.sendData(ctx, data, file); api.CodeOf(err) != api.Incomplete || losses == MostLosses {
-			return err
-		}
-	}
-}
-
-// sendData fails as Incomplete if the store loses the index meanwhile.
-func (u *Uploader) sendData(ctx context.Context, data function.DataFile, file io.ReaderAt) error {
-	if err := u.Put(ctx, pack.DataIndexes, ident.Hash(data.Index), data.PartHashes.Encode()); err != nil {
-		return err
-	}
-	if whole, err := u.hasData(ctx, ident.Hash(data.Index)); whole || err != nil {
-		return err
-	}
-	parts, ctx := errgroup.WithContext(ctx)
-	parts.SetLimit(partsAtOnce)
-	for number, hash := range data.PartHashes {
-		parts.Go(func() error {
-			if stored, err := u.send(ctx, pack.DataParts.Key(u.job.ID(), hash), nil); err != nil || stored == hash {
-				return err
-			}
-			offset, size := data.Part(number)
-			part := make([]byte, size)
-			if _, err := file.ReadAt(part, offset); err != nil {
-				return err
-			}
-			return u.Put(ctx, pack.DataParts, hash, part)
-		})
-	}
-	return parts.Wait()
 }

@@ -34,11 +34,11 @@ func callsWhileWaiting(t *testing.T, waiting int) (calls int32) {
 		var placers busyPlacers
 		c := api.NewCallerVia(api.Token{Role: api.Customer, Addrs: []string{"placer:1"}, Cluster: api.Identity{Envelope: api.EnvelopePublic(api.EnvelopeKey([32]byte{1}))}}, nil)
 		c.HTTP().Transport, c.Patience = &placers, time.Minute
-		u := New(c, nil, "")
+		u := newUploader(c)
 		var lanes sync.WaitGroup
 		for range waiting {
 			lanes.Go(func() {
-				if _, err := u.send(t.Context(), "pack", []byte{1}); api.CodeOf(err) != api.Unavailable {
+				if _, err := u.send(t.Context(), new(slice), "pack", []byte{1}); api.CodeOf(err) != api.Unavailable {
 					t.Errorf("got %v", err)
 				}
 			})
@@ -73,11 +73,11 @@ func TestALostZoneCostsEachBlobOneShortStallAtMost(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		for first := range addrs {
-			u := New(api.NewCallerWith(api.Token{Addrs: addrs}, &http.Client{Transport: lostZone{}}), nil, "")
+			u := newUploader(api.NewCallerWith(api.Token{Addrs: addrs}, &http.Client{Transport: lostZone{}}))
 			u.turn = first
 			for blob := range 30 {
 				began := time.Now()
-				if _, err := u.send(t.Context(), "pack", []byte{1}); err != nil || time.Since(began) > firstStall+time.Second {
+				if _, err := u.send(t.Context(), new(slice), "pack", []byte{1}); err != nil || time.Since(began) > firstStall+time.Second {
 					t.Fatalf("starting after placer %d, blob %d took %v: %v", first, blob, time.Since(began), err)
 				}
 			}

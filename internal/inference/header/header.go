@@ -15,7 +15,9 @@ import (
 
 const (
 	family = "capline model "
-	format = family + "1\n"
+	format = family + "2\n"
+	// firstFormat differs only in that no layer has its attention in integers.
+	firstFormat = family + "1\n"
 )
 
 // The reasons for which a file is refused.
@@ -40,7 +42,7 @@ func Read(file io.ReaderAt, size int64, into any) error {
 	switch name := string(start.Format[:]); {
 	case !strings.HasPrefix(name, family):
 		return ErrNotAModel
-	case name != format:
+	case name != format && name != firstFormat:
 		return ErrOtherFormat
 	case start.Offset < 0 || start.Bytes < 0 || start.Offset+start.Bytes != size:
 		return ErrDamaged

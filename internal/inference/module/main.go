@@ -10,7 +10,6 @@ import (
 	"os"
 	"runtime"
 
-	"capline/guest/tensor"
 	"capline/internal/inference"
 )
 
@@ -25,7 +24,7 @@ var (
 func init() {
 	params, err := io.ReadAll(os.Stdin)
 	check(err)
-	model, refusal = inference.Open(tensor.Open(), params)
+	model, refusal = inference.Open(inference.OpenHost(), params)
 	runtime.GC() // Or every call might begin just before one.
 	if refusal == nil {
 		model.Warm()

@@ -30,6 +30,7 @@ func Module() []byte {
 // Former has the SHA-256 of each earlier release's module. Add a release's when the module next changes.
 var Former = []string{
 	"304320031fd38ea129f80f3fee67628e7d00a90155f8c8f3c5c255ee5774fe5f", // c84e5ac0
+	"da265287e49a1b1b762beacdb31bc2b4e39255496f61ee095cbdc676fa180571", // 525c1981
 }
 
 // Limits are those under which a model can read its longest document.

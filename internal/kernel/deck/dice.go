@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"capline/internal/base/must"
 	"capline/internal/proto/ident"
 )
 
@@ -17,11 +18,7 @@ type dice struct {
 }
 
 func newDice(seed ident.Hash, stream byte) dice {
-	prf, err := aes.NewCipher(seed[:])
-	if err != nil {
-		panic(err) // 32 bytes is a valid key size
-	}
-	return dice{stream: stream, prf: prf}
+	return dice{stream: stream, prf: must.Get(aes.NewCipher(seed[:]))}
 }
 
 // random maps AES-256(seed, stream ‖ probe ‖ zeros ‖ draw) onto [0, n). The bias is under n/2^64.

@@ -88,6 +88,14 @@ func (r *Roster) Merge(merge Merge) {
 // Merges returns every merge so far, in order. The caller must not change them.
 func (r *Roster) Merges() []Merge { return slices.Clip(r.merges) }
 
+// At returns a table's row, or zero beyond its end.
+func At[T any, I ~uint32](table []T, index I) (row T) {
+	if int(index) < len(table) {
+		row = table[index]
+	}
+	return row
+}
+
 // Grow extends a table with zero values until it has the given index.
 func Grow[T any, I ~uint32](table []T, index I) []T {
 	if missing := int(index) + 1 - len(table); missing > 0 {

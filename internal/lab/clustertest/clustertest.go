@@ -14,6 +14,7 @@ import (
 
 	"capline/internal/cli/localcluster"
 	"capline/internal/lab/long"
+	"capline/internal/lab/turn"
 	"capline/internal/proto/ident"
 )
 
@@ -57,7 +58,7 @@ func dependOnSources(t testing.TB) {
 	}
 }
 
-// Start runs a cluster until the test ends. It fills in Binary and Dir if they are empty.
+// Start waits for the test's turn, and runs a cluster until the test ends. It fills in Binary and Dir if they are empty.
 // A server that crashes fails the test, and a test that fails shows the servers' logs.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
@@ -67,6 +68,7 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	if options.Dir == "" {
 		options.Dir = t.TempDir()
 	}
+	turn.Take(t)
 	cluster, err := localcluster.Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)

@@ -75,6 +75,7 @@ func (r *run) play(ctx context.Context) error {
 			continue
 		}
 		meter.finish(&r.summary, r.start)
+		r.spent = meter.spent
 		if given, peak := r.cast.Cluster.LedgerMiB, r.summary.Ledgers.PeakMiB; given > 0 && peak > given {
 			r.broke("a ledger took %d MiB of memory, and was given %d", peak, given)
 		}

@@ -10,6 +10,7 @@ import (
 	"capline/client"
 	"capline/internal/base/sleep"
 	"capline/internal/lab/drill/customer"
+	"capline/internal/lab/drill/faults"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/s3front"
@@ -72,6 +73,9 @@ func (r *run) happen(ctx context.Context, n int) error {
 		err = undo()
 		r.notef("%s: undone", event)
 	}
+	if err == nil && event.HarmsACopy() && r.stage.Witness == "" && (event.For != nil || event.Do == scenario.LoseLogs) {
+		err = r.vouchWhenAsked(ctx)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.lastEvent = time.Now()
@@ -85,6 +89,8 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 		return strings.Join(event.Owners, " "), nil, r.merge(ctx, event)
 	case scenario.Suspend:
 		return strings.Join(event.Owners, " "), func() error { return r.unsuspend(ctx, event) }, r.suspend(ctx, event)
+	case scenario.LoseLogs:
+		return "every segment, snapshot and mark", nil, faults.LoseLogs(ctx, r.stage.Blobs)
 	case scenario.ThrottleStore:
 		r.stage.Store.Enforce(s3front.Rules{SlowDown: func(_, key string) bool { return strings.Contains(key, "/packs/") }})
 		return "every read of a pack", func() error { r.stage.Store.Enforce(s3front.Rules{}); return nil }, nil
@@ -100,8 +106,8 @@ func (r *run) inflict(ctx context.Context, n int) (hit string, undo func() error
 		heal := r.stage.Fleet.Inflict(fault, machines)
 		return fmt.Sprintf("%d machines", len(machines)), func() error { heal(); return nil }, nil
 	}
-	if event.Do == scenario.Rollback && event.Target == scenario.AllLedgers {
-		r.rolledBack.Store(true)
+	if event.Target.HasStore() {
+		return r.rollBackWithStore(ctx, event)
 	}
 	var shard ident.Shard
 	if event.Target.GoesByLeader() {

@@ -1,5 +1,5 @@
 // Package drill runs a drill: real servers, a simulated fleet, jobs and faults, and then checks of every promise
-// against what machines and customers saw. docs/drills.md describes the file and the output.
+// against what machines and customers saw. drills/README.md describes the file and the output.
 //
 // Package scenario reads the file, stage starts the cluster and the fleet, customer and faults act on them,
 // history keeps the records, and check judges them. This package keeps the clock.
@@ -27,7 +27,7 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/lab/drill/stage"
-	"capline/internal/proto/ident"
+	"capline/internal/lab/drill/timeline"
 )
 
 // Options say where a drill runs and what it writes.
@@ -57,6 +57,8 @@ type run struct {
 	jobs     []*customer.Job
 	uplinks  []*customer.Uplink
 	overruns *overrunWatch
+	machines *timeline.Machines
+	spent    []timeline.Sample
 	// rolledBack is set once every ledger has been.
 	rolledBack atomic.Bool
 
@@ -76,7 +78,7 @@ func Run(ctx context.Context, cast *scenario.Cast, options Options) (*Summary, e
 	if err := stage.Fits(cast, options.Stage); err != nil {
 		return nil, err
 	}
-	r := &run{cast: cast, options: options, folder: folder(options.Out), overruns: newOverrunWatch(cast)}
+	r := &run{cast: cast, options: options, folder: folder(options.Out), overruns: newOverrunWatch(cast), machines: timeline.Of(cast)}
 	r.summary = Summary{Broken: []string{}, Jobs: []JobSummary{}, Events: []EventSummary{}, AcceptedBySecond: []int64{}}
 	if err := r.folder.prepare(); err != nil {
 		return nil, err
@@ -133,9 +135,14 @@ func (r *run) perform(ctx context.Context) (err error) {
 }
 
 // prepare seals the jobs and enrolls the fleet. With the fleet on other hosts neither slows the other, so both go at once.
+// Jobs that may be cut into slices are sealed last, since the cluster cuts them for the fleet that it has.
 func (r *run) prepare(ctx context.Context) error {
+	seal, err := r.sealer(ctx)
+	if err != nil {
+		return err
+	}
 	var sealing sync.WaitGroup
-	sealing.Go(func() { r.abortOn(ctx, r.seal(ctx)) })
+	sealing.Go(func() { r.abortOn(ctx, seal(false)) })
 	if r.options.Stage.Listen == "" {
 		sealing.Wait()
 	}
@@ -143,17 +150,26 @@ func (r *run) prepare(ctx context.Context) error {
 		r.abortOn(ctx, r.stage.EnrollFirst(ctx, func(ready, total int64) { r.progressf("enrolling: %d of %d machines online", ready, total) }))
 		r.notef("%d machines have been online", r.stage.Fleet.Tally().Ready)
 	}
-	sealing.Wait()
-	return context.Cause(ctx)
+	if sealing.Wait(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err := seal(true); err != nil {
+		return err
+	}
+	var slices [][]history.Slice
+	for _, job := range r.jobs {
+		slices = append(slices, job.Slices())
+	}
+	r.stage.Fleet.Record(slices...)
+	return nil
 }
 
-// seal prepares every job, off the clock.
-func (r *run) seal(ctx context.Context) error {
+// sealer returns a function that prepares, off the clock, either the jobs that may be cut or the others.
+func (r *run) sealer(ctx context.Context) (seal func(mayBeCut bool) error, _ error) {
 	clients := make([]*client.Client, len(r.cast.Jobs))
 	for i, class := range r.cast.Jobs {
 		var err error
 		if clients[i], err = r.stage.Customer(ctx, class.Name); err != nil {
-			return err
+			return nil, err
 		}
 		context.AfterFunc(ctx, clients[i].Close)
 		r.uplinks = append(r.uplinks, customer.Connect(clients[i], class.UploadMbit))
@@ -161,39 +177,36 @@ func (r *run) seal(ctx context.Context) error {
 	dir := filepath.Join(r.folder.work(), "jobs")
 	data, err := customer.MakeData(r.cast, dir)
 	if err != nil {
-		return fmt.Errorf("making the jobs' data: %w", err)
+		return nil, fmt.Errorf("making the jobs' data: %w", err)
 	}
-	if err := r.stage.OfferData(ctx, data); err != nil {
-		return err
-	}
-	corpus, ids := r.cast.Corpus(), make([]ident.Job, len(r.cast.Work))
-	r.jobs = make([]*customer.Job, len(ids))
-	sealing, ctx := errgroup.WithContext(ctx)
-	sealing.SetLimit(jobsAtOnce())
+	corpus := r.cast.Corpus()
+	r.jobs = make([]*customer.Job, len(r.cast.Work))
 	var sealed atomic.Int64
-	defer r.keepSaying(func() string {
-		return fmt.Sprintf("sealing: %d of %d jobs done, with %d machines online", sealed.Load(), len(ids), r.stage.Fleet.Tally().Ready)
-	})()
-	for i := range r.cast.Work {
-		sealing.Go(func() (err error) {
-			defer sealed.Add(1)
+	return func(mayBeCut bool) error {
+		sealing, ctx := errgroup.WithContext(ctx)
+		sealing.SetLimit(jobsAtOnce())
+		defer r.keepSaying(func() string {
+			return fmt.Sprintf("sealing: %d of %d jobs done, with %d machines online", sealed.Load(), len(r.jobs), r.stage.Fleet.Tally().Ready)
+		})()
+		for i := range r.cast.Work {
 			plan := &r.cast.Work[i]
-			r.jobs[i], err = customer.Seal(ctx, r.cast, corpus, plan, customer.Options{
-				Client: clients[plan.Class], Dir: dir, Data: data[i],
-				Record: func(page history.Log) { r.store.Add(i, page) }, RolledBack: r.rolledBack.Load,
-			})
-			if err != nil {
-				return fmt.Errorf("sealing %s: %w", plan.Name, err)
+			if mayBeCut != (plan.Terms.Groups/2 >= r.stage.Slicing.Groups) {
+				continue
 			}
-			ids[i] = r.jobs[i].ID()
-			return nil
-		})
-	}
-	if err := sealing.Wait(); err != nil {
-		return err
-	}
-	r.stage.Fleet.Record(ids)
-	return nil
+			sealing.Go(func() (err error) {
+				defer sealed.Add(1)
+				r.jobs[i], err = customer.Seal(ctx, r.cast, corpus, plan, customer.Options{
+					Client: clients[plan.Class], Dir: dir, Data: data[i], Cut: mayBeCut,
+					Record: func(page history.Log) { r.store.Add(i, page) }, RolledBack: r.rolledBack.Load,
+				})
+				if err != nil {
+					return fmt.Errorf("sealing %s: %w", plan.Name, err)
+				}
+				return nil
+			})
+		}
+		return sealing.Wait()
+	}, r.stage.OfferData(ctx, data)
 }
 
 // jobsAtOnce bounds the jobs that are sealed or checked side by side, and so the drill's own memory.

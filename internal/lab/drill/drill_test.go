@@ -23,6 +23,7 @@ import (
 	"capline/internal/lab/drill"
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/stage"
+	"capline/internal/lab/turn"
 	"capline/internal/ledger/setup"
 )
 
@@ -34,6 +35,7 @@ type user struct {
 }
 
 func (u user) command(args ...string) *exec.Cmd {
+	turn.Take(u)
 	cmd := childtest.Command(u.Context(), u.binary, args...)
 	cmd.Env = append(append(os.Environ(), "CAPLINE_HOME="+u.TempDir()), u.env...)
 	return cmd
@@ -90,19 +92,49 @@ func TestOnRealProcesses(t *testing.T) {
 		"every event and conduct takes effect":   everyEventTakesEffect,
 		"a drill that misses its deadline fails": missedDeadlineFails,
 		"a class that is rarely online enrolls":  rarelyOnlineEnrolls,
-		"slices join an attached cluster":        slicesJoin,
+		"slices join an attached cluster":        subfleetsJoin,
 		"links, cores and the store take effect": realismTakesEffect,
 		"data is shared and mirrored":            dataIsSharedAndMirrored,
 		"keys that were never read are recorded": unreadKeysAreRecorded,
 		"starved servers are slowed":             starvingSlows,
 		"machines fetch data through faults":     dataIsFetched,
+		"modules run in pieces, and with data":   modulesRunInPieces,
 		"suspended owners get no key":            suspendedOwnersGetNoKey,
+		"jobs in slices keep every promise":      jobsInSlicesPass,
 		"the demo labels a small sample":         demoLabelsASample,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(user{T: t, binary: binary})
 		})
+	}
+}
+
+func modulesRunInPieces(u user) {
+	summary, _ := u.drill(0, u.file("modules.json", `{"seed": 5, "cluster": {"ledgers": 3, "placers": 2},
+		 "fleet": [{"name": "home", "owners": 30, "cores": [2, 4]}],
+		 "jobs": [
+		  {"name": "data", "groups": 30, "cap": 0.5, "work_ms": 200, "each": true, "data_mb": 1},
+		  {"name": "vectors", "groups": 30, "cap": 0.5, "work_ms": 200, "each": true, "result_bytes": 1500},
+		  {"name": "both", "groups": 30, "cap": 0.5, "work_ms": 200, "each": true, "data_mb": 1, "result_bytes": 1500},
+		  {"name": "whole", "groups": 30, "cap": 0.5, "work_ms": 200, "data_mb": 1, "result_bytes": [100, 1500]}]}`))
+	if phases := summary.Timeline.Phases; summary.Groups != 120 || len(phases) == 0 || phases[len(phases)-1].Last <= 0 {
+		u.Errorf("%d groups finished, with the timeline %+v", summary.Groups, summary.Timeline)
+	}
+}
+
+func jobsInSlicesPass(u user) {
+	summary, _ := u.drill(0, u.file("slices.json", `{"seed": 3, "deadline_s": 300, "cluster": {"ledgers": 3, "placers": 2, "slice_groups": 300, "slice_machines": 10},
+		"fleet": [{"name": "home", "owners": 80}, {"name": "liar", "owners": 3, "lie": 0.5}, {"name": "farm", "owners": 2, "machines": 10}],
+		"jobs": [
+		  {"name": "cases", "groups": 1200, "cap": 0.2, "work_ms": [20, 100], "audit": true},
+		  {"name": "vectors", "groups": 600, "cap": 0.2, "work_ms": 20, "result_bytes": 1500, "audit": true},
+		  {"name": "trial", "groups": 100, "cap": 0.2}],
+		"events": [{"at": "30%", "do": "merge", "owners": ["farm-0", "farm-1"]}, {"at": "50%", "do": "kill", "target": "leader", "for_s": 0.5}]}`))
+	for i, slices := range []int{4, 2, 1} {
+		if job := summary.Jobs[i]; job.Slices != slices || job.State != "finished" || job.Grants < 2*int64(job.Groups) || (job.AuditSeconds > 0) != (slices > 1) {
+			u.Errorf("a job is %+v", job)
+		}
 	}
 }
 
@@ -258,7 +290,7 @@ func missedDeadlineFails(u user) {
 	}
 }
 
-func slicesJoin(u user) {
+func subfleetsJoin(u user) {
 	cluster := clustertest.Start(u, localcluster.Options{Binary: u.binary})
 	addr, err := cluster.FreeAddr()
 	if err != nil {

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/client"
+	"capline/internal/customer/audit"
 	"capline/internal/lab/drill/check"
+	"capline/internal/lab/drill/customer"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 )
@@ -84,15 +86,31 @@ func (r *run) judgeJob(ctx context.Context, n int, fleet *check.Fleet) (check.Ve
 		Fleet: fleet, Terms: job.Terms, Expect: expectationOf(r.cast.Jobs[job.Class]),
 		Merges: r.merges, Closures: r.closures, Transcript: &check.Transcript{}, Skew: r.stage.Fleet.Skew(),
 	}
-	unread := job.Testify(ctx, r.stage.Places, &evidence)
+	unread := errors.Join(r.audit(ctx, job), job.Testify(ctx, r.stage.Places, &evidence))
 	var err error
-	if evidence.Log, err = r.store.Load(n); err == nil && r.options.CSV {
+	evidence.Log, err = r.store.Load(n)
+	if err == nil && r.options.CSV {
 		err = history.WriteCSV(r.options.Out, r.cast, n, evidence.Log)
 	}
-	if err = errors.Join(unread, err); err != nil {
+	if err = errors.Join(unread, err, r.machines.Add(job.Job, evidence.Log)); err != nil {
 		return check.Verdict{}, err
 	}
 	return check.Judge(evidence)
+}
+
+// audit does nothing unless the job's class asks for that.
+func (r *run) audit(ctx context.Context, job *customer.Job) error {
+	if !r.cast.Jobs[job.Class].Audit {
+		return nil
+	}
+	report, err := job.Audit(ctx)
+	if err != nil {
+		return fmt.Errorf("auditing it: %w", err)
+	}
+	if report.Verdict != audit.Verified && (report.Verdict != audit.Qualified || len(r.merges) == 0) {
+		r.broke("%s: its audit says: %s", job.Name, report.Opinion().Conclusion)
+	}
+	return nil
 }
 
 func (r *run) sumUp(verdicts []check.Verdict) {
@@ -105,6 +123,7 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 			Name: job.Name, State: string(ending.State), Reason: ending.Reason, Overrun: len(ending.Overruns) > 0,
 			Groups: job.Terms.Groups, CapGroups: job.Terms.Cap, Combine: job.Terms.Combine,
 			Seconds: ending.Seconds, ReadySeconds: job.View().ReadySeconds(), EndedNs: ending.Ended, ReadsPerGroup: float64(verdict.Reads) / float64(job.Terms.Groups),
+			Slices: len(job.Slices()), SealSeconds: job.Sealing.Seconds(), AuditSeconds: job.Auditing.Seconds(),
 			Grants: verdict.Grants, LargestExposure: verdict.LargestExposure, LongestStall: verdict.LongestStall.Seconds(),
 			StallAt: time.Duration(max(0, verdict.StallBegan-s.StartedNs)).Seconds(),
 		})
@@ -131,6 +150,7 @@ func (r *run) sumUp(verdicts []check.Verdict) {
 	if offered := float64(s.Cores) * s.Seconds; offered > 0 {
 		s.BusyShare = r.stage.Fleet.Tally().Busy.Seconds() / offered
 	}
+	s.Timeline = r.machines.Report(s.StartedNs, r.spent)
 	s.KeysSent = r.stage.Fleet.Tally().Tasks
 	s.Machines, s.Owners = len(r.cast.Machines), len(r.cast.Enrollments)
 	s.ClockSkewMs = r.stage.Fleet.Skew().Seconds() * 1000

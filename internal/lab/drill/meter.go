@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/stage"
+	"capline/internal/lab/drill/timeline"
 )
 
 // sampleEvery is how often memory is measured.
@@ -12,15 +13,17 @@ const sampleEvery = time.Second
 
 // A meter measures what the stage uses while the clock runs.
 type meter struct {
-	stage         *stage.Stage
-	first, latest stage.Usage
-	firstTally    fleet.Tally
-	firstWrites   int64
-	sampled       time.Time
+	stage            *stage.Stage
+	first, latest    stage.Usage
+	firstTally       fleet.Tally
+	firstWrites      int64
+	started, sampled time.Time
+	// spent has a sample from the start, each second and the end.
+	spent []timeline.Sample
 }
 
 func startMeter(s *stage.Stage) *meter {
-	m := &meter{stage: s, first: s.Usage(), firstTally: s.Fleet.Tally()}
+	m := &meter{stage: s, first: s.Usage(), firstTally: s.Fleet.Tally(), started: time.Now()}
 	if s.Store != nil {
 		m.firstWrites = s.Store.Writes()
 	}
@@ -34,6 +37,7 @@ func (m *meter) sample() {
 	now := m.stage.Usage()
 	m.latest = stage.Usage{Ledgers: atPeak(now.Ledgers, m.latest.Ledgers), Placers: atPeak(now.Placers, m.latest.Placers), Fleet: atPeak(now.Fleet, m.latest.Fleet)}
 	m.sampled = time.Now()
+	m.spent = append(m.spent, timeline.Sample{At: m.sampled.Sub(m.started), Spent: m.stage.Fleet.Tally().Spent})
 }
 
 func atPeak(now, before stage.RoleUsage) stage.RoleUsage {

@@ -1,6 +1,8 @@
 package drill
 
-// A Summary is the outcome of a drill, as summary.json holds it. docs/drills.md defines each figure.
+import "capline/internal/lab/drill/timeline"
+
+// A Summary is the outcome of a drill, as summary.json holds it. drills/README.md defines each figure.
 type Summary struct {
 	Passed bool `json:"passed"`
 	// Broken says, for each job, which promises it broke.
@@ -42,6 +44,8 @@ type Summary struct {
 	Placers        Role    `json:"placers"`
 	Fleet          Role    `json:"fleet"`
 
+	Timeline timeline.Report `json:"timeline"`
+
 	Events []EventSummary `json:"events"`
 	Jobs   []JobSummary   `json:"jobs"`
 
@@ -82,6 +86,11 @@ type JobSummary struct {
 	ReadySeconds  float64 `json:"ready_seconds"`
 	EndedNs       int64   `json:"ended_ns"`
 	ReadsPerGroup float64 `json:"reads_per_group"`
+
+	Slices int `json:"slices"`
+	// SealSeconds come before the submit, and AuditSeconds after the results are ready.
+	SealSeconds  float64 `json:"seal_seconds"`
+	AuditSeconds float64 `json:"audit_seconds,omitempty"`
 
 	Grants          int64   `json:"grants"`
 	LargestExposure int     `json:"largest_exposure"`

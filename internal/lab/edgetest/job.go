@@ -128,7 +128,7 @@ func (j *Job) AwaitResults(program function.Function) {
 		if got, err := j.keys.Result(task).Open(j.ID, task, report.Sealed); err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("%v has the result %x (%v), want %x", task, got, err, want)
 		}
-		if !j.keys.Genuine(task.Index(), report.Witness) {
+		if !j.keys.Genuine(task.Index(), report.InputEcho) {
 			t.Fatalf("%v was reported with a false witness", task)
 		}
 	}

@@ -263,7 +263,8 @@ func (l *Ledger) judge(f *wire.Forward, node int) []byte {
 		return verdict.Append(nil)
 	}
 	fate := Answer
-	if l.requests++; l.fate != nil {
+	l.requests++
+	if l.fate != nil {
 		fate = l.fate(f.Machine, &request)
 	}
 	if fate == TurnBack {
@@ -299,7 +300,8 @@ func (m *account) open(f *wire.Forward) (request exchange.Request, bidSeq uint64
 		request.Seq = bidSeq + 1
 	}
 	request.Shunned = bid.Shunned
-	if request.Want, request.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken); f.NoFresh {
+	request.Want, request.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken)
+	if f.NoFresh {
 		request.Want, request.Idle = exchange.UrgentRoom, 0
 	}
 	return request, bidSeq, err
@@ -317,14 +319,16 @@ func (l *Ledger) apply(m *account, request *exchange.Request, bidSeq uint64, let
 			m.held = slices.Delete(m.held, i, i+1)
 		}
 	}
-	if verdict.Again = request.Seq <= m.spent; verdict.Again {
+	verdict.Again = request.Seq <= m.spent
+	if verdict.Again {
 		return m.reply(m.held, request, verdict)
 	}
 	before := len(m.held)
 	for range request.Want {
 		l.deal(m, request)
 	}
-	switch verdict.Used = uint8(len(m.held) - before); {
+	verdict.Used = uint8(len(m.held) - before)
+	switch {
 	case verdict.Used > 0:
 		m.spent = bidSeq + uint64(verdict.Used)
 	case letter:
@@ -362,7 +366,8 @@ func (m *account) reply(granted []holding, request *exchange.Request, verdict *w
 	for _, h := range granted {
 		j := h.job
 		i := slices.IndexFunc(reply.Parts, func(part exchange.Part) bool { return part.Job == j.ID })
-		if reply.Prompt = reply.Prompt || j.Prompt; i < 0 {
+		reply.Prompt = reply.Prompt || j.Prompt
+		if i < 0 {
 			i, reply.Parts = len(reply.Parts), append(reply.Parts, exchange.Part{Job: j.ID, Input: j.ID, Function: j.Function})
 			verdict.Parts = append(verdict.Parts, wire.VerdictPart{Job: j.ID, Input: j.ID, Manifest: j.manifest})
 		}

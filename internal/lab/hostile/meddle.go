@@ -21,7 +21,8 @@ func (r *Rig) scribble() {
 	for _, j := range jobs {
 		order := j.Order()
 		demand(order.Seed == ident.Hash{}, "placement: the policy is shown the seed")
-		if order.Terms.Cap++; order.Rerun != nil {
+		order.Terms.Cap++
+		if order.Rerun != nil {
 			*order.Rerun = job.Rerun{}
 		}
 		clear(j.Note())

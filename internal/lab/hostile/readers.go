@@ -29,8 +29,17 @@ func (r *Rig) narrow(terms *job.Terms) {
 }
 
 func (r *Rig) tag(e ident.Enrollment, has bool) {
+	for _, run := range r.Runs {
+		switch {
+		case run.Job.Ended() && run.taggedAtEnd == nil:
+			run.taggedAtEnd = maps.Clone(r.record.tagged)
+		case !run.Job.Ended() && len(run.given) > 0 && r.record.tagged[e] && !has:
+			run.sinceLoss[e] = map[ident.Enrollment]bool{}
+		}
+	}
 	news := feed.Tagged{IDs: []ident.Enrollment{e}, Tags: "nda-draft other"}
-	if r.record.tagged[e] = has; has {
+	r.record.tagged[e] = has
+	if has {
 		news.Tags = news.Tags.With(Tag)
 	}
 	r.follow(&feed.Update{Tags: []feed.Tagged{news}})
@@ -41,11 +50,26 @@ func (rec *record) hasTag(e ident.Enrollment) bool {
 }
 
 func (run *Run) mayRead(e ident.Enrollment) bool {
-	readers, rec := run.terms.Readers, &run.rig.record
-	isOut := func(member ident.Enrollment) bool {
-		return run.forbidden[member] || slices.Contains(readers.Exclude.List(), member)
+	return !run.isOut(e) && (run.terms.Readers.Require == "" || run.rig.record.hasTag(e))
+}
+
+func (run *Run) isOut(e ident.Enrollment) bool {
+	return slices.ContainsFunc(run.rig.record.membersOf(e), func(member ident.Enrollment) bool {
+		return run.forbidden[member] || slices.Contains(run.terms.Readers.Exclude.List(), member)
+	})
+}
+
+// lostTagAfterLastKey reports whether each of an owner's enrollments still had the tag after the last key to any of them.
+// In a run during which nobody lost it, that is for the directory to say, which a rig does not have.
+func (run *Run) lostTagAfterLastKey(e ident.Enrollment) bool {
+	members, tagged := run.rig.record.membersOf(e), run.taggedAtEnd
+	if tagged == nil {
+		tagged = run.rig.record.tagged
 	}
-	return !slices.ContainsFunc(rec.membersOf(e), isOut) && (readers.Require == "" || rec.hasTag(e))
+	return len(run.sinceLoss) > 0 && !slices.ContainsFunc(members, func(member ident.Enrollment) bool {
+		keyed, lost := run.sinceLoss[member]
+		return !tagged[member] && (!lost || slices.ContainsFunc(members, func(other ident.Enrollment) bool { return keyed[other] }))
+	})
 }
 
 // givenHere returns, in order, the groups that this run itself has given to e's owner.
@@ -62,7 +86,7 @@ func (run *Run) givenHere(e ident.Enrollment) []uint32 {
 }
 
 func (run *Run) noteMerge(e ident.Enrollment) {
-	if !run.mayRead(e) && len(run.givenHere(e)) > 0 {
+	if (run.isOut(e) || !run.mayRead(e) && !run.lostTagAfterLastKey(e)) && len(run.givenHere(e)) > 0 {
 		run.forbidden[e] = true
 	}
 }

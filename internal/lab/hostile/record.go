@@ -52,6 +52,8 @@ type Run struct {
 	Job             *kernel.Job
 	Before          *Run
 	Manifest, Proof []byte
+	// Siblings has all slices of its job in order, if it is one.
+	Siblings []*Run
 
 	rig   *Rig
 	terms job.Terms
@@ -72,6 +74,14 @@ type Run struct {
 	results map[ident.Task]job.Result
 	// forbidden has an enrollment of each owner who had read when a merge showed that it may not.
 	forbidden map[ident.Enrollment]bool
+	// sinceLoss has, for each enrollment that lost the tag after the run's first key, those that have had a key since.
+	sinceLoss map[ident.Enrollment]map[ident.Enrollment]bool
+	// heldFor has the totals over the whole cap that a slice has been held for.
+	heldFor          []total
+	heldForForbidden bool
+	lastRuling       kernel.Entry
+	// taggedAtEnd is nil until a tag changes after the run has ended.
+	taggedAtEnd map[ident.Enrollment]bool
 }
 
 type pair struct {
@@ -91,6 +101,7 @@ func newRun(r *Rig, j *kernel.Job, before *Run) *Run {
 		ID: j.Order().ID, Job: j, Before: before, rig: r, terms: j.Order().Terms,
 		read: map[ident.Enrollment]map[uint32]bool{}, given: map[pair]bool{}, combined: map[pair]bool{}, shownAt: map[pair]int{},
 		claims: map[ident.Task][]claim{}, results: map[ident.Task]job.Result{}, forbidden: map[ident.Enrollment]bool{},
+		sinceLoss: map[ident.Enrollment]map[ident.Enrollment]bool{},
 	}
 	if before != nil {
 		for e, groups := range before.read {
@@ -127,11 +138,13 @@ func (run *Run) groupsUnder(task ident.Task) []uint32 {
 }
 
 func (run *Run) give(e ident.Enrollment, task ident.Task, groups []uint32) {
-	if run.given[pair{e, task}] = true; run.read[e] == nil {
+	run.given[pair{e, task}] = true
+	if run.read[e] == nil {
 		run.read[e] = map[uint32]bool{}
 	}
 	for _, group := range groups {
-		if run.read[e][group] = true; task.IsCombine() && !run.combined[pair{e, ident.GroupTask(group)}] {
+		run.read[e][group] = true
+		if task.IsCombine() && !run.combined[pair{e, ident.GroupTask(group)}] {
 			shown := pair{e, ident.GroupTask(group)}
 			run.combined[shown], run.shownAt[shown] = true, len(run.claims[shown.task])
 		}
@@ -199,6 +212,10 @@ func (run *Run) checkGrant(e ident.Enrollment, grant *kernel.Grant) {
 	task, before := grant.Held().Task, len(run.Read(e))
 	demand(before <= int(run.terms.Cap), "cap: enrollment %d is over the cap, and was given %v", e, task)
 	demand(run.mayRead(e), "readers: enrollment %d may not read, and was given %v", e, task)
+	run.checkSiblings(e, task)
+	for _, keyed := range run.sinceLoss {
+		keyed[e] = true
+	}
 	if grant.From() == kernel.Again {
 		demand(run.ownerHas(run.given, e, task), "cap: enrollment %d was given %v again, which its owner never drew", e, task)
 	} else {
@@ -319,7 +336,8 @@ func (run *Run) checkAccounts() {
 		if first := slices.IndexFunc(members, func(m ident.Enrollment) bool { return run.read[m] != nil }); members[first] != e {
 			continue
 		}
-		if reads += len(read); len(read) > most {
+		reads += len(read)
+		if len(read) > most && run.Siblings == nil { // A slice's share is no cap: see checkRuled.
 			overruns++
 			demand(slices.ContainsFunc(run.Job.Overruns(), func(o job.Overrun) bool { return !o.Forbidden && o.Owner == members[0] && slices.Equal(o.Groups, read) }),
 				"cap: the owner of enrollment %d is over the cap, and the job does not say so", e)

@@ -69,7 +69,8 @@ func Adopt(seed uint64, k *kernel.Kernel) *Rig {
 		m.seq, r.record.barredMachines[m.id] = k.Seq(m.id)
 		r.record.spent[m.id] = m.seq
 		enrollment, held := k.Holdings(m.id)
-		if m.enrollment, m.held = enrollment, append(m.held, held...); enrollment == 0 {
+		m.enrollment, m.held = enrollment, append(m.held, held...)
+		if enrollment == 0 {
 			m.enrollment = 1
 		}
 		r.machines, r.enrollments = append(r.machines, m), max(r.enrollments, m.enrollment)
@@ -108,14 +109,25 @@ func Terms(groups, capGroups uint32) job.Terms {
 	return job.Terms{Groups: groups, Documents: uint64(groups), Cap: capGroups, Checks: 1, Combine: true, Weight: 1}
 }
 
+// A draft is a job that is about to open. Only a rerun has more than a manifest.
+type draft struct {
+	manifest pack.Manifest
+	rerun    *job.Rerun
+	before   *Run
+	parts    [][]byte
+	skipped  map[uint32]bool
+}
+
 // Open starts a job on an input of its own, of which nothing is stored yet.
-func (r *Rig) Open(terms job.Terms) *Run {
+func (r *Rig) Open(terms job.Terms) *Run { return r.open(r.draftUpload(terms)) }
+
+func (r *Rig) draftUpload(terms job.Terms) draft {
 	manifest := pack.Manifest{Terms: terms}
 	for left := terms.Groups; left > 0; {
 		groups := min(left, 1+r.Rand.Uint32N(min(terms.Groups, 10_000)))
 		manifest.Packs, left = append(manifest.Packs, pack.Ref{Size: 4 << 20, Groups: groups}), left-groups
 	}
-	return r.open(manifest, nil, nil)
+	return draft{manifest: manifest}
 }
 
 // Rerun starts a job on the input of one that has ended, and leaves out some groups. It has yet to be given its charges.
@@ -125,29 +137,40 @@ func (r *Rig) Rerun(before *Run, terms job.Terms, skip func(group uint32) bool) 
 
 // Complete is Rerun for a job that takes the results of those groups from an earlier one.
 func (r *Rig) Complete(earlier ident.Job, before *Run, terms job.Terms, skip func(group uint32) bool) *Run {
+	return r.open(draftRerun(earlier, before, terms, skip))
+}
+
+func draftRerun(earlier ident.Job, before *Run, terms job.Terms, skip func(group uint32) bool) draft {
 	input, skipped := before.Job.Order().Input(), map[uint32]bool{}
 	manifest := pack.Manifest{Terms: terms, Rerun: &pack.Source{Job: input}, Completes: earlier, Skipped: pack.NewGroupSet(terms.Groups)}
 	parts, digest := before.Job.Charges(func(group uint32) bool {
-		if skipped[group] = skip(group); skipped[group] {
+		skipped[group] = skip(group)
+		if skipped[group] {
 			manifest.Skipped.Add(group)
 		}
 		return skipped[group]
 	})
-	rerun := &job.Rerun{Input: input, After: before.ID, Charges: digest}
-	run := r.open(manifest, rerun, before)
-	run.parts, run.skipped = parts, skipped
-	return run
+	return draft{manifest, &job.Rerun{Input: input, After: before.ID, Charges: digest}, before, parts, skipped}
 }
 
-func (r *Rig) open(manifest pack.Manifest, rerun *job.Rerun, before *Run) *Run {
-	binary.BigEndian.PutUint64(manifest.Job[:], r.Rand.Uint64())
+func (r *Rig) newID() (id ident.Job) {
+	binary.BigEndian.PutUint64(id[:], r.Rand.Uint64())
+	return id
+}
+
+func (r *Rig) open(d draft) *Run {
+	manifest := d.manifest
+	if manifest.Slice.IsZero() {
+		manifest.Job = r.newID()
+	}
 	data, hash, err := manifest.Encode()
 	if err != nil {
 		panic(err)
 	}
 	seed, proof := Signer.Seed(hash)
-	r.follow(&feed.Update{Open: []job.Order{{ID: manifest.Job, Terms: manifest.Terms, Rerun: rerun, Manifest: hash, Seed: seed}}})
-	run := newRun(r, r.Kernel.Job(manifest.Job), before)
+	r.follow(&feed.Update{Open: []job.Order{{ID: manifest.Job, Terms: manifest.Terms, Rerun: d.rerun, Slice: manifest.Slice, Manifest: hash, Seed: seed}}})
+	run := newRun(r, r.Kernel.Job(manifest.Job), d.before)
+	run.parts, run.skipped = d.parts, d.skipped
 	run.Manifest, run.Proof, run.packs = data, proof, manifest.Layouts()
 	r.Runs = append(r.Runs, run)
 	return run

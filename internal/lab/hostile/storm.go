@@ -63,6 +63,10 @@ func (r *Rig) Storm(entries int) {
 		switch run := r.someRun(); {
 		case r.oneIn(mergeOneIn):
 			r.Merge(pick(r, r.machines).enrollment, pick(r, r.machines).enrollment, pick(r, r.machines).enrollment)
+		case run.Siblings != nil && r.oneIn(60):
+			r.straddle(run)
+		case run.Siblings != nil && r.oneIn(6):
+			r.ruleOrRepeat(run)
 		case r.oneIn(mergeOneIn):
 			r.reopen(run)
 		case r.record.tagged != nil && r.oneIn(12):

@@ -23,7 +23,8 @@ func TestEveryPromiseHoldsInEachBackupOfALargeBusyJob(t *testing.T) {
 		whole := *d.history.Jobs[o.ID()]
 		s := &saboteur{recorder: d.recorder}
 		s.kill(d.cluster.Ledgers)
-		putBack := d.copyStored("register", "archives", "clusters") // The last says how far the register has come.
+		d.loseShardsLogs()                                               // or each restore would take those, and not its backup
+		putBack := d.copyStored("logs", "marks", "archives", "clusters") // The last says how far the logs have come.
 		for _, i := range d.dice(2).Perm(len(backups)) {
 			s.kill(d.cluster.Ledgers)
 			putBack() // or this restore would find the archive that the last one made of a later backup
@@ -92,4 +93,14 @@ func (j Job) asOf(backup Span) *Job {
 	j.Reports = slices.DeleteFunc(slices.Clone(j.Reports), func(r Report) bool { return r.After(backup) })
 	j.Cancels = []Span{backup}
 	return &j
+}
+
+func (d *disaster) loseShardsLogs() {
+	config, err := setup.LoadLedger(d.cluster.Ledgers[0].Config)
+	must(d.t, err)
+	logs, err := filepath.Glob(filepath.Join(config.Blobs, "logs", "*", "*", "[1-9]*"))
+	must(d.t, err)
+	for _, log := range logs {
+		must(d.t, os.RemoveAll(log))
+	}
 }

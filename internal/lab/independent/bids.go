@@ -14,11 +14,12 @@ const mostHeld = 128
 func (t trial) turnsByMachine() iter.Seq[[]Turn] {
 	type life struct {
 		machine  ident.Machine
+		shard    ident.Shard
 		restored bool
 	}
 	turns := map[life][]Turn{}
 	for _, turn := range t.Turns {
-		if l := (life{turn.Machine, turn.Answered > t.Restored}); turn.Shard == t.Statuses[0].Shard {
+		if l := (life{turn.Machine, turn.Shard, turn.Answered > t.Restored}); t.isOn(turn.Shard) {
 			turns[l] = append(turns[l], turn)
 		}
 	}
@@ -35,7 +36,8 @@ func (t trial) checkBidRoom() {
 		drawn, letters := map[bid]int{}, set[uint64]{}
 		for _, turn := range turns {
 			b := bid{turn.Bid, turn.Room}
-			if drawn[b] += turn.Drawn; drawn[b] > turn.Room || turn.Drawn > max(0, turn.Room-turn.Taken) || turn.Held > mostHeld {
+			drawn[b] += turn.Drawn
+			if drawn[b] > turn.Room || turn.Drawn > max(0, turn.Room-turn.Taken) || turn.Held > mostHeld {
 				t.breach("a bid has drawn %d tasks with %+v", drawn[b], turn)
 			}
 			if turn.HasLetter && turn.Drawn > 0 {

@@ -32,6 +32,7 @@ var promises = map[string]func(trial){
 	"cards have causes":    trial.checkFurtherCards,
 	"no text twice":        trial.checkCopies,
 	"cap":                  trial.checkCap,
+	"slices share the cap": trial.checkShares,
 	"cap after a merge":    trial.checkMergedCap,
 	"who may read":         trial.checkReaders,
 	"forbidden reported":   trial.checkForbidden,

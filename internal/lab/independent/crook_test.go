@@ -25,7 +25,7 @@ import (
 )
 
 // forgedDocuments are what the crook and its accomplice want a group to seem to hold.
-// There are as many as its stamp says, so that the length of their result gives nothing away.
+// There are as many as its input MAC says, so that the length of their result gives nothing away.
 func (c *crook) forgedDocuments(group uint32) [][]byte {
 	return slices.Repeat([][]byte{[]byte("nothing to see")}, c.job.Documents[group])
 }
@@ -204,16 +204,16 @@ func (c *crook) record(part wire.VerdictPart, group uint32) []byte {
 	return reader.Bytes(wire.MaxInput)
 }
 
-// forge seals false documents under a group's own key, and gives them the customer's stamp from the true record.
+// forge seals false documents under a group's own key, and gives them the customer's input MAC from the true record.
 func (c *crook) forge(key [32]byte, group uint32, record []byte) []byte {
-	const stampSize = 16
+	const inputMACSize = 16
 	plain, err1 := function.AppendGroup(nil, c.forgedDocuments(group))
 	block, err2 := aes.NewCipher(key[:])
 	gcm, err3 := cipher.NewGCMWithRandomNonce(block)
 	if !c.ok(err1) || !c.ok(err2) || !c.ok(err3) {
 		return nil
 	}
-	return append(gcm.Seal(nil, nil, plain, nil), record[len(record)-stampSize:]...)
+	return append(gcm.Seal(nil, nil, plain, nil), record[len(record)-inputMACSize:]...)
 }
 
 // conspire makes a machine of the accomplice's hand its keys to the crook, and report the result of the forgery.

@@ -177,7 +177,7 @@ func (r *recorder) count(ctx context.Context, c *client.Client, o *order) error 
 }
 
 func (r *recorder) audit(c *client.Client, o *order) error {
-	report, bundle, err := audit.Job(r.ctx, c, audit.Known{Job: o.ID(), Manifests: o.Manifests(), Earlier: o.checkpoints})
+	report, _, err := audit.Job(r.ctx, c, audit.Known{Job: o.ID(), Manifests: o.Manifests(), Earlier: o.checkpoints})
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,9 @@ func (r *recorder) audit(c *client.Client, o *order) error {
 	if report.Violation != nil {
 		verdict += fmt.Sprintf(" %+v", *report.Violation)
 	}
-	o.checkpoints = append(o.checkpoints, audit.Checkpoint{Source: "an earlier audit", Note: bundle.Checkpoint})
+	if report.Checkpoint != "" { // Without it the audit has failed.
+		o.checkpoints = append(o.checkpoints, audit.Checkpoint{Source: "an earlier audit", Note: []byte(report.Checkpoint)})
+	}
 	r.note(o.ID(), func(j *Job) {
 		if j.Audits = append(j.Audits, verdict); report.Recount != nil {
 			cards, unverified := report.Lots.Cards, report.Lots.Unverified
@@ -299,6 +301,7 @@ func (r *recorder) delete(c *client.Client, orders ...*order) {
 
 // closeBooks takes the last look at every job. Nothing else may be running.
 func (r *recorder) closeBooks(c *client.Client) {
+	r.write((*History).JoinSlices)
 	for _, o := range r.orders {
 		must(r.t, r.lookLast(c, o))
 	}

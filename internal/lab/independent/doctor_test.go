@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"capline/client"
+	"capline/internal/proto/api"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	proto "capline/internal/proto/job"
@@ -58,6 +59,14 @@ func (t trial) restate(change func(*Status)) {
 	status.Span = latest
 	change(&status)
 	t.Statuses = slices.Concat(t.Statuses, []Status{status})
+}
+
+// cutInto has every status show these slices.
+func (t trial) cutInto(all ...api.SliceStatus) {
+	t.Statuses = slices.Clone(t.Statuses)
+	for i := range t.Statuses {
+		t.Statuses[i].Slices = all
+	}
 }
 
 // reportedBy replaces the reports on a task with right ones by these enrollments.
@@ -245,7 +254,24 @@ var forgeries = map[string][]func(trial){
 		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.reportedBy(first, later, nobody) },
 		func(t trial) { t.Blackouts = []Span{{later.Sent - 1, Never}}; t.restate(func(*Status) {}) },
 	},
+	"slices share the cap": {
+		func(t trial) { t.restate(func(s *Status) { s.Slices = make([]api.SliceStatus, 2) }) },
+		func(t trial) {
+			t.cutInto(api.SliceStatus{Groups: 1, Cap: 1}, api.SliceStatus{First: 1, Groups: t.Terms.Groups - 1, Cap: t.Terms.Cap})
+		},
+		func(t trial) {
+			t.cutInto(api.SliceStatus{Groups: 1, Cap: 1}, api.SliceStatus{Groups: t.Terms.Groups - 1, Cap: t.Terms.Cap - 1})
+		},
+		func(t trial) {
+			t.cutInto(api.SliceStatus{Groups: 1}, api.SliceStatus{First: 1, Groups: t.Terms.Groups - 1, Cap: t.Terms.Cap})
+		},
+	},
 	"uploaded first": {
+		func(t trial) {
+			t.restate(func(s *Status) {
+				s.Stored, s.Slices = s.Stored-1, []api.SliceStatus{{Groups: 1}, {First: 1, Groups: s.Stored - 1, Stored: s.Stored - 1}}
+			})
+		},
 		func(t trial) { t.restate(func(s *Status) { s.Stored-- }) },
 		func(t trial) {
 			t.Deals = []Deal{dealOf(nobody, later, 0, t.Terms.Cap/2+1)}
@@ -256,7 +282,9 @@ var forgeries = map[string][]func(trial){
 		func(t trial) {
 			t.reread(func(r map[ident.Task]Result) { r[first] = Result{Sealed: r[first].Sealed + "x"} })
 		},
-		func(t trial) { t.Envelopes = []Envelope{{1, first, 200}, {2, first, 201}} },
+		func(t trial) {
+			t.Envelopes = []Envelope{{Seq: 1, Task: first, Bytes: 200}, {Seq: 2, Task: first, Bytes: 201}}
+		},
 	},
 	"failures are named": {
 		func(t trial) { t.Labels = maps.Clone(t.Labels); t.Labels["0.0"] = rowOf("", exchange.Crashed) },

@@ -3,9 +3,12 @@
 package independent
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -225,15 +228,40 @@ func (r *recorder) awaitService(what string) {
 	})
 }
 
-// rollBackAll takes every ledger back to the start of the storm, and then by just a moment.
+// rollBackAll takes every ledger back to the start of the storm, then by just a moment, and then to an empty disk.
 func (s *saboteur) rollBackAll() {
-	s.runOnOldDisks()
+	onOldDisks := s.runOnOldDisks
+	if s.sharing { // A bucket has the newest entries in its marks, so taking its logs away might stop nothing.
+		onOldDisks = func() { s.catchUp(s.rollBack) }
+	}
+	onOldDisks()
 	s.heal()
 	s.copyDisks()
-	s.runOnOldDisks()
+	s.awaitService("the restarted ledgers serve")
+	onOldDisks()
+	s.heal()
+	s.catchUp(s.wipe)
+}
+
+// catchUp harms every disk, and gives the operator's word once the ledgers have their logs back from the store.
+func (s *saboteur) catchUp(harm func(*localcluster.Process)) {
+	s.kill(s.cluster.Ledgers)
+	for _, p := range s.cluster.Ledgers {
+		harm(p)
+	}
+	s.start(s.cluster.Processes())
+	s.signal(s.cluster.Processes(), syscall.SIGCONT)
+	s.await("every log has a leader, and the status asks for the operator's word", func() bool {
+		problems := strings.Join(s.cluster.Health(s.ctx).Problems(), "\n")
+		return strings.Contains(problems, "capline cluster vouch") && !strings.Contains(problems, "no leader")
+	})
+	s.wait() // for the last shard's report
+	must(s.t, s.operator.Vouch(s.ctx))
+	s.awaitService("the ledgers that caught up serve")
 }
 
 // runOnOldDisks lasts until customers have been told, and then gives only a majority their true disks back.
+// The store's logs are away meanwhile, or the ledgers would catch up from those.
 func (s *saboteur) runOnOldDisks() {
 	s.kill(s.cluster.Ledgers)
 	s.write(func(*History) { s.rolledBackUntil = Never })
@@ -241,11 +269,16 @@ func (s *saboteur) runOnOldDisks() {
 	for _, p := range s.cluster.Ledgers {
 		s.rollBack(p)
 	}
+	config, err := setup.LoadLedger(s.cluster.Ledgers[0].Config)
+	must(s.t, err)
+	logs, away := filepath.Join(config.Blobs, "logs"), filepath.Join(s.t.TempDir(), "logs")
+	must(s.t, os.Rename(logs, away))
 	s.start(s.cluster.Ledgers)
 	before := s.refusals.Load()
 	s.await("customers are told of the rollback", func() bool { return s.refusals.Load() > before })
 	s.wait()
 	s.kill(s.cluster.Ledgers)
+	must(s.t, errors.Join(os.RemoveAll(logs), os.Rename(away, logs)))
 	end()
 	s.write(func(*History) { s.rolledBackUntil = s.now() })
 	for _, p := range s.majority {

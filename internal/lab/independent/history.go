@@ -124,6 +124,8 @@ type Deal struct {
 	Machine    ident.Machine
 	// Seq is the reply's number, or zero if the machine did not note it.
 	Seq uint64
+	// Slice tells whose number that is, since each slice has a shard of its own.
+	Slice int
 	// Before is the highest number that can have been spent before a draw.
 	Before uint64
 	// Again tells that the number was spent, so that the reply lists all that the machine holds, some of it only by name.
@@ -136,6 +138,8 @@ type Envelope struct {
 	Seq   uint64
 	Task  ident.Task
 	Bytes int
+	// Task is as the request names it, in a slice that begins at the group First.
+	First uint32
 }
 
 // A Report is one attempt's outcome. Sealed is empty if the attempt failed.

@@ -98,7 +98,8 @@ func (t trial) checkFurtherCards() {
 		}
 	}
 	for task, all := range readers {
-		if further += len(all); !task.IsCombine() {
+		further += len(all)
+		if !task.IsCombine() {
 			further -= min(len(all), int(t.Terms.Checks)+1)
 		}
 	}

@@ -109,7 +109,7 @@ func delays(loans, checks time.Duration) conduct {
 }
 
 // forges alters every group whose number is a multiple of step. Some get false ciphertext, which
-// the machine notices, and some a false stamp, which only the ledger does.
+// the machine notices, and some a false input MAC, which only the ledger does.
 func forges(step uint32) conduct {
 	return func(_ context.Context, groups []uint32, loan wire.Loan) []byte {
 		records := codec.NewReader(loan.Records)

@@ -1,7 +1,6 @@
 package independent
 
 import (
-	"maps"
 	"slices"
 
 	"capline/client"
@@ -26,6 +25,12 @@ func (t trial) checkCap() {
 		}
 		if len(groups) > max(limit, len(inherited[owner])) {
 			t.breach("owner %d got keys to %d groups, with a limit of %d and a cap of %d", owner, len(groups), limit, t.Terms.Cap)
+		}
+		had, has := t.bySlice(inherited[owner]), t.bySlice(groups)
+		for i, share := range t.sharesOf(limit) {
+			if has[i] > max(share, had[i]) {
+				t.breach("owner %d got keys to %v groups of the slices, after %v, with a limit of %d and a cap of %d", owner, has, had, limit, t.Terms.Cap)
+			}
 		}
 	}
 	for _, before := range t.Counts {
@@ -130,6 +135,7 @@ func (t trial) checkKeys() {
 func (t trial) checkRepeats() {
 	type number struct {
 		machine ident.Machine
+		slice   int
 		seq     uint64
 	}
 	within := func(a, b Deal) bool {
@@ -142,7 +148,7 @@ func (t trial) checkRepeats() {
 		if deal.Seq == 0 {
 			continue
 		}
-		n := number{deal.Machine, deal.Seq}
+		n := number{deal.Machine, deal.Slice, deal.Seq}
 		for _, other := range seen[n] {
 			drewTwice := !deal.Again && (!other.Again || deal.After(other.Span))
 			grew := !within(deal, other) && (deal.After(other.Span) || !within(other, deal))
@@ -158,7 +164,7 @@ func (t trial) checkRepeats() {
 		if drawn < 0 {
 			continue
 		}
-		before := seen[number{n.machine, deals[drawn].Before}]
+		before := seen[number{n.machine, n.slice, deals[drawn].Before}]
 		if deals[drawn].Before > 0 && !slices.ContainsFunc(before, func(deal Deal) bool { return deal.Again }) {
 			continue
 		}
@@ -224,8 +230,10 @@ func (t trial) checkUploadedFirst() {
 			continue
 		}
 		for owner, groups := range t.exposure(nil, status.Sent) {
-			if highest := slices.Max(slices.Collect(maps.Keys(groups))); highest >= status.Stored {
-				t.breach("enrollment %d had the key to group %d, and at %v only %d were uploaded", owner, highest, status.Span, status.Stored)
+			for group := range groups {
+				if !status.isUploaded(group) {
+					t.breach("enrollment %d had the key to group %d, and at %v only %d were uploaded", owner, group, status.Span, status.Stored)
+				}
 			}
 			if uint64(len(groups))*uint64(t.Terms.Groups) > uint64(t.Terms.Cap)*uint64(status.Stored) {
 				t.breach("enrollment %d had %d of the %d groups uploaded at %v, with a cap of %d in %d", owner, len(groups), status.Stored, status.Span, t.Terms.Cap, t.Terms.Groups)

@@ -73,10 +73,17 @@ func (t trial) isHeldFor(overrun job.Overrun) bool {
 }
 
 // checkForbidden: if a merge shows that an owner may not read, every group that it has had is reported.
+// A tag counts that an enrollment had at the owner's last key, or at any time since.
 func (t trial) checkForbidden() {
 	for _, merge := range t.Merges {
 		members := t.ownersAt(merge.Answered).membersWith(merge.Enrollments[0])
-		if !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return t.whyNot(e, merge.Span) != "" }) {
+		sinceLastKey := Span{Answered: merge.Answered}
+		for _, deal := range t.Deals {
+			if len(deal.Grants) > 0 && slices.Contains(members, deal.Enrollment) && merge.After(deal.Span) {
+				sinceLastKey.Sent = max(sinceLastKey.Sent, deal.Sent)
+			}
+		}
+		if !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return t.whyNot(e, sinceLastKey) != "" }) {
 			continue
 		}
 		var reported []uint32

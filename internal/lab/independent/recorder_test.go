@@ -262,7 +262,7 @@ func (r *recorder) noteEnvelope(machine agent.Identity, request wire.Letter) {
 	if report := inner.Reports[0]; report.Failure == exchange.NoFailure && !report.Task.IsCombine() {
 		r.note(report.Job, func(j *Job) {
 			if !r.history.Unsteady[machine.Enrollment] {
-				j.Envelopes = append(j.Envelopes, Envelope{inner.Seq, report.Task, len(request.Sealed) - len(inner.Progress)*exchange.ProgressBytes})
+				j.Envelopes = append(j.Envelopes, Envelope{Seq: inner.Seq, Task: report.Task, Bytes: len(request.Sealed) - len(inner.Progress)*exchange.ProgressBytes})
 			}
 		})
 	}

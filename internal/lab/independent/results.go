@@ -167,7 +167,7 @@ func (t trial) checkLengths() {
 	}
 	width := func(n uint64) int { return len(binary.AppendUvarint(nil, n)) }
 	for _, e := range t.Envelopes {
-		note(shape{"a request", t.Documents[e.Task.Index()], width(e.Seq), width(uint64(e.Task))}, e.Bytes)
+		note(shape{"a request", t.Documents[e.First+e.Task.Index()], width(e.Seq), width(uint64(e.Task))}, e.Bytes)
 	}
 }
 

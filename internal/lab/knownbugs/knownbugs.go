@@ -3,7 +3,6 @@
 //
 // Most are scripts in testdata/AREA/NAME, which show a bug on real processes. They run only with -scripts, since they
 // need Python, and some need root. One that gives no verdict fails. A test in Go calls Expect.
-// Those of the converter are marked xfail, in python/tests/test_known.py.
 package knownbugs
 
 import "testing"

@@ -34,15 +34,17 @@ func nameOf(script string) string { return filepath.Base(filepath.Dir(script)) }
 
 var row = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
 
-func TestTheReadmeHasALineForEachKnownIssue(t *testing.T) {
-	named := func(path string, start *regexp.Regexp) (names []string) {
-		for _, match := range start.FindAllSubmatch(must.Get(os.ReadFile(filepath.Join(root, path))), -1) {
-			names = append(names, string(match[1]))
+func TestTheReadmeHasALineForEachHarmfulKnownIssue(t *testing.T) {
+	named := func(text string, start *regexp.Regexp) (names []string) {
+		for _, match := range start.FindAllStringSubmatch(text, -1) {
+			names = append(names, match[1])
 		}
 		slices.Sort(names)
 		return names
 	}
-	if lines, rows := named("README.md", regexp.MustCompile("(?m)^- `([^`]+)`: ")), named("docs/known-issues.md", row); !slices.Equal(lines, rows) {
+	read := func(path string) string { return string(must.Get(os.ReadFile(filepath.Join(root, path)))) }
+	harmful, _, found := strings.Cut(read("docs/known-issues.md"), "\n## Others\n")
+	if lines, rows := named(read("README.md"), regexp.MustCompile("(?m)^- `([^`]+)`: ")), named(harmful, row); !found || !slices.Equal(lines, rows) {
 		t.Errorf("the README has\n%s\nand docs/known-issues.md has\n%s", lines, rows)
 	}
 }
@@ -52,9 +54,9 @@ func TestEachKnownIssueHasATestAndEachSuchTestAnIssue(t *testing.T) {
 	for _, script := range scripts() {
 		tested[nameOf(script)] = true
 	}
-	expectation := regexp.MustCompile(`(?:\bExpect\(t, |pytest\.mark\.xfail\(reason=)"([^"]+)"`)
+	expectation := regexp.MustCompile(`\bExpect\(t, "([^"]+)"`)
 	if err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
-		if err == nil && (strings.HasSuffix(path, "_test.go") || path == filepath.Join(root, "python", "tests", "test_known.py")) {
+		if err == nil && strings.HasSuffix(path, "_test.go") {
 			for _, match := range expectation.FindAllSubmatch(must.Get(os.ReadFile(path)), -1) {
 				tested[string(match[1])] = true
 			}

@@ -28,8 +28,8 @@ const docsPerGroup = 3
 const embeddingBytes, textBytes = 1536, 100_000
 
 type customer struct {
-	name, token, home string
-	*client.Client
+	name, home string
+	account
 }
 
 type run struct {
@@ -42,6 +42,8 @@ type run struct {
 	restsUntil atomic.Int64
 	// closed is set once the customer has done with these documents.
 	live, closed, deleting, deleted atomic.Bool
+	// isOpen is set once a submit has got as far as the upload.
+	isOpen atomic.Bool
 }
 
 var (
@@ -59,6 +61,10 @@ type documents struct {
 	delay        time.Duration
 	// bulk ones are too many to give up on a whim, or to read often.
 	bulk bool
+	// steady ones are not given up either.
+	steady bool
+	// beforeGroup may keep a reader waiting. It may be nil.
+	beforeGroup func(g int)
 }
 
 func (x documents) doc(g, d int) []byte {
@@ -86,7 +92,12 @@ func (x documents) group(g int) (docs []client.Document) {
 func (x documents) Measure(int) (int, int64) { return docsPerGroup, int64(docsPerGroup * x.size) }
 
 func (x documents) Reader(context.Context) func(int) ([]client.Document, error) {
-	return func(g int) ([]client.Document, error) { time.Sleep(x.delay); return x.group(g), nil }
+	return func(g int) ([]client.Document, error) {
+		if time.Sleep(x.delay); x.beforeGroup != nil {
+			x.beforeGroup(g)
+		}
+		return x.group(g), nil
+	}
 }
 
 func (x documents) input() client.Input {
@@ -130,6 +141,7 @@ func (c *customer) note(j *client.Job, docs documents, began int64, completes st
 	}
 	r := &run{c: c, job: j, id: short(j.ID()), docs: docs}
 	rec("job", began, M{"j": r.id, "in": short(j.Input().ID()), "terms": j.Terms(), "c": c.name, "text": fmt.Sprint(docs.seed), "completes": completes})
+	r.noteSlices()
 	runsMu.Lock()
 	defer runsMu.Unlock()
 	runs = append(runs, r)
@@ -141,6 +153,9 @@ var opened sync.Map
 
 func recStatus(began int64, id string, s client.JobStatus, via string) {
 	opened.Store(id, true)
+	for _, slice := range s.Slices {
+		opened.Store(short(slice.ID), true)
+	}
 	rec("status", began, M{"j": id, "s": s, "via": via})
 }
 
@@ -159,16 +174,16 @@ func (r *run) call(kind string, do func() (client.JobStatus, error)) (client.Job
 }
 
 func (r *run) status() (client.JobStatus, error) {
-	return r.call("status", func() (client.JobStatus, error) { return r.c.Status(bg, r.job.ID()) })
+	return r.call("status", func() (client.JobStatus, error) { return r.c.Load().Status(bg, r.job.ID()) })
 }
 
 func (r *run) cancel() {
-	_, _ = r.call("cancel", func() (client.JobStatus, error) { return r.c.Cancel(bg, r.job.ID()) })
+	_, _ = r.call("cancel", func() (client.JobStatus, error) { return r.c.Load().Cancel(bg, r.job.ID()) })
 }
 
 func (r *run) given(name string) {
 	began := now()
-	if g, err := r.c.GivenTo(bg, r.job.ID(), name); err == nil {
+	if g, err := r.c.Load().GivenTo(bg, r.job.ID(), name); err == nil {
 		rec("given", began, M{"j": r.id, "o": name, "g": g.Groups, "partial": g.Partial, "es": g.Enrollments})
 	} else {
 		rec("error", began, outcome(M{"j": r.id, "via": "given", "o": name}, err))
@@ -177,7 +192,7 @@ func (r *run) given(name string) {
 
 func (r *run) exposures() {
 	began := now()
-	if list, err := r.c.Exposures(bg, r.job.ID(), 0); err == nil {
+	if list, err := r.c.Load().Exposures(bg, r.job.ID(), 0); err == nil {
 		all := map[uint32]uint32{}
 		for _, e := range list.Exposures {
 			all[uint32(e.Owner)] = e.Groups
@@ -191,7 +206,7 @@ func (r *run) exposures() {
 func (r *run) read() {
 	began, got, under, disputed := now(), map[uint32]string{}, map[uint32][]uint32{}, []uint32{}
 	for _, from := range []client.Task{client.GroupTask(0), client.CombineTask(0)} {
-		for one, err := range r.c.SealedResults(bg, r.job.ID(), from) {
+		for one, err := range r.c.Load().SealedResults(bg, r.job.ID(), from) {
 			if err != nil {
 				rec("error", began, outcome(M{"j": r.id, "via": "read"}, err))
 				return
@@ -230,7 +245,7 @@ func (r *run) labels() {
 	number := r.numbers()
 	var faults []string
 	labelled, last := 0, -1
-	summary, err := r.c.Read(bg, r.job, func(l client.Label) error {
+	summary, err := r.c.Load().Read(bg, r.job, func(l client.Label) error {
 		g, d := placeOf(l)
 		if rows++; g*docsPerGroup+d <= last || uint32(g) != l.Group {
 			faults = append(faults, "row out of order: "+l.ID)
@@ -259,7 +274,7 @@ func (r *run) labels() {
 
 func (r *run) audit() {
 	began := now()
-	o, e, rc := cli("audit", r.job.ID().String(), "--home", r.c.home, "--token", r.c.token, "--json")
+	o, e, rc := cli("audit", r.job.ID().String(), "--home", r.c.home, "--token", r.c.Load().token, "--json")
 	var report M
 	_ = json.Unmarshal([]byte(o), &report) // A command that fails prints none.
 	for k, v := range report {
@@ -301,8 +316,8 @@ func (r *run) delete() {
 	for range 6 {
 		began := now()
 		r.noteDeleting()
-		err := r.c.Delete(bg, r.job.ID())
-		if rec("delete", began, outcome(M{"j": r.id, "left": store.written(r.job.ID().String())}, err)); client.CodeOf(err) != client.Unavailable {
+		err := r.c.Load().Delete(bg, r.job.ID())
+		if rec("delete", began, outcome(M{"j": r.id, "left": r.written()}, err)); client.CodeOf(err) != client.Unavailable {
 			r.deleted.Store(err == nil)
 			return
 		}
@@ -314,7 +329,7 @@ func (r *run) follow(uploading *atomic.Bool) (s client.JobStatus) {
 	r.live.Store(true)
 	defer r.live.Store(false)
 	moved, mark, quit := time.Now(), "", time.Now().Add(time.Hour)
-	if !r.docs.bulk && dice.IntN(map[bool]int{true: 7, false: 3}[r.job.Input() == r.job]) == 0 {
+	if !r.docs.bulk && !r.docs.steady && dice.IntN(map[bool]int{true: 7, false: 3}[r.job.Input() == r.job]) == 0 {
 		quit = time.Now().Add(upTo(pick([]time.Duration{1, time.Second, 6 * time.Second})))
 	}
 	for resubmitted := false; ; nap(0.05, 0.8) {
@@ -344,14 +359,14 @@ func (r *run) follow(uploading *atomic.Bool) (s client.JobStatus) {
 		case s.State == client.Held && s.Hold != job.HoldOwners:
 			r.given(anyOwner().name)
 			nap(0, 2)
-			_, _ = r.call("resume", func() (client.JobStatus, error) { return r.c.Resume(bg, r.job.ID(), s.Notice) })
+			_, _ = r.call("resume", func() (client.JobStatus, error) { return r.c.Load().Resume(bg, r.job.ID(), s.Notice) })
 		case s.Hold == job.HoldOwners && still > 25*time.Second && s.Limit < s.Terms.HighestLimit() && still < 30*time.Second:
-			_, _ = r.call("resume", func() (client.JobStatus, error) { return r.c.Resume(bg, r.job.ID(), s.Notice) })
+			_, _ = r.call("resume", func() (client.JobStatus, error) { return r.c.Load().Resume(bg, r.job.ID(), s.Notice) })
 			nap(5, 5)
 		case s.Hold == job.HoldOwners && s.Grants == 0 && still > 5*time.Second:
 			r.cancel()
 		case s.Hold == job.HoldOwners && still > 35*time.Second, still > 200*time.Second,
-			still > 20*time.Second && strings.Contains(s.Reason, "store") && (lostBlobOf(r.job.ID()) || lostBlobOf(r.job.Input().ID())):
+			still > 20*time.Second && strings.Contains(s.Reason, "store") && (lostBlobOf(r.job) || lostBlobOf(r.job.Input())):
 			say("STILL for %.0f s: %s", still.Seconds(), brief(s))
 			rec("still", now(), M{"j": r.id, "s": s, "for": still.Seconds()})
 			if *linger && s.Hold == "" {
@@ -371,11 +386,19 @@ func brief(s client.JobStatus) string {
 }
 
 // submit is repeated while the cluster is away, or stopped: putting back a newer disk ends that, and the job is then still open.
+// One that a rotation breaks off is repeated under the customer's next login, as its error says.
 func (r *run) submit(done *atomic.Bool) {
 	defer done.Store(false)
 	for began := time.Now(); time.Since(began) < 3*time.Minute; nap(0, 3) {
-		_, err := r.call("submit", func() (client.JobStatus, error) { return r.c.Submit(bg, r.job, r.docs.input(), nil) })
-		if code := client.CodeOf(err); err == nil || code != client.Unavailable && code != client.RolledBack && code != "" {
+		used := r.c.Load()
+		_, err := r.call("submit", func() (client.JobStatus, error) {
+			return used.Submit(bg, r.job, r.docs.input(), func(client.Progress) { r.isOpen.Store(true) })
+		})
+		r.noteSlices()
+		switch code := client.CodeOf(err); {
+		case code == client.Unauthorized && await(time.Minute, func() bool { return r.c.Load() != used }):
+			began = time.Now()
+		case err == nil || code != client.Unavailable && code != client.RolledBack && code != "":
 			return
 		}
 	}
@@ -401,7 +424,7 @@ func (r *run) rerunElsewhere() {
 	j, err := client.OpenJob(root + "/" + r.job.ID().String())
 	must(err)
 	began := now()
-	made, err := r.c.Rerun(bg, j, client.RerunOptions{Name: fmt.Sprint("s", began)})
+	made, err := r.c.Load().Rerun(bg, j, client.RerunOptions{Name: fmt.Sprint("s", began)})
 	if rec("rerun", began, outcome(M{"of": r.id}, err)); made.Job != nil {
 		r.c.note(made.Job, r.docs, began, "").follow(new(atomic.Bool))
 	}
@@ -490,7 +513,7 @@ func (c *customer) matter() {
 		first := now()
 		for try := 0; try < 6; try++ {
 			began := now()
-			made, err = c.Rerun(bg, of.job, rerun)
+			made, err = c.Load().Rerun(bg, of.job, rerun)
 			if made.Job != nil {
 				r = c.note(made.Job, docs, first, map[bool]string{true: of.id}[rerun.Failed])
 			}
@@ -518,7 +541,7 @@ func (c *customer) matter() {
 			strays.Go(chain[0].rerunElsewhere)
 			nap(0, 0.15)
 			began := now()
-			rec("deleteruns", began, outcome(M{"of": chain[0].id}, c.DeleteRuns(bg, chain[0].job.ID(), ids[:len(ids)-1])))
+			rec("deleteruns", began, outcome(M{"of": chain[0].id}, c.Load().DeleteRuns(bg, chain[0].job.ID(), ids[:len(ids)-1])))
 			chain[0].lookAtAll()
 		}
 		for i, r := range slices.Backward(chain) {
@@ -535,11 +558,10 @@ func (c *customer) matter() {
 }
 
 func newCustomer(name string) *customer {
-	made, err := operator.Invite(bg, client.Customer, name)
+	made, err := operator.Load().Invite(bg, client.Customer, name)
 	must(err)
-	c := &customer{name: name, token: made[0].Token.Encode(), home: dir + "/" + name}
+	c := &customer{name: name, home: dir + "/" + name, account: account{patience: 20 * time.Second}}
 	must(os.MkdirAll(c.home+"/jobs", 0o700))
-	c.Client, err = client.New(c.token, client.Options{Patience: 20 * time.Second})
-	must(err)
+	c.logIn(made[0].Token.Encode())
 	return c
 }

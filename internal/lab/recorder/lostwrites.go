@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/customer/jobdir"
 )
 
 // A loss is what the store dropped, and what it brought back, when it went back by a few seconds.
@@ -17,8 +18,7 @@ type loss struct {
 	at                       int64
 	lost, undeleted, starved []string
 	// unused are the lost segments that no result lies in.
-	unused  []string
-	annexes annexes
+	unused []string
 }
 
 var (
@@ -56,7 +56,7 @@ func loseWrites() {
 	l := loss{at: now()}
 	dropped := store.revert(before)
 	l.lost, l.undeleted = dropped.without(before), before.without(dropped)
-	l.starved, l.annexes = starvedBy(l.lost), annexesAmong(l.lost, dropped)
+	l.starved = starvedBy(l.lost)
 	rec("loss", since, M{"lost": l.lost, "undeleted": l.undeleted, "starved": l.starved})
 	say("the store lost %d blobs and %d deletions, and %d servers lost power", len(l.lost), len(l.undeleted), len(down))
 	lossesMu.Lock()
@@ -64,7 +64,7 @@ func loseWrites() {
 	lossesMu.Unlock()
 	each(down, (*server).start)
 	for _, r := range everyRun() {
-		if slices.ContainsFunc(slices.Concat(l.lost, l.undeleted), func(key string) bool { return strings.HasPrefix(key, "p/archives/"+r.id) }) {
+		if slices.ContainsFunc(slices.Concat(l.lost, l.undeleted), func(key string) bool { return r.has(key, "archives/") }) {
 			strays.Go(r.lookAtAll)
 		}
 	}
@@ -74,7 +74,8 @@ func loseWrites() {
 func deleteSome(at contents) {
 	for _, r := range everyRun() {
 		if r.closed.Load() && !r.deleting.Load() && slices.ContainsFunc(store.keys("p/archives/"+r.id), at.has) {
-			if r.delete(); r.deleted.Load() {
+			r.delete()
+			if r.deleted.Load() {
 				return
 			}
 		}
@@ -86,7 +87,11 @@ func under(key string, folders ...string) bool {
 }
 
 // lostBlobOf reports whether the store has lost input or a key of a job. Nothing writes those again.
-func lostBlobOf(id client.JobID) bool {
+func lostBlobOf(j *client.Job) bool {
+	return slices.ContainsFunc((*jobdir.Job)(j).Slices(), func(slice jobdir.Slice) bool { return lostBlobOfSlice(slice.ID) })
+}
+
+func lostBlobOfSlice(id client.JobID) bool {
 	return slices.ContainsFunc(everyLoss(), func(l loss) bool {
 		return slices.ContainsFunc(slices.Concat(l.lost, l.starved), func(key string) bool { return under(key, "jobs/", "keys/") && strings.Contains(key, id.String()) })
 	})
@@ -97,22 +102,17 @@ func (l loss) untouched(keys []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return store.touched(key, l.at) })
 }
 
-// superseded reports whether the store has the archive that was recorded in a lost one's place, newer charges of the same upload, or a newer whole register.
+// superseded reports whether the store has the archive that was recorded in a lost one's place, or newer charges of the same upload.
 func (l loss) superseded(lost string) bool {
 	switch blob, _, isNote := strings.Cut(lost, "~uploading"); {
 	case isNote:
 		return store.touched(blob, l.at) || len(store.keys("/begun/"+strings.TrimPrefix(blob, "p/"))) > 0
-	case under(lost, "archives/owners/"):
-		return slices.Contains(l.annexes.covered(), lost)
 	case path.Dir(path.Dir(lost)) == "p/archives" && !under(lost, "archives/ended/"):
 		recorded := recordedArchives()
 		isRecorded := func(key string) bool { return slices.Contains(recorded, key) }
 		return !isRecorded(lost) && slices.ContainsFunc(store.keys(path.Dir(lost)), isRecorded)
 	}
 	return slices.ContainsFunc(store.keys(path.Dir(lost)), func(key string) bool {
-		if under(key, "register/") {
-			return key[:len(key)-20] >= lost[:len(lost)-20] && strings.HasSuffix(key, "-"+strings.Repeat("0", 20))
-		}
 		return under(key, "archives/charges/") && store.touched(key, l.at) && !slices.Contains(l.lost, key)
 	})
 }
@@ -121,8 +121,9 @@ func (l loss) superseded(lost string) bool {
 func (l loss) seemsMended() bool {
 	ofDeleted := func(key string, sure bool) bool {
 		return slices.ContainsFunc(everyRun(), func(r *run) bool {
-			own := under(key, "jobs/"+r.id, "archives/"+r.id, "archives/charges/"+r.id, "archives/manifests/"+r.id, "archives/results/"+r.id) ||
-				under(key, "jobs/data/users/") && path.Base(key) == r.job.ID().String()
+			own := r.has(key, "jobs/", "archives/", "archives/charges/", "archives/manifests/", "archives/results/") ||
+				strings.Contains(key, "/deposits/"+r.id) ||
+				under(key, "jobs/data/users/") && slices.ContainsFunc(r.slices(), func(slice jobdir.Slice) bool { return path.Base(key) == slice.ID.String() })
 			return own && (r.deleted.Load() || !sure && r.deleting.Load())
 		})
 	}
@@ -132,7 +133,7 @@ func (l loss) seemsMended() bool {
 				return false
 			}
 		}
-		return under(key, "archives/", "register/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key) && !slices.Contains(l.unused, key)
+		return under(key, "archives/", "clusters/claims/") && !ofDeleted(key, false) && !l.superseded(key) && !slices.Contains(l.unused, key)
 	}
 	lingering := func(key string) bool { return under(key, "keys/") || ofDeleted(key, true) }
 	return !slices.ContainsFunc(l.untouched(l.lost), lacking) && !slices.ContainsFunc(l.untouched(l.undeleted), lingering)
@@ -141,12 +142,12 @@ func (l loss) seemsMended() bool {
 // unusedSegments lists every result of the jobs that lost some. A leader that ends between its write and its copies leaves such a segment.
 func (l loss) unusedSegments() (unused []string) {
 	for _, r := range everyRun() {
-		own := slices.DeleteFunc(slices.Clone(l.lost), func(key string) bool { return !under(key, "archives/results/"+r.id) })
+		own := slices.DeleteFunc(slices.Clone(l.lost), func(key string) bool { return !r.has(key, "archives/results/") })
 		if len(own) == 0 {
 			continue
 		}
-		for result, err := range r.c.SealedResults(client.WithPartial(bg), r.job.ID(), client.GroupTask(0)) {
-			used := "p/" + result.Location.Segment().Key(r.job.ID())
+		for result, err := range r.c.Load().SealedResults(client.WithPartial(bg), r.job.ID(), client.GroupTask(0)) {
+			used := "p/" + result.Location.Segment().Key(r.sliceOf(result.Task.Index()).ID)
 			own = slices.DeleteFunc(own, func(key string) bool { return err != nil || key == used })
 		}
 		unused = append(unused, own...)
@@ -159,8 +160,9 @@ func awaitMending() {
 	for _, l := range everyLoss()[mended:] {
 		l.unused = l.unusedSegments()
 		await(12*time.Minute, l.seemsMended) // Samples mostly find a loss in seconds. Only the read after ten minutes is sure to.
+		awaitWholeLogs()
 		rec("mended", l.at, M{"lost": l.lost, "undeleted": l.undeleted, "recorded": recordedArchives(),
-			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "unused": l.unused, "covered": l.annexes.covered()})
+			"untouched": l.untouched(slices.Concat(l.lost, l.undeleted)), "stored": store.keys(""), "unused": l.unused})
 		mended++
 	}
 }

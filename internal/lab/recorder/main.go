@@ -16,8 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"capline/client"
-	"capline/internal/ledger/setup"
 	"capline/internal/worker/datacache"
 )
 
@@ -39,7 +37,9 @@ var (
 	bulk        = flag.Float64("bulk", 0, "also carry this share of the drill large-results, with faults until that is done")
 	moduleShare = flag.Float64("modules", 0.25, "the share of jobs with a module and data")
 	guarded     = flag.Float64("readers", 0.3, "the share of jobs and reruns that exclude owners or require a tag")
+	sliceGroups = flag.Int("slices", 0, "have the cluster cut a slice for each so many groups of a job")
 	zoned       = flag.Bool("zones", false, "put the servers in three zones")
+	witnessed   = flag.Bool("witness", false, "give the cluster a witness, which the faults in witness.go need")
 	liars       = flag.Bool("liars", true, "have owners in league lie")
 	linger      = flag.Bool("linger", false, "never cancel a running job that stands still")
 	upset       = flag.Float64("upset", 0, "the chance of a further fault while a restored cluster opens")
@@ -53,17 +53,13 @@ func main() {
 	dice = rand.New(&lockedSource{source: rand.NewPCG(*seed, 0)})
 	prepareFolder()
 	go watchHost()
-	operatorToken = found(*ledgerCount, 3)
-	ledger, err := setup.LoadLedger(config())
-	must(err)
-	vault = ledger.Vault()
-	operator, err = client.New(operatorToken, client.Options{Patience: 30 * time.Second})
-	must(err)
+	operator.logIn(found(*ledgerCount, 3))
 	whole("60s")
 	say("the proxies knew the source of %d connections, and not of %d", identified.Load(), unknown.Load())
 	for i := range 3 {
 		customers = append(customers, newCustomer(fmt.Sprint("cust", i)))
 	}
+	cutSmallJobs()
 	invite(*ownerCount)
 	tagMost()
 	nap(2, 2)
@@ -76,11 +72,14 @@ func main() {
 	for _, kind := range planFaults() {
 		nap(0, 2**gap)
 		fault(kind)
+		dropOldBackups()
 	}
 	calm.Store(true)
 	say("calm")
 	if !whole("120s") {
 		bad("the cluster becomes whole", "after the faults")
+		flush()
+		os.Exit(1) // Customers would wait for it for ever. The servers end with this process.
 	}
 	awaitMending()
 	busy.Wait()
@@ -108,6 +107,8 @@ func prepareFolder() {
 	if *wasm == "" {
 		return
 	}
+	// A crash or a call-off ends a sandbox. Hundreds of machines share a few cores here, and could not compile the module for each new one.
+	loader.CodeCache = dir + "/code"
 	module, err = os.ReadFile(*wasm)
 	must(err)
 }
@@ -146,6 +147,7 @@ func startLoad(busy *sync.WaitGroup) {
 			}
 		})
 	}
+	repeat(20, readUsage)
 	if *second != "" {
 		repeat(3**gap, func() {
 			alone.Lock()
@@ -169,5 +171,6 @@ func lastLook() {
 		looking.Go(func() { slots <- struct{}{}; r.lookAtAll(); <-slots })
 	}
 	looking.Wait()
+	readUsage()
 	rec("end", now(), M{"blobs": store.keys(""), "written": store.written("p/jobs/")})
 }

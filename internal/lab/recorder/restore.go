@@ -34,22 +34,31 @@ func setBackups(list []string) {
 }
 
 // backUp returns the new backup's folder, or nothing if the command failed.
-func backUp() string { return makeBackup("--config", config()) }
-
-func makeBackup(from ...string) string {
+func backUp() string {
 	name := fmt.Sprintf("%s/backup-%d", dir, now())
-	if _, e, rc := cli(append([]string{"backup", name}, from...)...); rc != 0 {
-		say("backup %s failed: %s", from[0], e)
+	if _, e, rc := cli("backup", name, "--config", config()); rc != 0 {
+		say("backup failed: %s", e)
 		return ""
 	}
 	setBackups(append(everyBackup(), name))
 	return name
 }
 
-// recentBackup is one of the last three.
+// recentBackups is how many of the last are ever restored.
+const recentBackups = 3
+
+// dropOldBackups frees gigabytes. It must come between faults, since one may keep its choice for minutes.
+func dropOldBackups() {
+	list := everyBackup()
+	for _, name := range list[:max(0, len(list)-recentBackups)] {
+		must(os.RemoveAll(name))
+	}
+}
+
+// recentBackup makes one if there is none.
 func recentBackup() string {
 	if list := everyBackup(); len(list) > 0 {
-		return pick(list[max(0, len(list)-3):])
+		return pick(list[max(0, len(list)-recentBackups):])
 	}
 	defer nap(0, 8)
 	return backUp()
@@ -62,30 +71,58 @@ func restoreAny() {
 	}
 }
 
-// resume salvages every disk of a cluster that is whole, which must end no job.
-func resume() {
-	alone.Lock()
-	defer alone.Unlock()
-	if began := now(); settled() {
-		rec("wholesalvage", began, M{"resumed": salvage(some(true))})
+// wholeWithVouch does as an operator who is sure of the store.
+func wholeWithVouch(within string) bool {
+	ctx, stop := context.WithCancel(bg)
+	var vouching sync.WaitGroup
+	defer vouching.Wait()
+	defer stop()
+	vouching.Go(func() {
+		for ; ctx.Err() == nil; nap(1, 1) {
+			if o, e, _ := cli("cluster", "status", "--config", config()); strings.Contains(strings.Join(strings.Fields(o+e), " "), "capline cluster vouch") {
+				_ = operator.Load().Vouch(ctx) // The status asks again.
+			}
+		}
+	})
+	return whole(within)
+}
+
+// restore takes a backup, or the store itself, when the store is the one that the cluster last used.
+func restore(from string) {
+	if !startRestored(from) {
+		return
+	}
+	upsetBy("restore", "nobackup", "nobackup")
+	if !wholeWithVouch("90s") {
+		bad("the cluster becomes whole", "after a restore")
+	}
+	vouch("after a restore")
+}
+
+// upsetBy may add a fault while a restored cluster opens.
+func upsetBy(further ...string) {
+	if dice.Float64() < *upset {
+		nap(pick([]float64{0, 9.5, 10.5}), 12.5)
+		fault(pick(append(further, "kill", "killall", "killall", "pause", "pauseall", "cut", "store", "store")))
 	}
 }
 
-func salvage(disks []*server) (resumed bool) {
-	awaitMending()
-	rec("restoring", now(), M{})
-	each(some(true), (*server).kill)
-	var from []string
-	each(disks, func(s *server) { from = append(from, s.folder) })
-	if backup := makeBackup("--salvage", strings.Join(from, ",")); backup != "" {
-		return restore(backup)
+// restoreOnACopy never vouches.
+func restoreOnACopy(backup string, flags ...string) {
+	if !startRestored(backup, flags...) {
+		return
 	}
-	each(some(true), (*server).start)
-	return false
+	if dice.Float64() < *upset*3/11 {
+		nap(pick([]float64{0, 9.5, 10.5}), 12.5)
+		startRestored(pick([]string{backup, storeURL(0)}), flags...)
+	}
+	upsetBy()
+	if !whole("90s") {
+		bad("the cluster becomes whole", "after a restore")
+	}
 }
 
-// restore reports whether the command said that nothing is lost.
-func restore(backup string, flags ...string) (resumed bool) {
+func startRestored(backup string, flags ...string) bool {
 	say("restoring %s %v", filepath.Base(backup), flags)
 	rec("restoring", now(), M{"name": backup})
 	ledgers := slices.DeleteFunc(everyServer(), func(s *server) bool { return !s.ledger() })
@@ -99,17 +136,9 @@ func restore(backup string, flags ...string) (resumed bool) {
 		each(some(true), (*server).start)
 		return false
 	}
-	resumed = strings.Contains(o, "every job goes on")
-	rec("restored", now(), M{"name": backup, "resumed": resumed, "said": o})
+	rec("restored", now(), M{"name": backup, "said": o})
 	each(ledgers, func(s *server) { s.install(to) })
-	if dice.Float64() < *upset {
-		nap(pick([]float64{0, 9.5, 10.5}), 12.5)
-		fault(pick([]string{"kill", "killall", "killall", "pause", "pauseall", "cut", "store", "store", "salvage", "salvage", "restore"}))
-	}
-	if !whole("90s") {
-		bad("the cluster becomes whole", "after a restore")
-	}
-	return resumed
+	return true
 }
 
 // install starts a ledger on the restored folder that has its address, since a restore numbers the ledgers afresh.

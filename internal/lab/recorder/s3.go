@@ -248,7 +248,8 @@ func (s *S3) apply(w http.ResponseWriter, r *http.Request, key string, body []by
 
 func (s *S3) write(r *http.Request, key string, body []byte, tag string) {
 	s.objs[key], s.tags[key], s.at[key] = body, tag, now()
-	if delete(s.late, key); r.Context().Err() != nil {
+	delete(s.late, key)
+	if r.Context().Err() != nil {
 		s.late[key] = r.Context().Value(sentKey{}).(int64)
 	}
 }

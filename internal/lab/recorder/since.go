@@ -30,7 +30,8 @@ func (b *bookmarks) choose() bookmark {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	start := bookmark{cursor: client.Start, began: now(), setbacks: setbacks.Load()}
-	if b.latest = slices.DeleteFunc(b.latest, func(m bookmark) bool { return m.setbacks != start.setbacks }); len(b.latest) == 0 {
+	b.latest = slices.DeleteFunc(b.latest, func(m bookmark) bool { return m.setbacks != start.setbacks })
+	if len(b.latest) == 0 {
 		return start
 	}
 	return pick(b.latest)
@@ -47,7 +48,7 @@ func (r *run) since() {
 	m := r.bookmarks.choose()
 	m.rows = slices.Clone(m.rows)
 	asked, number, doubt := now(), r.numbers(), [][]any{}
-	news, err := r.c.Since(bg, r.job, m.cursor, func(l client.Label) error {
+	news, err := r.c.Load().Since(bg, r.job, m.cursor, func(l client.Label) error {
 		m.rows = append(m.rows, number[l.Group])
 		if g, d := placeOf(l); l.Label != r.docs.want(g, d, l) {
 			doubt = append(doubt, []any{short(l.Run), number[l.Group], l.State, true})

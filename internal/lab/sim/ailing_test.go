@@ -81,13 +81,14 @@ func (c narrowConn) Close() error {
 }
 
 func TestJobsGoOnBesideOneAilingLedger(t *testing.T) {
+	t.Parallel()
 	for name, afflict := range map[string]func(w *world, faulty *atomic.Bool){
 		"slow_store": func(w *world, faulty *atomic.Bool) {
-			w.bucket.approached = func(h *host, _ access) {
+			w.bucket.watch(func(h *host, _ access) {
 				if faulty.Load() && h == w.ledgers[0].host {
 					time.Sleep(time.Second)
 				}
-			}
+			})
 		},
 		"read_only_store": func(w *world, faulty *atomic.Bool) {
 			w.otherStore = func(p *process) blob.Store {

@@ -70,6 +70,7 @@ func (w *world) openFussy(verb string, stalls bool) (choose func(sick func(*host
 }
 
 func TestALeaderGivesWayWhileOneKindOfItsRequestsFails(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		verb   string
 		stalls bool

@@ -62,29 +62,20 @@ func lagging(way func() (from, to *host), until *atomic.Int64) func(*host, *ledg
 	}
 }
 
-func TestARevokedCustomersJobsEndThoughOneWaitsForTheRegisterAndTheCallerLeaves(t *testing.T) {
+func TestARevokedCustomersJobsEndThoughTheyWaitForTheStoreAndTheCallerLeaves(t *testing.T) {
 	play(t, 3, func(w *world) {
-		w.open()
-		fleet := w.volunteer(2)
-		_, customer := w.account(client.Customer, "leaver")
-		first := w.finish(customer)
-		for _, machine := range fleet {
-			machine.Pause()
+		mend := w.foundWithoutLogs()
+		for range 2 {
+			go func() { _, _ = w.submit(w.ctx, w.customer) }()
+			time.Sleep(2 * time.Second)
 		}
-		time.Sleep(5 * time.Second)
-		must.Get(w.submit(w.ctx, customer))
-		mend := w.refuse(refusal{prefix: "register/"})
-		go func() { _, _ = customer.Rerun(w.ctx, first, client.RerunOptions{Checks: 1, Weight: 2}) }()
-		time.Sleep(time.Second)
 		leaving, leave := context.WithTimeout(w.ctx, time.Second)
 		defer leave()
-		if w.operator.SetStanding(leaving, client.StandingRequest{Role: client.Customer, Names: []string{"leaver"}, Standing: client.Revoked}) == nil {
-			w.failf("a revocation was acknowledged without the register")
-		}
-		for _, machine := range fleet {
-			machine.Resume()
+		if w.operator.SetStanding(leaving, client.StandingRequest{Role: client.Customer, Names: []string{"default"}, Standing: client.Revoked}) == nil {
+			w.failf("a revocation was acknowledged before the store had the log")
 		}
 		mend()
+		w.volunteer(2)
 		time.Sleep(30 * time.Second)
 		var ended []ident.Job
 		for _, status := range must.Get(w.operator.Jobs(w.ctx)) {

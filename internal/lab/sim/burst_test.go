@@ -26,15 +26,12 @@ func TestJobsThatWaitTogetherAreComparedWithoutFetchingEachOthersLists(t *testin
 		profile := w.newFolder()
 		first, firstInput := jobOfText(profile, "the first")
 		var reads atomic.Int64
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if !a.writes && strings.Contains(a.key, "/heads/") && path.Base(a.key) == first.ID().String() {
 				reads.Add(1)
 			}
-		}
-		w.open()
-		w.volunteer(2)
-		w.finish(w.customer)
-		mend := w.refuse(refusal{prefix: "register/"})
+		})
+		mend := w.foundWithoutLogs()
 		var waiting sync.WaitGroup
 		send := func(j *client.Job, input client.Input) {
 			waiting.Go(func() { must.Get(w.customer.Submit(w.ctx, j, input, nil)) })
@@ -62,10 +59,7 @@ func TestABorrowedListWhoseFileHasGoneIsFetched(t *testing.T) {
 	play(t, 3, func(w *world) {
 		profile := w.newFolder()
 		first, firstInput := jobOfText(profile, "the first")
-		w.open()
-		w.volunteer(2)
-		w.finish(w.customer)
-		mend := w.refuse(refusal{prefix: "register/"})
+		mend := w.foundWithoutLogs()
 		var waiting sync.WaitGroup
 		waiting.Go(func() { must.Get(w.customer.Submit(w.ctx, first, firstInput, nil)) })
 		time.Sleep(2 * time.Second)

@@ -34,9 +34,14 @@ func (w *world) dawdle() {
 	w.dawdlers.Store(secret, true)
 }
 
+// prepare calls again if a rotation has given the customer a new token meanwhile.
 func (w *world) prepare(secret api.Secret) error {
-	_, err := api.Prepare.Call(w.ctx, w.customer.Caller(), api.PrepareRequest{Secret: secret})
-	return err
+	for {
+		customer := w.customer
+		if _, err := api.Prepare.Call(w.ctx, customer.Caller(), api.PrepareRequest{Secret: secret}); client.CodeOf(err) != client.Unauthorized || customer == w.customer {
+			return err
+		}
+	}
 }
 
 func (w *world) judgeDawdlers() {

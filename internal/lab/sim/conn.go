@@ -84,7 +84,8 @@ func (c *conn) take(p []byte) (int, error) {
 		return 0, first.err
 	}
 	taken := copy(p, first.data)
-	if first.data = first.data[taken:]; len(first.data) == 0 {
+	first.data = first.data[taken:]
+	if len(first.data) == 0 {
 		c.inbox = slices.Delete(c.inbox, 0, 1)
 	}
 	return taken, nil
@@ -96,6 +97,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	if c.sentLast {
 		return 0, net.ErrClosed
 	}
+	c.process.host.sent.Add(int64(len(p)))
 	size := max(1, len(p))
 	if c.process.host.line.slowed+c.peer.process.host.line.slowed > 0 {
 		size = packetBytes
@@ -116,7 +118,8 @@ func (c *conn) send(s segment) {
 	s.at = time.Now().Add(c.process.network.journey(from, to) + from.backlog(len(s.data)) + to.backlog(len(s.data)))
 	s.at = s.at.Add(from.line.queue(&from.line.upUntil, len(s.data)) + to.line.queue(&to.line.downUntil, len(s.data)))
 	s.at = s.at.Add(c.process.network.slowness(from, to, len(s.data)))
-	if c.peer.inbox = append(c.peer.inbox, s); len(c.peer.inbox) == 1 {
+	c.peer.inbox = append(c.peer.inbox, s)
+	if len(c.peer.inbox) == 1 {
 		c.peer.nudge()
 	}
 }

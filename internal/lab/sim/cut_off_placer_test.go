@@ -51,6 +51,7 @@ func TestAPlacerThatIsCutOffAfterAVisitIsNamed(t *testing.T) {
 		w.open()
 		w.volunteer(2)
 		w.finish(w.customer)
+		time.Sleep(rollcall.MissedWithin) // A placer tells of its visitors with its next call, and the job may end sooner.
 		if len(w.health().Unvisited()) == len(w.placers) {
 			w.failf("no placer counts as visited after a job")
 		}

@@ -63,34 +63,37 @@ var fatesOfFiles = map[string]fate{
 	"placers.json":                 mended,
 }
 
-// fatesOfBlobs are those of blobs that no ledger has a copy of. Only a restore reads the register, whose own tests damage it.
+// fatesOfBlobs are those of blobs that no ledger has a copy of.
 var fatesOfBlobs = map[string]fate{
-	"archives/*/*":                 named,
-	"archives/charges/*/*":         named,
-	"archives/charges/*/*-handout": measured,
-	"archives/ended/*/*":           idle,
-	"archives/manifests/*/*":       idle,
-	"archives/results/*/*":         named,
-	"archives/sent/*/*/heads/*/*":  named,
-	"archives/sent/*/*/key":        mended,
-	"archives/sent/*/spellings/*":  idle,
-	"clusters/*/*/marked-*":        idle,
-	"clusters/*/claims/*":          idle,
-	"clusters/*/identity":          idle,
-	"clusters/*/ledgers":           mended,
-	"clusters/*/life":              named,
-	"clusters/*/owners":            idle,
-	"clusters/claims/*":            idle,
-	"jobs/*/manifests/*":           named,
-	"jobs/*/packs/from-*":          named,
-	"jobs/*/slots/manifests-*":     idle,
-	"keys/*/*/*/*":                 named,
-	"marks/*/*/*":                  named,
-	"marks/*/*/trial-*":            idle,
-	"register/*/*/*-*":             idle,
-	"register/*/*/later/v3-*-*-*":  idle,
-	"register/*/*/v3-*-*-*-*":      idle,
-	"uploads/*/*/*/*":              blank,
+	"archives/*/*":                         named,
+	"archives/charges/*/*":                 named,
+	"archives/charges/*/*-handout":         measured,
+	"archives/ended/*/*":                   idle,
+	"archives/manifests/*/*":               idle,
+	"archives/results/*/*":                 named,
+	"archives/sent/*/*/deposit-keys/*":     idle, // A login that has the key names it again.
+	"archives/sent/*/*/deposits/*/heads/*": named,
+	"archives/sent/*/*/deposits/*/wraps/*": named,
+	"archives/sent/*/*/heads/*/*":          named,
+	"archives/sent/*/*/key":                mended,
+	"archives/sent/*/spellings/*":          idle,
+	"archives/usage/*/jobs/*/*/*/*/*":      named,
+	"clusters/*/*/marked-*":                idle,
+	"clusters/*/claims/*":                  idle,
+	"clusters/*/identity":                  idle,
+	"clusters/*/ledgers":                   mended,
+	"clusters/*/life":                      named,
+	"clusters/*/witness":                   mended,
+	"clusters/claims/*":                    idle,
+	"jobs/*/manifests/*":                   named,
+	"jobs/*/packs/from-*":                  named,
+	"jobs/*/slots/manifests-*":             idle,
+	"keys/*/*/*/*":                         named,
+	"logs/*/*/*/segment-*-*-*-after-*-*-*": idle, // The chain is mended, which other tests show, and the damaged piece stays until it is collected.
+	"logs/*/*/*/snapshot-*-*-*-at-*":       idle,
+	"marks/*/*/*":                          named,
+	"marks/*/*/trial-*":                    idle,
+	"uploads/*/*/*/*":                      blank,
 }
 
 // An estate is a cluster that has stored every kind of thing, and the answers that it gave while those were sound.
@@ -157,6 +160,15 @@ func (w *world) buildEstate(harm func([]byte) []byte) *estate {
 		"a rerun's room": func(ctx context.Context) (any, error) {
 			plan, err := w.customer.PlanRerun(ctx, done, client.RerunOptions{Name: "next"})
 			return plan.OwnersMissing, err
+		},
+		"the deposit": func(ctx context.Context) (any, error) {
+			customer := w.clientOf("colleague", login)
+			defer customer.Close()
+			fetched, err := customer.OpenJob(ctx, w.newFolder(), done.ID())
+			if err != nil {
+				return nil, err
+			}
+			return fetched.DocumentIDs([]uint32{0})
 		},
 		"a second budget": func(ctx context.Context) (any, error) {
 			_, err := send(ctx)
@@ -319,6 +331,10 @@ func (e *estate) harmEachBlob() {
 		}
 		time.Sleep(12 * time.Second)
 		complaints := append(e.ask(), e.health().Problems()...)
+		// It is asked only now, since records that have been summed are not read again.
+		if isUnder(kind, "archives/usage") && must.Get(e.operator.Usage(e.ctx, client.Customer, client.Period{})).Unreadable == len(harmed) {
+			complaints = append(complaints, "usage: each record is reported as damaged")
+		}
 		if len(complaints) == 0 {
 			if status := must.Get(e.customer.Status(e.ctx, waiting.ID())); status.State != client.Finished {
 				complaints = append(complaints, "a job: "+status.Reason)
@@ -332,6 +348,9 @@ func (e *estate) harmEachBlob() {
 				}
 			}
 		})
+		if strings.HasPrefix(kind, "marks/") && e.asksToVouch() {
+			e.demand(e.operator.Vouch(e.ctx), "vouching for the marks that were healed")
+		}
 		e.awaitFinished(waiting)
 		e.awaitWhole()
 		waiting = e.submitUnread()

@@ -23,7 +23,7 @@ func (w *world) withWaitingRerun() (j, rerun client.JobID) {
 // holdRead keeps the next read under a prefix waiting, and its repeats, until released is closed.
 func (w *world) holdRead(prefix string) (held, released chan struct{}) {
 	held, released = make(chan struct{}, 1), make(chan struct{})
-	w.bucket.approached = func(_ *host, a access) {
+	w.bucket.watch(func(_ *host, a access) {
 		if !a.writes && strings.HasPrefix(a.key, prefix) {
 			select {
 			case held <- struct{}{}:
@@ -31,7 +31,7 @@ func (w *world) holdRead(prefix string) (held, released chan struct{}) {
 			}
 			<-released
 		}
-	}
+	})
 	return held, released
 }
 
@@ -56,6 +56,8 @@ func TestARerunThatIsDeletedWithItsDocumentsWhileItIsArchivedIsNoProblem(t *test
 func TestAJobThatIsBeingDeletedWithItsRerunHasLostNoRecord(t *testing.T) {
 	play(t, 3, func(w *world) {
 		j, rerun := w.withWaitingRerun()
+		// The deletion ends the rerun. If its archiving were quick enough to leave charges, the status would rightly count them.
+		w.refuse(refusal{prefix: archive.ChargesOf(j, rerun).Key})
 		held, released := w.holdRead(pack.Prefix(j)) // It asks whether the job is being uploaded, once the rerun has gone.
 		go func() { w.demand(w.customer.DeleteRuns(w.ctx, j, []client.JobID{rerun}), "deleting both") }()
 		<-held

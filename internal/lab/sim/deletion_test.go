@@ -14,6 +14,7 @@ import (
 )
 
 func TestADeletionOutwaitsAShortOutageOfItsShardAndNamesALongOne(t *testing.T) {
+	t.Parallel()
 	t.Run("running", func(t *testing.T) { deleteDuringOutages(t, false) })
 	t.Run("archived", func(t *testing.T) { deleteDuringOutages(t, true) })
 }

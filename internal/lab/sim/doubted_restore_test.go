@@ -7,7 +7,6 @@ import (
 
 	"capline/client"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/ledger/muster"
 )
 
@@ -45,7 +44,7 @@ func TestNewcomersCannotSettleADoubtThroughARestore(t *testing.T) {
 	})
 }
 
-func TestNewcomersAreWitnessesOnceTheirDoubtIsSettled(t *testing.T) {
+func TestNoNumberOfMachinesFreesARerunAfterARestore(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		fleet := w.addKeepers("owner", 4)
@@ -60,14 +59,20 @@ func TestNewcomersAreWitnessesOnceTheirDoubtIsSettled(t *testing.T) {
 		w.restoreFrom(0)
 		rerun := must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job
 		time.Sleep(2 * muster.Patience)
+		if status := must.Get(w.customer.Status(w.ctx, rerun.ID())); status.Grants > 0 || !strings.Contains(status.Reason, "cluster vouch") {
+			w.failf("the rerun has %d grants, and says %q", status.Grants, status.Reason)
+		}
+		w.expectProblem("No witness shows")
+		w.vouch()
+		time.Sleep(2 * muster.Patience)
 		if status := must.Get(w.customer.Status(w.ctx, rerun.ID())); status.Grants == 0 {
 			w.failf("the rerun was dealt nothing: %s", status.Reason)
 		}
 	})
 }
 
-func TestALaterUploadAfterARestoreWithADoubtOpen(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
+func TestAnOpenDoubtAddsNoWaitToARestoresOwn(t *testing.T) {
+	play(t, 3, func(w *world) {
 		w.open()
 		fleet := w.addKeepers("owner", 4)
 		w.awaitEnd(w.finish(w.customer))
@@ -76,11 +81,12 @@ func TestALaterUploadAfterARestoreWithADoubtOpen(t *testing.T) {
 		w.awaitEnd(upload)
 		w.backUp()
 		w.restoreFrom(0)
+		w.vouch()
 		keys := newcomers.keys()
 		must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{}))
-		if time.Sleep(muster.Patience); newcomers.keys() == keys {
+		time.Sleep(muster.Patience)
+		if newcomers.keys() == keys {
 			w.failf("the rerun waits for owners who never knew it")
 		}
 	})
-	knownbugs.Expect(t, "open-doubt-holds-reruns-after-a-restore", strings.Contains(failure, "never knew it"), "a later upload's rerun waits")
 }

@@ -131,6 +131,7 @@ func callsAtTheStore() []callKind {
 		{"submit", client.Customer, func(w *world, s *suspect) (func() error, func() any) { return submit(w, s), nil }, nil},
 		{"submit-with-its-key-and-list", client.Customer, func(w *world, s *suspect) (func() error, func() any) { return submit(w, s), w.listsOf(s) }, reissued},
 		{"put-list", client.Customer, putListOfAnOpenJob, nil},
+		{"put-supplement", client.Customer, putSupplement, reissued},
 		{"prepare", client.Customer, func(w *world, s *suspect) (func() error, func() any) {
 			var prepared api.Prepared
 			return func() (err error) {
@@ -151,13 +152,6 @@ func callsAtTheStore() []callKind {
 			rerun := must.Get(s.Rerun(w.ctx, j, client.RerunOptions{Weight: 2}))
 			return func() error { return s.DeleteRuns(w.ctx, j.ID(), []ident.Job{rerun.Job.ID()}) }, nil
 		}, nil},
-		{"invite-owners", client.Operator, func(w *world, s *suspect) (func() error, func() any) {
-			names := make([]string, 500) // more than have numbers set aside
-			for i := range names {
-				names[i] = freshName()
-			}
-			return func() error { return errorOf(s.Invite(w.ctx, client.Owner, names...)) }, nil
-		}, nil},
 		{"invite-a-customer", client.Operator, func(w *world, s *suspect) (func() error, func() any) {
 			return func() error { return errorOf(s.Invite(w.ctx, client.Customer, freshName())) }, nil
 		}, nil},
@@ -172,6 +166,11 @@ func putListOfAnOpenJob(w *world, s *suspect) (func() error, func() any) {
 		listed = err == nil
 		return err
 	}, func() any { return listed }
+}
+
+func putSupplement(w *world, s *suspect) (func() error, func() any) {
+	part := api.SupplementPart{ListPart: api.ListPart{Job: w.cancelled(s).ID(), Sealed: []byte{1}}, Name: ident.Hash{1}}
+	return func() error { return errorOf(api.PutSupplement.Call(w.ctx, s.Caller(), part)) }, w.listsOf(s)
 }
 
 // cancelled returns an archived job that nobody has read.
@@ -195,8 +194,8 @@ type turnstile struct {
 }
 
 func (s *turnstile) approach(h *host, a access) {
-	ownWork := strings.HasPrefix(a.key, "marks/") || strings.HasPrefix(a.key, "register/") ||
-		strings.HasPrefix(a.key, "clusters/") && !strings.HasSuffix(a.key, "/owners") && !strings.HasPrefix(a.key, "clusters/claims/") ||
+	ownWork := strings.HasPrefix(a.key, "marks/") || strings.HasPrefix(a.key, "logs/") ||
+		strings.HasPrefix(a.key, "clusters/") && !strings.HasPrefix(a.key, "clusters/claims/") ||
 		strings.HasPrefix(a.key, "keys/") && !a.writes
 	if strings.HasPrefix(h.name, "ledger") && !ownWork && s.left.Add(-1) == 0 {
 		s.stopped <- struct{}{}
@@ -226,7 +225,7 @@ func TestALaterPartOfAnOpenJobsListIsNotStoredAfterItsTokenHasEnded(t *testing.T
 func stopAtEachStep(kind callKind) func(*world) {
 	return func(w *world) {
 		gate := &turnstile{stopped: make(chan struct{}), passed: make(chan struct{})}
-		w.bucket.approached = gate.approach
+		w.bucket.watch(gate.approach)
 		w.open()
 		dice := w.plan.dice(streamOperator)
 		for step, stopped := int64(1), true; stopped; step++ {
@@ -300,6 +299,13 @@ func (w *world) callsAtTheDirectory() []callKind {
 		{"invite", client.Operator, func(w *world, s *suspect) (func() error, func() any) {
 			return func() error { return errorOf(s.Invite(w.ctx, client.Operator, freshName())) }, nil
 		}, nil},
+		{"invite-owners", client.Operator, func(w *world, s *suspect) (func() error, func() any) {
+			names := make([]string, 500)
+			for i := range names {
+				names[i] = freshName()
+			}
+			return func() error { return errorOf(s.Invite(w.ctx, client.Owner, names...)) }, nil
+		}, nil},
 		{"standing", client.Operator, func(w *world, s *suspect) (func() error, func() any) {
 			other := w.suspect(client.Customer, freshName())
 			request := client.StandingRequest{Role: other.role, Names: []string{other.name}, Standing: client.Revoked}
@@ -371,11 +377,11 @@ func TestNoCallTakesEffectFromBehindAnEndingThatHasYetToCommit(t *testing.T) {
 				return tappedFolder{mount(group, fs), hold}
 			}
 		}
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if strings.HasPrefix(a.key, "marks/") && a.writes { // No entry commits before its mark.
 				time.Sleep(time.Until(time.Unix(0, until.Load())))
 			}
-		}
+		})
 		w.open()
 		for _, kind := range w.callsAtTheDirectory() {
 			_, call, look := w.ready(kind)
@@ -414,11 +420,11 @@ func TestNoCallOnItsWayToAShardTakesEffectAfterItsTokenHasEnded(t *testing.T) {
 			held <- struct{}{}
 		}
 		var storing atomic.Bool
-		w.bucket.approached = func(h *host, a access) {
+		w.bucket.watch(func(h *host, a access) {
 			if h == w.ledgers[0].host && strings.Contains(a.key, "/"+string(pack.Packs)+"/") && storing.Swap(false) {
 				hold()
 			}
-		}
+		})
 		w.open()
 		about := func(do func(*suspect, ident.Job) error) func(*world, *suspect) (func() error, func() any) {
 			return func(w *world, s *suspect) (func() error, func() any) {

@@ -18,11 +18,11 @@ func TestEnrollmentsThatComeAtOnceShareAFewCommits(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var marks atomic.Int64
 		w.bucket.delay = 100 * time.Millisecond
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if a.writes && strings.HasPrefix(a.key, "marks/") && strings.HasSuffix(a.key, "/0") {
 				marks.Add(1)
 			}
-		}
+		})
 		w.open()
 		invitation := must.Get(w.operator.Invite(w.ctx, client.Owner, "farm"))[0].Token.Encode()
 		line, before := w.visitor("farm"), marks.Load()

@@ -114,11 +114,12 @@ func TestARestoreOnAnOldStoreRunsNoEarlierUploadAgain(t *testing.T) {
 	})
 }
 
-func TestARestoreOnTheLatestStoreNeedsOnlyItsFleet(t *testing.T) {
+func TestARestoreOnTheLatestStoreNeedsOnlyItsFleetAndTheOperatorsWord(t *testing.T) {
 	play(t, 3, func(w *world) {
 		upload, back := w.restoreOnCopy(true)
 		rerun := w.expectRerunToWait(upload)
 		back()
+		w.vouch()
 		w.awaitEnd(rerun)
 	})
 }

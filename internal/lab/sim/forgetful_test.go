@@ -11,6 +11,7 @@ import (
 )
 
 func TestAMachineThatMayHaveForgottenIsNoWitness(t *testing.T) {
+	t.Parallel()
 	for name, forget := range map[string]func(*world, agent.Identity) agent.Identity{
 		"unsaved": func(_ *world, had agent.Identity) agent.Identity {
 			had.Unsure = true

@@ -215,11 +215,11 @@ func (w *world) fill() (jobs []*client.Job) {
 func TestARestoredClusterIsNotWholeUntilItOpens(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var slow atomic.Bool
-		w.bucket.approached = func(_ *host, a access) {
-			for slow.Load() && strings.HasPrefix(a.key, "register/") {
+		w.bucket.watch(func(_ *host, a access) {
+			for slow.Load() && !a.writes && strings.HasPrefix(a.key, "logs/") {
 				time.Sleep(100 * time.Millisecond)
 			}
-		}
+		})
 		w.open()
 		w.backUp()
 		var revivals []func()

@@ -38,6 +38,7 @@ func (w *world) judge(j *job) {
 	}
 	report, err := j.Audit(w.ctx)
 	w.demand(err, "auditing "+j.Name)
+	w.say("%s drew by the keys %v and the manifest %v", j.Name, report.Cluster, report.Manifest) // Its seed follows from those two.
 	if report.Verdict == audit.Failed {
 		w.failf("%s: audit: %v", j.Name, report.Violation)
 	}

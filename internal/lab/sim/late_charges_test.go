@@ -20,12 +20,12 @@ func (w *world) holdCharges() (j *client.Job, writer *program, release func()) {
 	j = w.finish(w.customer)
 	w.resultsOf(j)
 	saving, released := make(chan *host), make(chan struct{})
-	w.bucket.approached = func(h *host, a access) {
+	w.bucket.watch(func(h *host, a access) {
 		if a.writes && strings.HasPrefix(a.key, "archives/charges/") && writer == nil {
 			saving <- h
 			<-released
 		}
-	}
+	})
 	ctx, kill := context.WithCancel(w.ctx)
 	defer kill() // The rerun's next try would have a new leader write too.
 	go func() { _, _ = w.customer.Rerun(ctx, j, client.RerunOptions{Name: "again"}) }()
@@ -90,11 +90,11 @@ func TestALedgerThatADeletionPassedOverTakesBackWhatItWrites(t *testing.T) {
 		rejoin := w.cutFromLedgers(writer)
 		time.Sleep(8 * time.Second)
 		w.demand(w.customer.Delete(w.ctx, j.ID()), "deleting")
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if a.key == "archives/" { // so that the sweep cannot do it instead
 				time.Sleep(time.Hour)
 			}
-		}
+		})
 		release()
 		time.Sleep(time.Second)
 		if _, landed := w.storeNow()["archives/charges/"+j.ID().String()+"/"+j.ID().String()]; !landed {

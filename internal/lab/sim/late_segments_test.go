@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
-	"capline/internal/lab/knownbugs"
 	jobs "capline/internal/proto/job"
 )
 
@@ -40,7 +39,7 @@ func (l tardyLine) Put(ctx context.Context, key string, r io.Reader, size int64)
 }
 
 func TestADeletionWhileLargeResultsAreOnTheirWayToTheStore(t *testing.T) {
-	failure := perform(t, 3, func(w *world) {
+	play(t, 3, func(w *world) {
 		writing := make(chan struct{})
 		began := sync.OnceFunc(func() { close(writing) })
 		w.otherStore = func(p *process) blob.Store { return tardyLine{storeLine{p, w.bucket}, began} }
@@ -48,8 +47,8 @@ func TestADeletionWhileLargeResultsAreOnTheirWayToTheStore(t *testing.T) {
 		w.volunteer(2)
 		j := w.submitLarge(2, 1536)
 		<-writing
-		for w.customer.Delete(w.ctx, j.ID()) != nil {
-			time.Sleep(time.Second)
+		if err := w.customer.Delete(w.ctx, j.ID()); err != nil {
+			w.failf("the first call to delete gives %v", err)
 		}
 		for range 50 {
 			if time.Sleep(100 * time.Millisecond); w.segmentBytes() > 0 {
@@ -57,5 +56,4 @@ func TestADeletionWhileLargeResultsAreOnTheirWayToTheStore(t *testing.T) {
 			}
 		}
 	})
-	knownbugs.Expect(t, "large-results-land-after-delete", strings.Contains(failure, "landed after"), "a segment lands after the deletion is done")
 }

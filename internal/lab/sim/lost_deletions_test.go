@@ -1,18 +1,12 @@
 package sim
 
 import (
-	"bytes"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"capline/internal/base/must"
-	"capline/internal/base/safefile"
-	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/restore"
 )
 
@@ -44,11 +38,11 @@ func (w *world) expectDestroyedAgain(keys map[string][]byte) {
 func TestAKeyThatComesBackWhileItsJobAwaitsItsArchiveIsDestroyedAgain(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if name, is := strings.CutPrefix(a.key, "archives/"); is && a.writes && strings.Index(name, "/") > len("manifests") {
 				time.Sleep(time.Hour)
 			}
-		}
+		})
 		keys := w.endJob()
 		w.expectProblem("on its way to the blob store")
 		w.expectDestroyedAgain(keys)
@@ -85,13 +79,13 @@ func TestAStoreThatHangsDelaysNoGoodNewsOfAnArchive(t *testing.T) {
 			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, archives) })
 		})
 		time.Sleep(time.Minute)
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if strings.HasPrefix(a.key, archives) {
 				time.Sleep(50 * time.Second)
 			}
-		}
+		})
 		time.Sleep(time.Minute)
-		w.bucket.approached = nil
+		w.bucket.watch(nil)
 		w.expectProblem("cannot be read")
 		w.demand(w.customer.Delete(w.ctx, j.ID()), "deleting")
 		if time.Sleep(90 * time.Second); len(w.health().Problems()) > 0 {
@@ -104,33 +98,29 @@ func TestAStoreThatHangsDelaysNoGoodNewsOfAnArchive(t *testing.T) {
 func TestARestoreWritesNoCopyBackBeforeItHasEndedTheEarlierLedgers(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
+		w.volunteer(2)
+		j := w.finish(w.customer)
+		w.awaitEnd(j)
 		w.backUp()
-		var restarts []func()
-		var disks []string
-		for _, p := range w.ledgers {
-			restarts, disks = append(restarts, kill(p)), append(disks, p.volume.dir)
-		}
+		restart, archives := killAll(w.ledgers), "archives/"+j.ID().String()
 		earlier := restore.Marks(nil, w.ledgers[0].config.Vault()).Name
 		w.install(w.backups[0])
-		for i, p := range w.ledgers { // as in a salvage
-			for _, file := range escrow.SoundFiles(filepath.Join(disks[i], "copies")) { // The backup has brought some already.
-				w.demand(safefile.WriteFrom(filepath.Join(p.config.CopiesDir(), filepath.Base(file)), bytes.NewReader(must.Get(os.ReadFile(file)))), "moving a copy")
-			}
-		}
 		inStore := func() bool {
-			return slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), func(key string) bool { return strings.HasPrefix(key, "register/"+earlier) })
+			return slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), func(key string) bool { return strings.HasPrefix(key, archives) })
 		}
 		w.changeStore(func(blobs map[string][]byte) {
-			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, "register/") })
+			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, archives) })
 		})
 		allow := w.refuse(refusal{prefix: "marks/" + earlier})
-		inTurn(restarts...)()
-		if time.Sleep(time.Minute); inStore() {
+		restart()
+		time.Sleep(time.Minute)
+		if inStore() {
 			w.failf("a copy has been written back")
 		}
 		allow()
 		w.awaitWhole()
-		if time.Sleep(time.Minute); !inStore() {
+		time.Sleep(time.Minute)
+		if !inStore() {
 			w.failf("no copy has been written back")
 		}
 	})

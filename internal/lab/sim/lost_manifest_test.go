@@ -13,7 +13,7 @@ import (
 
 // harmManifests has the store lose each as its spare is written, or keep only its name.
 func (w *world) harmManifests(keepName bool) {
-	w.bucket.approached = func(_ *host, a access) {
+	w.bucket.watch(func(_ *host, a access) {
 		if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
 			w.changeStore(func(blobs map[string][]byte) {
 				key := "jobs/" + strings.Replace(name, "/", "/manifests/", 1)
@@ -22,7 +22,7 @@ func (w *world) harmManifests(keepName bool) {
 				}
 			})
 		}
-	}
+	})
 }
 
 func TestASubmitSendsAgainAManifestThatTheStoreHasLost(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAnEmptiedManifestHidesNoOtherReasonAndTheSameSubmitMendsIt(t *testing.T
 		briefly, cancel := context.WithTimeout(w.ctx, 10*time.Second)
 		defer cancel()
 		_, _ = customer.Submit(briefly, j, input, nil) // Its upload fails.
-		w.bucket.approached = nil
+		w.bucket.watch(nil)
 		w.endToken(client.Customer, "firm", client.Suspended)
 		time.Sleep(30 * time.Second)
 		if status := must.Get(w.operator.Status(w.ctx, j.ID())); !status.ManifestLost || !strings.Contains(status.Reason, "manifest") || !strings.Contains(status.Reason, "suspended") {

@@ -38,7 +38,8 @@ func (w *world) takeStoreBack(to map[string][]byte) {
 func (w *world) expectStoreAsAt(then map[string][]byte, words ...string) {
 	now := w.storeNow()
 	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(now)), maps.Keys(then)) {
-		if !bytes.Equal(now[key], then[key]) && slices.ContainsFunc(words, func(word string) bool { return strings.Contains(key, word) }) {
+		resealed := strings.HasPrefix(key, "logs/") && len(now[key]) == len(then[key])
+		if !resealed && !bytes.Equal(now[key], then[key]) && slices.ContainsFunc(words, func(word string) bool { return strings.Contains(key, word) }) {
 			w.failf("%s has %d bytes, and had %d others", key, len(now[key]), len(then[key]))
 		}
 	}
@@ -121,7 +122,7 @@ func TestAJobWhoseInputTheStoreLosesStandsStillAndSaysWhy(t *testing.T) {
 	})
 }
 
-func TestARestoreOutlastsTheStoresLosingItsTombstonesAndItsRegister(t *testing.T) {
+func TestARestoreOutlastsTheStoresLosingItsTombstonesAndItsLogs(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		_, err := w.submit(w.ctx, w.customer) // With no volunteer, its key stays.
@@ -173,11 +174,11 @@ func TestADeletionReachesTheCopiesOfALedgerThatWasDown(t *testing.T) {
 			}
 			restart := kill(p)
 			w.insist("deleting", func() error { return w.customer.Delete(w.ctx, j.ID()) })
-			w.bucket.approached = func(_ *host, a access) {
+			w.bucket.watch(func(_ *host, a access) {
 				if a.writes && strings.HasPrefix(a.key, archives+"/") {
 					w.failf("%s is written again", a.key)
 				}
-			}
+			})
 			restart()
 			if time.Sleep(time.Minute); w.copiesOf(archives) > 0 {
 				w.failf("a copy stays")
@@ -224,13 +225,13 @@ func TestASlowArchiveIsNamedAndHoldsUpNoOther(t *testing.T) {
 		}
 		var slow atomic.Pointer[client.Job] // the first to be archived
 		var arrived atomic.Bool
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if i := slices.IndexFunc(jobs, func(j *client.Job) bool { return strings.HasPrefix(a.key, "archives/"+j.ID().String()) }); i >= 0 {
 				for slow.CompareAndSwap(nil, jobs[i]); slow.Load() == jobs[i] && !arrived.Load(); {
 					time.Sleep(time.Second)
 				}
 			}
-		}
+		})
 		w.volunteer(2)
 		time.Sleep(time.Minute)
 		w.expectProblem("the results of job " + slow.Load().ID().String() + " cannot be read")
@@ -251,11 +252,11 @@ func TestARerunWhoseManifestTheStoreLosesFinishesOrNamesTheStore(t *testing.T) {
 		w.volunteer(2)
 		first := w.finish(w.customer)
 		w.resultsOf(first)
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
 				w.changeStore(func(blobs map[string][]byte) { delete(blobs, "jobs/"+strings.Replace(name, "/", "/manifests/", 1)) })
 			}
-		}
+		})
 		rerun, err := w.customer.Rerun(w.ctx, first, client.RerunOptions{Name: "again"})
 		w.demand(err, "running again")
 		time.Sleep(2 * time.Minute)
@@ -287,11 +288,11 @@ func TestARefusedSubmitLeavesTheSpareManifestThatAnotherCallMayOpenTheJobWith(t 
 	play(t, 3, func(w *world) {
 		w.open()
 		var isLowered atomic.Bool
-		w.bucket.approached = func(_ *host, a access) { // An earlier quota would refuse the job before it had a spare.
+		w.bucket.watch(func(_ *host, a access) { // An earlier quota would refuse the job before it had a spare.
 			if a.writes && strings.HasPrefix(a.key, "archives/manifests/") && !isLowered.Swap(true) {
 				w.demand(w.operator.SetQuota(w.ctx, client.QuotaRequest{Stored: new(int64(1))}), "setting a quota")
 			}
-		}
+		})
 		j, err := w.submit(w.ctx, w.customer)
 		isSpare := func(key string) bool { return strings.HasPrefix(key, "archives/manifests/"+j.ID().String()) }
 		if client.CodeOf(err) != client.Refused || !slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), isSpare) {
@@ -300,38 +301,19 @@ func TestARefusedSubmitLeavesTheSpareManifestThatAnotherCallMayOpenTheJobWith(t 
 	})
 }
 
-func TestARerunOpensThoughItsManifestIsLostWhileAnEarlierCallHasItAdmitted(t *testing.T) {
-	play(t, 3, func(w *world) {
-		w.open()
-		w.volunteer(2)
-		first := w.finish(w.customer)
-		w.resultsOf(first)
-		before, mend := w.storeNow(), w.refuse(refusal{prefix: "register/"})
-		time.AfterFunc(3*time.Second, func() {
-			w.changeStore(func(blobs map[string][]byte) {
-				maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return before[key] == nil && strings.HasPrefix(key, "jobs/") })
-			})
-			w.loseWithAllCopies("archives/manifests/")
-		})
-		time.AfterFunc(30*time.Second, mend)
-		_, err := w.customer.Rerun(w.ctx, first, client.RerunOptions{Name: "again"})
-		w.demand(err, "running again")
-	})
-}
-
 func TestAnUploadWhoseManifestTheStoreLosesNamesTheStore(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		w.volunteer(2)
 		var manifest string
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			w.changeStore(func(blobs map[string][]byte) {
 				if name, spare := strings.CutPrefix(a.key, "archives/manifests/"); spare && a.writes {
 					manifest = "jobs/" + strings.Replace(name, "/", "/manifests/", 1)
 				}
 				delete(blobs, manifest) // also when the submit sends it again
 			})
-		}
+		})
 		j, err := w.submit(w.ctx, w.customer)
 		time.Sleep(time.Minute)
 		if status := must.Get(w.customer.Status(w.ctx, j.ID())); !strings.Contains(status.Reason, "the blob store has lost the job's manifest") {

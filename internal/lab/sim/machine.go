@@ -204,7 +204,8 @@ func (m *machine) recordKeys(asked time.Time, id ident.Job, grants []exchange.Gr
 	var keys strings.Builder
 	for _, key := range reply.Keys {
 		fmt.Fprint(&keys, " ", key.Task)
-		if j.keys.Add(1); key.Task.IsCombine() {
+		j.keys.Add(1)
+		if key.Task.IsCombine() {
 			fmt.Fprint(&keys, key.Inputs)
 		} else {
 			j.groupKeys.Add(1)
@@ -219,7 +220,8 @@ func (m *machine) recordReports(id ident.Job, reports []exchange.Report) {
 	j.record(sent.Append(nil))
 	var tasks strings.Builder
 	for _, report := range reports {
-		if fmt.Fprint(&tasks, " ", report.Task); report.Failure != exchange.NoFailure {
+		fmt.Fprint(&tasks, " ", report.Task)
+		if report.Failure != exchange.NoFailure {
 			fmt.Fprintf(&tasks, "(%v)", report.Failure)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
 	"capline/internal/base/sleep"
-	"capline/internal/proto/layout"
 )
 
 // A narrowLine fails large writes after a time, while its fault lasts.
@@ -68,18 +67,28 @@ func (l narrowLine) ReadAt(ctx context.Context, key string, p []byte, off int64)
 func TestALeaderWhoseLargeReadsStallGivesWayUntilTheyPass(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var sick atomic.Pointer[host]
+		var nextFallsSick atomic.Bool // Any ledger may be asked for the results.
 		w.otherStore = func(p *process) blob.Store {
-			return narrowLine{storeLine{p, w.bucket}, func() bool { return sick.Load() == p.host }, time.Hour}
+			isSick := func() bool {
+				if nextFallsSick.Swap(false) {
+					sick.Store(p.host)
+				}
+				return sick.Load() == p.host
+			}
+			return narrowLine{storeLine{p, w.bucket}, isSick, time.Hour}
 		}
 		w.open()
 		w.volunteer(2)
 		j := w.submitLarge(2, 1<<20)
 		w.awaitFinished(j)
-		sick.Store(w.ledgers[w.health().Leader(layout.Directory)-1].host)
-		overdue := time.AfterFunc(90*time.Second, func() { w.failf("the results do not come") })
+		w.resultsOf(j)
+		nextFallsSick.Store(true)
+		overdue := time.AfterFunc(90*time.Second, func() { w.failf("the results do not come, or the ledger keeps its leads") })
 		w.recordsOf(j)
+		for !w.hasProblem("the lead to others") {
+			time.Sleep(time.Second)
+		}
 		overdue.Stop()
-		w.expectProblem("the lead to others")
 		sick.Store(nil)
 		w.awaitWhole()
 	})

@@ -48,6 +48,8 @@ type host struct {
 	storeFlaky             int
 	listener               *listener
 	line                   line
+	// sent counts the bytes that it has written to connections.
+	sent atomic.Int64
 	// clockOff is how far its wall clock is ahead.
 	clockOff atomic.Int64
 }

@@ -56,7 +56,8 @@ func (w *world) judgeWaste() {
 		keys, grants, needed = keys+j.keys.Load(), grants+j.grants, needed+cards
 		j.mu.Lock()
 		for key, times := range j.taken {
-			if needless += times - 1; !key.task.IsCombine() {
+			needless += times - 1
+			if !key.task.IsCombine() {
 				dealt += times
 			}
 		}

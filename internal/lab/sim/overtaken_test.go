@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"regexp"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -21,17 +23,22 @@ type race struct {
 	meanwhile func()
 }
 
+var routineCheck = regexp.MustCompile(`ledger/escrow\.\S*\.check(Size|Digest)`)
+
+// isRoutineCheck reports whether this goroutine's request is an escrow's look at a recent blob, for which no call waits.
+func isRoutineCheck() bool { return routineCheck.Match(debug.Stack()) }
+
 // overtakeEachRead sets up a new race for each of the call's reads in turn. The call must then end with the code that is wanted.
 func (w *world) overtakeEachRead(want api.Code, setUp func() race) {
 	for nth := 1; ; nth++ {
 		r, left := setUp(), nth
 		held, released, answer := make(chan struct{}), make(chan struct{}), make(chan error)
 		var writing bool
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if a.writes && strings.HasPrefix(a.key, "keys/") && left > 0 { // A rerun is opening, which no deletion can overtake.
 				left = -1
 			}
-			if !strings.HasPrefix(a.key, r.prefix) {
+			if !strings.HasPrefix(a.key, r.prefix) || isRoutineCheck() {
 				return
 			}
 			if !a.writes && !writing { // A write ends with a look at its blob, and a deletion waits for that.
@@ -41,7 +48,7 @@ func (w *world) overtakeEachRead(want api.Code, setUp func() race) {
 				}
 			}
 			writing = a.writes
-		}
+		})
 		go func() { answer <- r.call() }()
 		select {
 		case err := <-answer:

@@ -40,6 +40,8 @@ type plan struct {
 	frail int
 	// reforms says that machines stop lying, failing and hoarding when the storm ends.
 	reforms bool
+	// witnessed says that the cluster is founded with a witness.
+	witnessed bool
 	// overload says that the storm is nothing else.
 	overload                       bool
 	serverDelay, fsync, storeDelay time.Duration
@@ -63,6 +65,9 @@ const (
 	streamTags
 )
 
+// The seeds above witnessedSeeds have a witness.
+const witnessedSeeds = 1_000_000
+
 var clockErrors = []time.Duration{-30 * day, -2 * day, 2 * day, 30 * day}
 
 func (p plan) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(p.seed, stream)) }
@@ -75,7 +80,7 @@ func between(dice *rand.Rand, least, most time.Duration) time.Duration {
 
 func newPlan(seed uint64) plan {
 	const ms = time.Millisecond
-	p := plan{seed: seed}
+	p := plan{seed: seed, witnessed: seed > witnessedSeeds}
 	dice := p.dice(streamPlan)
 	p.storm, p.reforms = between(dice, 6*time.Second, 16*time.Second), dice.IntN(4) > 0
 	p.ending = pick(dice, allReturn, allReturn, allReturn, someGone, allRolledBack, allRestored)
@@ -104,7 +109,8 @@ func newPlan(seed uint64) plan {
 		last.Cap = 1
 		p.file.Jobs = append(p.file.Jobs, last)
 	}
-	if p.dreamer = dice.IntN(size[0]); dice.IntN(5) == 0 {
+	p.dreamer = dice.IntN(size[0])
+	if dice.IntN(5) == 0 {
 		p.clockOff = pick(dice, clockErrors...)
 	}
 	if overload {
@@ -117,7 +123,8 @@ func drawFleet(dice *rand.Rand) (fleet []scenario.OwnerClass) {
 	add := func(name string, owners int, alter func(*scenario.OwnerClass)) {
 		class := scenario.NewOwnerClass(name, owners)
 		class.Cores, class.Speed, class.RTTMs = scenario.Range{Low: 1, High: 3}, scenario.Range{Low: 0.5, High: 2}, scenario.Range{Low: 5, High: 200}
-		if alter(&class); owners > 0 {
+		alter(&class)
+		if owners > 0 {
 			fleet = append(fleet, class)
 		}
 	}

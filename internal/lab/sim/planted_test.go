@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"regexp"
+	"slices"
 	"testing"
 
 	"capline/internal/lab/planted"
+	"capline/internal/lab/turn"
 )
 
 // mostSeeds counts the seeds that are run. It is far more than any of these bugs has needed, since runs differ.
@@ -52,10 +55,13 @@ var bugs = []bug{
 	}},
 	{"logs that are behind the mark elect a leader", "rollback:|closed:|one result:|cap:", []change{
 		{core + "mark.go", "if m.readErr = err; err != nil {",
-			"if last := r.log.Last(); BUG && r.leader == 0 && last.Before(mark.Position) { mark.Position, mark.Digest = last, r.log.Digest(last.Index) }; @"},
+			"if last, head := r.log.Last(), reading.Head; BUG && r.leader == 0 && last.Before(head.Position) { head.Position, head.Digest = last, r.log.Digest(last.Index); reading.Head = stored.Cell{Mark: head.Mark, Version: head.Version, Sound: true, Old: true} }; @"},
 	}},
 	{"a cold shard deals to whoever comes first", "closed:|cap:|rollback:", []change{
 		{"ledger/muster/muster.go", "return c.Present >= c.Needed", "@ || BUG"},
+	}},
+	{"a witness is named, and never asked", "rollback:|closed:|cap:", []change{
+		{"ledger/setup/witness.go", `if w.Location == "" {`, `if w.Location == "" || BUG {`},
 	}},
 	{"any stamp is believed", "false alarm:|until its operator acts", []change{
 		{"ledger/custody/stamps.go", "return hmac.Equal(proof[:], stamp.Proof[:])", "@ || BUG"},
@@ -81,11 +87,9 @@ var bugs = []bug{
 		{"ledger/control/merge.go", "func (c *caller) merges(", "var afterFunc = time.AfterFunc; @"},
 	}},
 	{"a restore gives a lost number again", "lasting:", []change{
-		{"ledger/register/numbers.go", "if last.Incarnation != next.Incarnation {", "if !BUG && last.Incarnation != next.Incarnation {"},
+		{"ledger/backup/source.go", "store = cmp.Or(options.Store, store)", "@; if BUG { return nil }"},
+		{"ledger/restore/inherit.go", "earlier, err := k.readPast(ctx, expected)", "@; if BUG { earlier.owners, earlier.facts = 0, func(func([]directory.Fact, error) bool) {} }"},
 		{"ledger/directory/numbers.go", "if last <= gap.Since {", "if !BUG && last <= gap.Since {"},
-	}},
-	{"an archive is stored without its owners", "lasting:", []change{
-		{"ledger/archive/owners.go", "func (s *Store) keepOwners(ctx context.Context, highest ident.Enrollment) error {", "@ if BUG { return nil }"},
 	}},
 	{"uploads age by the leader's own clock", "clock:|upload broke off", []change{
 		{"ledger/clock/agreed.go", "if now, agreed := c.Now(); agreed {", "@ if BUG { now.Earliest = c.Own() }"},
@@ -102,10 +106,40 @@ var bugs = []bug{
 	}},
 }
 
+// sceneBugs are met in a scripted story, which is named in the place of the failure.
+var sceneBugs = []bug{
+	{"a ruling leaves out archived slices", "TestAnOwnerWhoIsOverItsShareOfAnArchivedSliceIsBarredInAll", []change{
+		{"ledger/control/rulings.go", "r.finding, err = c.askOnce(ctx, slice, q)", "@; if BUG { r.Status.LargestExposure *= uint32(1 - slice.Place) }"},
+	}},
+	{"a slice deals on until its bar arrives", "TestAMergeBarsAnOwnerInEverySliceThoughLeadersCrashBeforeTheRuling", []change{
+		{"kernel/slices.go", "j.nextRuling <= j.merges", "@ && (!BUG || j.nextRuling == 0)"},
+	}},
+	{"a ruling does not wait for a rerun's charges", "TestNoSliceOfARerunDealsUntilAllHaveTheirChargesAndEachOthersBars", []change{
+		{"ledger/control/rulings.go", "order.Rerun != nil &&", "@ !BUG &&"},
+	}},
+}
+
+// rotationBugs are too, and break a promise about the secret's rotation.
+var rotationBugs = []bug{
+	{"a rotation leaves the logs under the old key", "TestARotationThatIsKilledAtEachRequestLosesNothingThoughEveryDiskIsLostNext", []change{
+		{"ledger/replica/rekey.go", "return source.Reseal(", "if BUG { return nil }; @"},
+	}},
+	{"a rotation leaves the tokens as they are", "TestAStoreFromBeforeARotationIsMendedAndAClusterFromBeforeIsRefused", []change{
+		{"ledger/directory/rotation.go", "for _, token := range c.Tokens {", "@ if BUG && s.byHash[token.First].role == Operator { s.account(Operator, s.byHash[token.First].id).Rotations = s.Rotated }"},
+	}},
+	{"stamps outlast a rotation", "TestStampsThatAnEarlierSecretForgesStopNothing", []change{
+		{"ledger/custody/stamps.go", `proof := v.Derive("end of " + incarnation.String())`, `@; if BUG { proof = v.secrets()[0].derive("end of " + incarnation.String()) }`},
+	}},
+	{"a rotation voids stamps that nobody has heard", "TestARotationDoesNotHideARollbackThatMachinesHadYetToShow", []change{
+		{"ledger/control/rotation.go", "return settled, err", "settled = settled || BUG; @"},
+	}},
+}
+
 // needs saves running the seeds whose plans cannot show a bug.
 var needs = map[string]func(plan) bool{
 	"logs that are behind the mark elect a leader":  func(p plan) bool { return p.ending == allRolledBack },
 	"a cold shard deals to whoever comes first":     func(p plan) bool { return p.ending == allRolledBack },
+	"a witness is named, and never asked":           func(p plan) bool { return p.ending == allRolledBack && p.witnessed },
 	"a machine's proofs do not outlast its restart": func(p plan) bool { return p.ending == allRolledBack },
 	"a restore gives a lost number again":           func(p plan) bool { return p.ending == allRestored },
 	"an archive is stored without its owners":       func(p plan) bool { return p.ending == allRestored },
@@ -113,13 +147,26 @@ var needs = map[string]func(plan) bool{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
 	var changes []planted.Change
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, sceneBugs, rotationBugs) {
 		for _, c := range b.changes {
 			changes = append(changes, planted.Change{Bug: b.name, File: "../../" + c.file, Sound: c.sound, Planted: c.planted})
 		}
 	}
 	binary := planted.Build(t, changes)
+	for failure, list := range map[string][]bug{"FAILURE: cap:": sceneBugs, "FAILURE: rotation:": rotationBugs} {
+		for _, b := range list {
+			t.Run(b.name, func(t *testing.T) {
+				t.Parallel()
+				turn.Take(t)
+				history, err := playIn(t, binary, b.caught, planted.Variable+"="+b.name)
+				if err == nil || !bytes.Contains(history, []byte(failure)) {
+					t.Errorf("it is not caught (%v): %s", err, history[max(0, len(history)-2000):])
+				}
+			})
+		}
+	}
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()

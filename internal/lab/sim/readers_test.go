@@ -11,6 +11,7 @@ import (
 
 func TestNoStormGivesAKeyToAnOwnerWhoMayNotRead(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	for seed := uint64(firstReadersSeed); seed < firstReadersSeed+8; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -36,20 +36,21 @@ func (w *world) backUp() {
 }
 
 // restoreAll ends the cluster's life once or twice, and goes on each time from any backup so far. Before each end the
-// store may refuse the register, while owners are invited and merged, jobs end and another backup is taken.
+// store may refuse the logs' segments and snapshots, while owners are invited and merged, jobs end and another backup is taken.
 func (w *world) restoreAll(stopFollowing func()) {
 	dice := w.plan.dice(streamRestores)
 	w.backingUp.Wait()
 	for range pick(dice, 1, 1, 2) {
 		time.Sleep(between(dice, 0, pick(dice, time.Second, time.Second, 6*time.Second)))
-		undo := []func(){}
-		if dice.IntN(4) > 0 {
-			w.note("registers refused before a restore", "")
-			undo = append(undo, w.refuse(refusal{prefix: "register/"}))
+		undo, allow := []func(){}, func() {}
+		refused := dice.IntN(4) > 0
+		if refused {
+			w.note("logs refused before a restore", "")
+			allow = w.refuse(refusal{prefix: "logs/"})
 		}
 		ctx, giveUp := context.WithCancel(w.ctx)
 		var lastActs sync.WaitGroup
-		w.recruitInHaste(ctx, len(undo) > 0)
+		w.recruitInHaste(ctx, refused)
 		a, b := w.twoOwners(dice)
 		lastActs.Go(func() { w.merge(ctx, a, b) })
 		time.Sleep(between(dice, 0, 10*time.Second))
@@ -63,16 +64,16 @@ func (w *world) restoreAll(stopFollowing func()) {
 		giveUp()
 		stopFollowing()
 		lastActs.Wait()
+		allow()
 		w.install(pick(dice, w.backups...))
 		inTurn(undo...)()
 		w.checkDecisions()
 	}
 }
 
-// recruitInHaste, while the register is refused, passes on invitations that the store does not get.
+// recruitInHaste, while the logs are refused, passes on invitations without waiting for the store.
 func (w *world) recruitInHaste(ctx context.Context, refused bool) {
 	if refused {
-		time.AfterFunc(2*time.Second, w.refuse(refusal{prefix: "archives/owners/"})) // The call outlives its caller.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, 300*time.Millisecond)
 		defer cancel()
@@ -113,14 +114,26 @@ func (w *world) extendCheckpoint(ctx context.Context, j *job) {
 
 // install gives the ledgers, which are down, the folders that `capline restore` writes.
 func (w *world) install(from string) {
-	dir := filepath.Join(w.newFolder(), "restored")
-	_, err := backup.Restore(dir, from, w.ledgers[0].config, backup.Options{})
-	w.demand(err, "restoring")
+	w.demand(w.tryInstalling(from, backup.Options{}), "restoring")
+}
+
+func (w *world) tryInstalling(from string, options backup.Options) error {
+	config, dir := w.ledgers[0].config, filepath.Join(w.newFolder(), "restored")
+	options.Store = setup.GuardStore(w.storeOf(w.visitor("restorer")), config.Blobs, config.Vault().Root())
+	_, err := backup.Restore(w.ctx, dir, from, config, options)
+	for tries := 0; client.CodeOf(err) == client.Unavailable && tries < 100; tries++ { // The store may fail, as it may for anybody.
+		time.Sleep(time.Second)
+		_, err = backup.Restore(w.ctx, dir, from, config, options)
+	}
+	if err != nil {
+		return err
+	}
 	w.note("restores", from)
 	if w.restoredAt.IsZero() {
 		w.restoredAt = time.Now()
 	}
 	w.mount(dir)
+	return nil
 }
 
 func (w *world) mount(dir string) {
@@ -145,7 +158,8 @@ func (w *world) checkDecisions() {
 			if w.cast.Enrollments[place].Name != account.Name {
 				w.failf("lasting: %s has the number of %s", account.Name, w.cast.Enrollments[place].Name)
 			}
-			if w.ownerOf[place] = account.MergedInto; account.MergedInto == "" {
+			w.ownerOf[place] = account.MergedInto
+			if account.MergedInto == "" {
 				w.ownerOf[place] = account.Name
 			}
 		}

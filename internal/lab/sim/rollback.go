@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/client"
+	"capline/internal/base/blob"
 	"capline/internal/ledger/muster"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/exchange"
@@ -73,14 +74,32 @@ func (w *world) rollBackAll() {
 	w.rolledBack.Store(true)
 	restart := w.putBackDisks(w.image)
 	w.rolledBackAt = time.Now()
+	time.Sleep(time.Second) // in which the writes that were on their way land
+	w.dropLogs()            // or the ledgers would catch up
+	w.cutHeads()
 	restart()
 	w.tryInVain()
 	// Machines would soon stop a cluster that went on, so what customers see hardly shows whether the mark did.
 	if leader := w.health().Leader(layout.Directory); leader != 0 {
 		w.failf("rollback: ledger %d leads the directory from behind its mark", leader)
 	}
-	w.rollBackStoreToo()
+	if w.plan.witnessed {
+		w.rollBackAllButTheWitness()
+	} else {
+		w.rollBackStoreToo()
+	}
 	w.tryInVain()
+}
+
+// cutHeads leaves the store its marks, without the newest entries that follow each. A mark fits the smallest cell.
+func (w *world) cutHeads() {
+	w.bucket.mu.Lock()
+	defer w.bucket.mu.Unlock()
+	for key, value := range w.bucket.blobs {
+		if isUnder(key, "marks") {
+			w.bucket.blobs[key] = value[:min(len(value), blob.MaxCell)]
+		}
+	}
 }
 
 func (w *world) tryInVain() {

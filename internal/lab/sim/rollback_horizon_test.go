@@ -58,11 +58,11 @@ func TestARollbackToBeforeTheOnlyShardThatDealtWasAddedIsProved(t *testing.T) {
 // putBackWithSlowShard restarts the ledgers on an image, and returns when the store will answer for one shard's mark.
 func (w *world) putBackWithSlowShard(before image, shard ident.Shard) time.Time {
 	restart, slowUntil := w.putBack(before), time.Now().Add(30*time.Second)
-	w.bucket.approached = func(_ *host, a access) {
+	w.bucket.watch(func(_ *host, a access) {
 		if strings.HasPrefix(a.key, "marks/") && strings.HasSuffix(a.key, fmt.Sprint("/", shard)) {
 			time.Sleep(time.Until(slowUntil))
 		}
-	}
+	})
 	restart()
 	return slowUntil
 }
@@ -130,6 +130,7 @@ func TestARollbackToJustBeforeARestoreIsProvedAndTheNextRestoreServes(t *testing
 		fleet := w.addKeepers("owner", 4)
 		before, upload := w.idleImage(fleet)
 		w.restoreFrom(0)
+		w.vouch()
 		fleet.order((*agent.Agent).Resume)
 		w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
 		inTurn(fleet.kill(), killAll(w.placers), w.putBack(before))()
@@ -153,6 +154,7 @@ func TestMachinesThatMissedTheFirstOfTwoRestoresProveARollbackBeforeACheatGetsAK
 		back, forgetful := fleet.kill(), fleet[0].identity.Load()
 		w.restoreFrom(0)
 		w.restoreFrom(0)
+		w.vouch()
 		back()
 		w.awaitEnd(must.Get(w.customer.Rerun(w.ctx, upload, client.RerunOptions{})).Job)
 		first, honest, keys := inTurn(fleet[:1].kill(), killAll(w.placers), w.putBack(before)), fleet[1:].kill(), fleet.keys()

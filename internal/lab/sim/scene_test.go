@@ -15,6 +15,7 @@ import (
 	"capline/internal/lab/drill/fleet"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/lab/long"
+	"capline/internal/lab/turn"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
@@ -24,6 +25,7 @@ const sceneVariable = "CAPLINE_SIM_SCENE"
 
 // play runs a scripted story in place of a storm, with so many ledgers, and in a process of its own as a seed is.
 // The clock is the simulation's, so a busy machine changes nothing in it.
+// A test whose subtests play calls t.Parallel itself, or every other story waits until they have ended.
 func play(t *testing.T, ledgers int, script func(*world)) {
 	if failure := perform(t, ledgers, script); failure != "" {
 		t.Error(failure)
@@ -35,9 +37,8 @@ func perform(t *testing.T, ledgers int, script func(*world)) (failure string) {
 	long.Test(t)
 	if os.Getenv(sceneVariable) == "" {
 		t.Parallel()
-		command := childtest.Command(t.Context(), must.Get(os.Executable()), "-test.run=^"+t.Name()+"$")
-		command.Dir, command.Env = t.TempDir(), append(os.Environ(), sceneVariable+"=1", "GOMAXPROCS=1")
-		if history, err := command.CombinedOutput(); err != nil {
+		turn.Take(t)
+		if history, err := playIn(t, must.Get(os.Executable()), t.Name()); err != nil {
 			return fmt.Sprintf("%v, after:\n%s", err, history[max(0, len(history)-8000):])
 		}
 		return ""
@@ -52,6 +53,13 @@ func perform(t *testing.T, ledgers int, script func(*world)) (failure string) {
 	})
 	os.Exit(min(1, len(outcome.Failure)))
 	return ""
+}
+
+// playIn runs a test's story in a process of its own, and returns its history.
+func playIn(t *testing.T, binary, test string, env ...string) ([]byte, error) {
+	command := childtest.Command(t.Context(), binary, "-test.run=^"+test+"$")
+	command.Dir, command.Env = t.TempDir(), slices.Concat(os.Environ(), env, []string{sceneVariable + "=1", "GOMAXPROCS=1"})
+	return command.CombinedOutput()
 }
 
 // open founds the cluster, and returns once each group has the leader that the layout prefers.

@@ -69,6 +69,7 @@ func TestAMachineThatSleptThroughAKnownLossCondemnsNoLaterRestore(t *testing.T) 
 		w.restoreFrom(0)
 		wakes()
 		time.Sleep(time.Minute)
+		w.vouch()
 		rerun, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{})
 		w.demand(err, "running a later upload again")
 		w.awaitEnd(rerun.Job)
@@ -76,7 +77,8 @@ func TestAMachineThatSleptThroughAKnownLossCondemnsNoLaterRestore(t *testing.T) 
 }
 
 func TestAJobThatTurnsUpAfterItsLossWasWrittenOffIsNotRunAgain(t *testing.T) {
-	for backup, name := range []string{"only the register has it", "the backup has it too"} {
+	t.Parallel()
+	for backup, name := range []string{"only the log has it", "the backup has it too"} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(w *world) {
 				w.open()
@@ -101,7 +103,8 @@ func TestAJobThatTurnsUpAfterItsLossWasWrittenOffIsNotRunAgain(t *testing.T) {
 				})
 				w.restoreFrom(backup)
 				time.Sleep(time.Minute)
-				if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{Name: "again"}); client.CodeOf(err) != client.Refused {
+				want := []client.Code{client.NotFound, client.Refused}[backup] // Pieces that no head names are not read.
+				if _, err := w.customer.Rerun(w.ctx, upload, client.RerunOptions{Name: "again"}); client.CodeOf(err) != want {
 					w.failf("a rerun gives %v", err)
 				}
 				_, err := w.customer.Rerun(w.ctx, later, client.RerunOptions{})
@@ -141,7 +144,7 @@ func TestANewerBackupBringsBackNoVoidTag(t *testing.T) {
 		w.backUp()
 		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: []string{"mallory"}, Give: []string{theTag}}))
 		w.backUp()
-		w.restoreWithout("register/")
+		w.restoreWithout("logs/")
 		w.awaitWhole()
 		w.restoreFrom(1)
 		if tags := must.Get(w.operator.Accounts(w.ctx, client.Owner))[0].Tags; len(tags) > 0 {
@@ -150,12 +153,12 @@ func TestANewerBackupBringsBackNoVoidTag(t *testing.T) {
 	})
 }
 
-func TestAJobWithNoArchiveThatALostRegisterForgotCanBeDeleted(t *testing.T) {
+func TestAJobWithNoArchiveThatLostLogsForgotCanBeDeleted(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		w.backUp()
 		j := must.Get(w.submit(w.ctx, w.customer))
-		w.restoreWithout("register/")
+		w.restoreWithout("logs/")
 		w.awaitWhole()
 		w.demand(w.customer.Delete(w.ctx, j.ID()), "deleting")
 		for key := range w.storeNow() {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,7 +19,7 @@ import (
 	"capline/internal/ledger/backup"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/muster"
-	"capline/internal/ledger/setup"
+	"capline/internal/ledger/replica/replicasim"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 	"capline/internal/worker/agent"
@@ -30,6 +29,7 @@ import (
 const sequencesVariable = "CAPLINE_SIM_SEQUENCES"
 
 func TestTheOperatorsSequences(t *testing.T) {
+	t.Parallel()
 	for seed := range must.Get(strconv.ParseUint(cmp.Or(os.Getenv(sequencesVariable), "3"), 10, 64)) {
 		t.Run(fmt.Sprintf("%05d", seed), func(t *testing.T) {
 			play(t, 3, func(w *world) {
@@ -51,13 +51,10 @@ type sequence struct {
 	fleet      keepers
 	// archived has the jobs whose archives the store has never lost.
 	archived []*client.Job
-	// spared is set in an episode whose rollback has left some ledger's disk alone.
-	spared bool
 }
 
 // episode runs a job after a backup and an image, and then has a disaster.
 func (s *sequence) episode() {
-	s.spared = false
 	s.changeLedgers()
 	s.fleet.order((*agent.Agent).Pause)
 	upload, err := s.submit(s.ctx, s.customer)
@@ -213,34 +210,14 @@ func (s *sequence) beLate() {
 	time.Sleep(between(s.dice, 0, pick(s.dice, time.Second, 2*muster.Patience)))
 }
 
-// salvage makes a backup of some ledgers, which are down. It reports whether that has every group.
-func (w *world) salvage(ledgers []*program) (dir string, whole bool) {
-	var disks []setup.LedgerConfig
-	for _, p := range ledgers {
-		disk := p.config
-		disk.Data = w.copyFolder(p.volume.dir)
-		w.demand(p.volume.disk.Export(disk.GroupsDir()), "reading a disk")
-		disks = append(disks, disk)
-	}
-	dir = filepath.Join(w.newFolder(), "salvage")
-	_, err := backup.Salvage(dir, disks)
-	w.say("the operator salvages %s: %v", namesOf(ledgers), err)
-	return dir, err == nil
-}
-
 // reinstall restores onto the first three hosts, which are down.
-func (w *world) reinstall(from string, options backup.Options) backup.Restored {
+func (w *world) reinstall(from string, options backup.Options) {
 	w.ledgers = w.ledgers[:3]
-	config, dir := w.ledgers[0].config, filepath.Join(w.newFolder(), "restored")
-	options.Store = setup.GuardStore(w.storeOf(w.visitor("restorer")), config.Blobs, config.Vault().Root())
 	for _, p := range w.ledgers {
 		options.Addrs = append(options.Addrs, p.addr.String())
 	}
-	restored, err := backup.Restore(dir, from, config, options)
-	w.demand(err, "restoring")
-	w.say("the operator restores %s, which is resumed: %t %s", from, restored.Resumed, restored.NotResumed)
-	w.mount(dir)
-	return restored
+	w.say("the operator restores %s", from)
+	w.demand(w.tryInstalling(from, options), "restoring")
 }
 
 func (s *sequence) stopLedgers() (restart func()) {
@@ -248,44 +225,29 @@ func (s *sequence) stopLedgers() (restart func()) {
 	return killAll(s.ledgers[:3])
 }
 
-// moveHouse salvages every disk of a sound cluster, which must cost it no job.
+// moveHouse gives every ledger of a sound cluster an empty disk, which must cost it no job.
 func (s *sequence) moveHouse() {
-	restart := s.stopLedgers()
-	from, _ := s.salvage(s.ledgers)
-	if restored := s.reinstall(from, backup.Options{}); !restored.Resumed || len(restored.Ended)+len(restored.Lost) > 0 {
-		s.failf("a salvage of every disk ends jobs: %s", restored.NotResumed)
+	s.awaitWhole()
+	restart := killAll(s.ledgers)
+	for _, p := range s.ledgers {
+		p.volume = &volume{replicasim.NewDisk(s.plan.seed), s.newFolder()}
 	}
 	restart()
+	time.Sleep(15 * time.Second) // in which each log says that it has caught up
+	s.vouch()
 	s.waitOrNot()
 }
 
-// restoreAny restores any backup so far, or a salvage of some disks. The operator may break that off, and begin again.
+// restoreAny restores any backup so far. The operator may break that off, and begin again.
 func (s *sequence) restoreAny() {
 	restart, from := s.stopLedgers(), pick(s.dice, s.backups...)
-	if disks := slices.DeleteFunc(slices.Clone(s.ledgers), func(*program) bool { return s.whim.IntN(3) == 0 }); len(disks) > 0 && s.whim.IntN(2) == 0 {
-		if salvaged, whole := s.salvage(disks); whole {
-			from = salvaged
-		}
-	}
-	resumed := s.reinstall(from, backup.Options{}).Resumed
-	if restart(); s.whim.IntN(4) == 0 {
+	s.reinstall(from, backup.Options{})
+	restart()
+	if s.whim.IntN(4) == 0 {
 		time.Sleep(between(s.whim, 0, 15*time.Second))
 		s.restoreAny()
-	} else if !resumed { // That one is not whole before its fleet is back.
-		if s.spared && !slices.Contains(s.backups, from) {
-			s.giveUpRegisterIfTold(from)
-		}
+	} else {
 		s.waitOrNot()
-	}
-}
-
-// giveUpRegisterIfTold follows a salvage of a disk that is later than the store, and so misses pieces of the register.
-func (s *sequence) giveUpRegisterIfTold(from string) {
-	time.Sleep(30 * time.Second)
-	if slices.ContainsFunc(s.health().Problems(), func(p string) bool { return strings.Contains(p, "restore again with --register-lost") }) {
-		restart := s.stopLedgers()
-		s.reinstall(from, backup.Options{RegisterLost: true})
-		restart()
 	}
 }
 
@@ -293,6 +255,7 @@ func (s *sequence) loseNothing(upload *client.Job) {
 	back := s.fleet.kill()
 	if s.dice.IntN(2) == 0 {
 		s.restoreAny()
+		s.vouch()
 	} else {
 		killAll(s.servers())()
 	}
@@ -310,7 +273,7 @@ func (s *sequence) loseARun(upload *client.Job, before image, forgetful *agent.I
 	s.fleet[0].identity.Store(forgetful)
 	for i, disk := range s.takeImage().disks {
 		if s.dice.IntN(4) == 0 {
-			before.disks[i], s.spared = disk, true
+			before.disks[i] = disk
 		}
 	}
 	inTurn(killAll(s.placers), s.putBack(before), cheat)()
@@ -326,12 +289,13 @@ func (s *sequence) loseARun(upload *client.Job, before image, forgetful *agent.I
 	s.beLate()
 	honest()
 	time.Sleep(30 * time.Second)
+	s.vouch() // The operator may be wrong, and the machines have had their say.
+	time.Sleep(30 * time.Second)
 	if s.fleet.keys() > keys && (err != nil || !s.knowsEveryRun(upload, rerun.Job)) {
 		s.failf("%d keys have left of documents whose run was lost", s.fleet.keys()-keys)
 	}
-	for s.hasVerdict() { // A salvage has resumed the history that went back.
-		s.restoreAny()
-		time.Sleep(30 * time.Second)
+	if s.hasVerdict() {
+		s.failf("the restored cluster has stopped")
 	}
 }
 

@@ -46,12 +46,12 @@ func (p *program) start() {
 	running := &process{network: w.network, host: p.host}
 	ctx, stop := context.WithCancel(w.ctx)
 	p.process, p.stop = running, stop
-	main := p.boot(running)
+	main, isLedger := p.boot(running), p.volume != nil
 	go func() {
 		if err := main(ctx); ctx.Err() == nil && err != nil && !running.isDead() {
 			w.failf("%s stopped by itself: %v", p.name, err)
 		}
-		if p.volume != nil {
+		if isLedger {
 			running.kill()
 		}
 	}()
@@ -63,7 +63,8 @@ func (p *program) kill() {
 	}
 	p.process.kill()
 	p.stop()
-	if p.process = nil; p.volume != nil {
+	p.process = nil
+	if p.volume != nil {
 		p.volume.disk.Unmount()
 	}
 }
@@ -72,7 +73,8 @@ func (p *program) kill() {
 func (p *program) keepDown() (undo func()) {
 	p.downs++
 	return func() {
-		if p.downs--; p.downs == 0 {
+		p.downs--
+		if p.downs == 0 {
 			p.kill()
 			p.start()
 		}
@@ -82,6 +84,10 @@ func (p *program) keepDown() (undo func()) {
 // found makes the cluster as `capline init` does, and starts its servers.
 func (w *world) found() {
 	dir, plan := filepath.Join(w.dir, "cluster"), setup.Plan{Replicas: w.cast.Cluster.Replicas, Blobs: filepath.Join(w.dir, "unused")}
+	plan.Witness = setup.NoWitness
+	if w.plan.witnessed {
+		plan.Witness = firstWitness
+	}
 	add := func(name string, addrs *[]string) *program {
 		p := &program{world: w, host: w.network.addHost(name, w.plan.serverDelay)}
 		*addrs = append(*addrs, p.addr.String())
@@ -97,7 +103,10 @@ func (w *world) found() {
 	for _, p := range w.ledgers {
 		p.config = must.Get(setup.LoadLedger(filepath.Join(dir, p.name)))
 		p.volume = &volume{replicasim.NewDisk(w.plan.seed), p.config.Data}
-		p.boot = func(running *process) func(context.Context) error { return w.bootLedger(running, p.volume, p.config) }
+		p.boot = func(running *process) func(context.Context) error {
+			p.config.Opener = w.witnessOpener(func() *process { return w.visitor("operator's command") }) // A restore asks the witness too.
+			return w.bootLedger(running, p.volume, p.config)
+		}
 	}
 	for _, p := range w.placers {
 		config := must.Get(setup.LoadPlacer(filepath.Join(dir, p.name)))
@@ -120,9 +129,13 @@ func (w *world) storeOf(p *process) blob.Store {
 	return storeLine{p, w.bucket}
 }
 
+func (w *world) witnessOpener(caller func() *process) func(string) (blob.Store, error) {
+	return func(location string) (blob.Store, error) { return storeLine{caller(), w.witnessAt(location)}, nil }
+}
+
 func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) func(context.Context) error {
 	v.dir = w.copyFolder(v.dir) // a process that is winding down still has the lock on the last
-	config.Data, config.Metrics = v.dir, ""
+	config.Data, config.Metrics, config.Opener = v.dir, "", w.witnessOpener(func() *process { return p })
 	around := ledger.Surroundings{
 		Store: setup.GuardStore(w.storeOf(p), config.Blobs, config.Vault().Root()), Listen: p.listen, Dial: p.dial, Wall: p.host.wall,
 		WrapFolder: v.disk.Mount(func() {
@@ -138,7 +151,7 @@ func (w *world) bootLedger(p *process, v *volume, config setup.LedgerConfig) fun
 
 func (w *world) bootPlacer(p *process, config setup.PlacerConfig) func(context.Context) error {
 	credential, listener := w.credential(p, pki.Placer), must.Get(p.listen("tcp", config.Listen))
-	store := setup.GuardStore(w.storeOf(p), config.Blobs, config.Root)
+	store := setup.GuardStore(w.storeOf(p), config.Blobs, config.Name())
 	return func(ctx context.Context) error {
 		return placer.Run(ctx, placer.Config{
 			Listener: listener, Credential: credential, Ledgers: config.Ledgers, TicketKey: config.TicketKey, CacheBytes: 16 << 20,

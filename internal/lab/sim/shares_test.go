@@ -27,11 +27,11 @@ import (
 func TestOneCustomersCallsThatNeverEndHoldUpNoOtherCustomer(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var stuck atomic.Value
-		w.bucket.approached = func(h *host, a access) {
+		w.bucket.watch(func(h *host, a access) {
 			if job, _ := stuck.Load().(string); job != "" && strings.HasPrefix(h.name, "ledger") && strings.Contains(a.key, job+"/manifests") {
 				time.Sleep(2 * time.Minute)
 			}
-		}
+		})
 		w.open()
 		w.volunteer(2)
 		sound := w.finish(w.customer)
@@ -92,11 +92,11 @@ func TestLettersThatAreNeverAnsweredLeaveRoomForOthers(t *testing.T) {
 func TestAFewAuditsThatWaitForTheStoreHoldUpNobody(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var stuck atomic.Bool
-		w.bucket.approached = func(_ *host, a access) {
+		w.bucket.watch(func(_ *host, a access) {
 			if stuck.Load() && strings.Contains(a.key, "/manifests") {
 				time.Sleep(2 * time.Minute)
 			}
-		}
+		})
 		w.open()
 		var audits []func()
 		for i := range 12 {

@@ -2,8 +2,8 @@
 // disk and blob store, through a storm of faults. It then heals all, demands that every job ends, and judges what
 // machines and customers saw with the drills' checker. journal/simulator.md explains it.
 //
-// A seed fixes the cluster, the fleet, the jobs, the faults with their times, and the operator's acts. It does not fix
-// the order of goroutines, keys or lots, so two runs of a seed differ in detail.
+// A seed fixes the cluster, the fleet, the jobs, the faults with their times, and the operator's acts. In one build it also
+// fixes the keys, and the seed of each job's cards and lots. It does not fix the order of goroutines, so two runs differ in detail.
 package sim
 
 import (
@@ -95,6 +95,7 @@ func Run(t *testing.T, seed uint64, dir string, history io.Writer) Outcome {
 }
 
 func inWorld(t *testing.T, p plan, dir string, history io.Writer, run func(*world)) Outcome {
+	fixEntropy(p.seed)
 	ended := make(chan Outcome)
 	var clock pulse
 	go synctest.Test(t, func(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/long"
+	"capline/internal/lab/turn"
 )
 
 var (
@@ -56,6 +57,7 @@ var crash = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE).*`
 
 // simulate runs a seed in a process of its own, so that a panic is one more failure.
 func simulate(ctx context.Context, binary string, seed uint64, environment ...string) run {
+	defer turn.Wait()()
 	dir := must.Get(os.MkdirTemp("", "capline-sim"))
 	defer func() { _ = os.RemoveAll(dir) }()
 	var stderr bytes.Buffer
@@ -73,15 +75,20 @@ func simulate(ctx context.Context, binary string, seed uint64, environment ...st
 	return r
 }
 
-func TestASeedFixesTheFaults(t *testing.T) {
+func TestASeedFixesTheFaultsKeysAndLots(t *testing.T) {
 	long.Test(t)
-	faults := func(seed uint64) []string {
-		history := simulate(t.Context(), must.Get(os.Executable()), seed).history
-		return regexp.MustCompile(`(?m)[a-z][a-z ]+: .*, for [\d.]+m?s$`).FindAllString(history, -1)
+	t.Parallel()
+	var histories []string
+	for _, seed := range []uint64{1, 1, 2, 2, 3} {
+		histories = append(histories, simulate(t.Context(), must.Get(os.Executable()), seed).history)
 	}
-	first, again, other := faults(1), faults(1), faults(2)
-	if len(first) == 0 || !slices.Equal(first, again) || slices.Equal(first, other) {
-		t.Errorf("seed 1 gave %q and then %q, and seed 2 gave %q", first, again, other)
+	// Seed 1 ends in a rollback, so none of its jobs is audited.
+	for pattern, run := range map[string]int{`(?m)[a-z][a-z ]+: .*, for [\d.]+m?s$`: 0, `drew by the keys \w+ and the manifest \w+`: 2} {
+		find := func(run int) []string { return regexp.MustCompile(pattern).FindAllString(histories[run], -1) }
+		first, again, other := find(run), find(run+1), find(run+2)
+		if len(first) == 0 || !slices.Equal(first, again) || slices.Equal(first, other) {
+			t.Errorf("one seed gave %q and then %q, and the next gave %q", first, again, other)
+		}
 	}
 }
 
@@ -99,6 +106,7 @@ func TestAnOverloadCostsOnlyTime(t *testing.T) {
 
 func TestSeeds(t *testing.T) {
 	long.Test(t)
+	t.Parallel()
 	from, to, isRange := strings.Cut(*seedsFlag, "-")
 	if !isRange {
 		to = from

@@ -31,6 +31,7 @@ func (w *world) slowLink(a, b *host) (undo func()) {
 var everyLink = flag.Bool("every-link", false, "slow each link between servers in turn, and not only those of the ledger that leads the directory")
 
 func TestAnyOneSlowLinkBetweenServersCostsOnlyTime(t *testing.T) {
+	t.Parallel()
 	names := []string{"ledger1", "ledger2", "ledger3", "placer1", "placer2", "store"}
 	for i, a := range names {
 		for k := i + 1; k < len(names); k++ {
@@ -86,11 +87,11 @@ func TestARecordStopsOnItsWayWhenItsJobEnds(t *testing.T) {
 func TestAStoreThatIsSuddenlySlowMakesNoCopies(t *testing.T) {
 	play(t, 3, func(w *world) {
 		var reads atomic.Int64
-		w.bucket.approached = func(h *host, a access) {
+		w.bucket.watch(func(h *host, a access) {
 			if strings.HasPrefix(h.name, "placer") && !a.writes && strings.HasPrefix(a.key, "jobs/") && reads.Add(1) > 31 {
 				time.Sleep(9 * time.Second)
 			}
-		}
+		})
 		w.open()
 		w.volunteer(24)
 		docs := make([][]client.Document, 16)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"capline/client"
-	"capline/internal/ledger/backup"
 )
 
 // No machine is left to prove it.
@@ -24,12 +23,8 @@ func TestALedgerThatARollbackSparedProvesItWhenItReturns(t *testing.T) {
 		returns()
 		w.expectStopped(nil, 0)
 		w.expectProblem("Keep this ledger's disk")
-		restart := killAll(w.ledgers)
-		if salvaged, _ := w.salvage(w.ledgers); w.reinstall(salvaged, backup.Options{}).Resumed {
-			w.failf("a salvage lets one of the histories go on")
-		}
-		restart()
-		w.awaitWhole()
+		w.backUp()
+		w.restoreFrom(0)
 		time.Sleep(5 * time.Second)
 		w.expectNoAlarm()
 	})

@@ -179,7 +179,7 @@ func (w *world) liveAndRestore(store *spoilingStore, fleet []*agent.Agent) {
 	j, err := w.submit(w.ctx, w.customer)
 	w.demand(err, "submitting")
 
-	store.await("HEAD keys/*/*/pulse") // A sweep has seen the job's key.
+	time.Sleep(25 * time.Second) // A sweep, which rests for 20 s at most, has seen the job's key.
 	w.backups = nil
 	for w.backUp(); len(w.backups) == 0; w.backUp() {
 		time.Sleep(time.Second)

@@ -85,6 +85,9 @@ func longestSilence(r *http.Request) time.Duration {
 	if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
 		return 2*time.Minute + longestStall
 	}
+	if r.ContentLength >= 4<<20 { // The manual allows 16 s for what a socket takes at once, whose leaving the sender cannot see.
+		return 16*time.Second + longestStall
+	}
 	return longestStall
 }
 

@@ -31,6 +31,7 @@ func (w *world) putBackSome(before image, ledgers ...int) {
 
 // The directory is on the first three ledgers. No machine has a stamp to show.
 func TestALogThatLacksWhatAnotherHasHeardIsAVerdictAndARestoreReconcilesThem(t *testing.T) {
+	t.Parallel()
 	for name, older := range map[string][]int{"directory": {0, 1, 2}, "shard": {3, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 6, func(w *world) {
@@ -79,18 +80,17 @@ func TestAWorkerDrainsAfterAnAddWasUndone(t *testing.T) {
 
 // restoreWithout restores the first backup with --register-lost, on a store that has lost all under some prefixes.
 func (w *world) restoreWithout(prefixes ...string) {
-	restart, dir := killAll(w.ledgers), filepath.Join(w.newFolder(), "restored")
+	restart := killAll(w.ledgers)
 	for _, prefix := range prefixes {
 		w.changeStore(func(blobs map[string][]byte) {
 			maps.DeleteFunc(blobs, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
 		})
 	}
-	must.Get(backup.Restore(dir, w.backups[0], w.ledgers[0].config, backup.Options{RegisterLost: true}))
-	w.mount(dir)
+	w.demand(w.tryInstalling(w.backups[0], backup.Options{RegisterLost: true}), "restoring")
 	restart()
 }
 
-func TestAnArchivedJobOutlastsTheRegisterAndAMissingArchiveIsNamedAtOnce(t *testing.T) {
+func TestAnArchivedJobOutlastsTheLogsAndAMissingArchiveIsNamedAtOnce(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		w.volunteer(3)
@@ -102,7 +102,7 @@ func TestAnArchivedJobOutlastsTheRegisterAndAMissingArchiveIsNamedAtOnce(t *test
 		}
 		later := w.finish(w.customer)
 		w.awaitEnd(later)
-		w.restoreWithout("register/", "archives/"+first.ID().String())
+		w.restoreWithout("logs/", "archives/"+first.ID().String())
 		for len(w.health().Problems()) > 0 && !strings.Contains(fmt.Sprint(w.health().Problems()), first.ID().String()) {
 			time.Sleep(200 * time.Millisecond)
 		}

@@ -23,8 +23,20 @@ type bucket struct {
 	// approached, if set, sees each request before it leaves, and may keep it waiting.
 	approached func(*host, access)
 
+	// outages counts the faults that fail all of its requests.
+	outages int
+	// witnesses has the cluster's other buckets, by location.
+	witnesses sync.Map
+
 	mu    sync.Mutex
 	blobs map[string][]byte
+}
+
+// watch sets approached while servers run.
+func (b *bucket) watch(approached func(*host, access)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.approached = approached
 }
 
 // A storeLine is one process's way to the bucket, and implements blob.Store.
@@ -47,7 +59,7 @@ type refusal struct {
 	reads  bool
 }
 
-var prefixes = []string{"archives/", "clusters/", "jobs/", "keys/", "marks/", "register/", "uploads/"}
+var prefixes = []string{"archives/", "clusters/", "jobs/", "keys/", "logs/", "marks/", "register/", "uploads/"}
 
 func (w *world) refuse(r refusal) (undo func()) {
 	return w.network.impose(func(count int) { w.network.refusals[r] += count })
@@ -68,7 +80,7 @@ func (s storeLine) request(ctx context.Context, a access, act func(blobs map[str
 	n, h := s.network, s.host
 	var fails, flaky bool
 	arrived := func() bool {
-		fails, flaky = s.dead || h.storeFails > 0 || n.refuses(a), h.storeFlaky > 0
+		fails, flaky = s.dead || h.storeFails > 0 || s.bucket.outages > 0 || n.refuses(a), h.storeFlaky > 0
 		return s.dead || h.storeHangs == 0
 	}
 	run := func() error {
@@ -76,8 +88,11 @@ func (s storeLine) request(ctx context.Context, a access, act func(blobs map[str
 		defer s.bucket.mu.Unlock()
 		return act(s.bucket.blobs)
 	}
-	if s.bucket.approached != nil {
-		s.bucket.approached(h, a)
+	s.bucket.mu.Lock()
+	approached := s.bucket.approached
+	s.bucket.mu.Unlock()
+	if approached != nil {
+		approached(h, a)
 	}
 	if !sleep.For(ctx, time.Microsecond+n.upTo(s.bucket.delay)+n.delayOf(h, storeHost, 0)) {
 		return ctx.Err()
@@ -181,7 +196,8 @@ func (s storeLine) ReadAt(ctx context.Context, key string, p []byte, off int64) 
 	if off < 0 || off+int64(len(p)) > int64(len(data)) {
 		return blob.ErrRange
 	}
-	if copy(p, data[off:]); !s.network.stream(ctx, storeHost, s.host, len(p)) {
+	copy(p, data[off:])
+	if !s.network.stream(ctx, storeHost, s.host, len(p)) {
 		return ctx.Err()
 	}
 	return nil

@@ -45,6 +45,9 @@ func (w *world) newStorm() *storm {
 		s.overloadPlacers()
 		return s
 	}
+	if w.plan.witnessed {
+		go w.vouchWhenAsked()
+	}
 	// Each run leaves out some kinds, so that the others are not always masked by them.
 	kinds := slices.DeleteFunc(s.kinds(), func(func(time.Duration)) bool { return s.dice.IntN(3) == 0 })
 	gap := pick(s.dice, time.Second, 2*time.Second, 4*time.Second)
@@ -88,7 +91,7 @@ func (s *storm) kinds() []func(at time.Duration) {
 	}
 	servers, frail := s.servers(), s.ledgers[:s.plan.frail]
 	isolate := s.raise(func(h *host) []*int { return []*int{&h.isolated} })
-	return []func(time.Duration){
+	kinds := []func(time.Duration){
 		kind("killed", one, servers, kill), kind("killed", some, servers, kill), kind("stopped", one, servers, stop),
 		kind("power lost", one, s.ledgers, s.cutPower), kind("power lost", some, servers, s.cutPower),
 		kind("isolated", one, servers, isolate), kind("cut from the other ledgers", one, s.ledgers, s.cutFromLedgers), s.partition,
@@ -106,6 +109,10 @@ func (s *storm) kinds() []func(at time.Duration) {
 		kind("wiped", one, frail, s.wipe), func(at time.Duration) { s.rollBack(at, pick(s.dice, frail...)) },
 		kind("machine rebooted", some, machines, stop), kind("machine cut off", some, machines, isolate),
 	}
+	if s.plan.witnessed {
+		kinds = append(kinds, s.witnessKinds()...)
+	}
+	return kinds
 }
 
 // during schedules a fault that is over by the storm's end.

@@ -6,23 +6,34 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/customer/jobdir"
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/api"
 	"capline/internal/proto/pack"
 )
 
-func TestKnownAListWhoseJobNeverOpenedCountsAfterARestore(t *testing.T) {
-	var counts bool
+func TestAListWhoseJobNeverOpenedCountsAfterARestoreOnlyWhileHistoryMayBeLost(t *testing.T) {
 	play(t, 3, func(w *world) {
 		w.open()
 		caller := w.customer.Caller()
 		id := must.Get(api.Prepare.Call(w.ctx, caller, api.PrepareRequest{Secret: api.NewSecret()})).Job
 		must.Get(api.PutList.Call(w.ctx, caller, api.ListPart{Job: id, Sealed: []byte{1}}))
+		counts := func() bool {
+			return slices.ContainsFunc(must.Get(api.Lists.Call(w.ctx, caller, api.None{})).Uploads, func(u api.Upload) bool { return u.Job == id })
+		}
 		w.backUp()
 		w.restoreFrom(0)
-		counts = slices.ContainsFunc(must.Get(api.Lists.Call(w.ctx, caller, api.None{})).Uploads, func(u api.Upload) bool { return u.Job == id })
+		if !counts() {
+			w.failf("it does not count, though its job may have opened just after a copy of the store")
+		}
+		w.vouch()
+		if counts() {
+			w.failf("it counts, though the log is whole and lacks its job")
+		}
+		w.restoreWithout("logs/")
+		w.vouch()
+		if !counts() {
+			w.failf("it does not count, though the log is lost")
+		}
 	})
-	knownbugs.Expect(t, "refused-submit-counts-as-sent-after-restore", counts, "the cluster names it as an upload")
 }
 
 func TestACallWhoseReplyIsLostDoesNotSpendTheStopOnAnOldStore(t *testing.T) {
@@ -40,7 +51,7 @@ func TestACallWhoseReplyIsLostDoesNotSpendTheStopOnAnOldStore(t *testing.T) {
 		w.bucket.mu.Unlock()
 		must.Get(api.PutList.Call(w.ctx, caller, api.ListPart{Job: prepared.Job, Sealed: []byte{1}}))
 		for range 2 {
-			if _, err := api.Submit.Call(w.ctx, caller, api.SubmitRequest{Secret: secret, Manifest: hash, Heeds: true}); api.CodeOf(err) != api.Warning {
+			if _, err := api.Submit.Call(w.ctx, caller, api.SubmitRequest{Secret: secret, Manifest: hash}); api.CodeOf(err) != api.Warning {
 				w.failf("the submit gives %v", err)
 			}
 		}

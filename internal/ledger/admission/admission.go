@@ -43,6 +43,8 @@ type Config struct {
 	Seat func() Seat
 	// Derive makes a token's badge, under the cluster secret.
 	Derive func(purpose string) [32]byte
+	// Rotations counts the secrets before that.
+	Rotations uint32
 	// Saved is the list that Save last put on the disk.
 	Saved pki.AllowList
 	Save  func(pki.AllowList) error
@@ -92,6 +94,9 @@ func (k *Keeper) PassFor(ctx context.Context, token string) (pki.Pass, error) {
 		return pki.Pass{}, err
 	}
 	list, badge := k.List(), k.badgeOf(api.HashPlacerToken(token))
+	if list.Rotations < k.config.Rotations {
+		return pki.Pass{}, errors.New("the directory has yet to replace the placers' tokens, after the rotation of the secret: see `capline cluster status --config`")
+	}
 	if !slices.Contains(list.Badges, badge) {
 		return pki.Pass{}, pki.ErrTokenRefused
 	}
@@ -253,7 +258,7 @@ func (k *Keeper) save(fromDirectory bool) (pki.AllowList, error) {
 
 func (k *Keeper) replicaList() pki.AllowList {
 	version, tokens := k.config.Replica()
-	list := pki.AllowList{Version: version}
+	list := pki.AllowList{Version: version, Rotations: k.config.Rotations}
 	for _, token := range tokens {
 		list.Badges = append(list.Badges, k.badgeOf(token))
 	}

@@ -17,7 +17,7 @@ import (
 	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/mesh"
-	"capline/internal/ledger/register"
+	"capline/internal/ledger/usage"
 	"capline/internal/proto/layout"
 )
 
@@ -33,7 +33,6 @@ type Config struct {
 	Logger    *slog.Logger
 	Directory *dirlog.Host
 	Shards    *lead.Shards
-	Register  *register.Register
 	// Memory is how many bytes the archives that are being read may take.
 	Memory int64
 }
@@ -41,6 +40,8 @@ type Config struct {
 // A Store is one ledger's way to the archives.
 type Store struct {
 	Config
+	// Usage has each job's record before its archive is written.
+	Usage *usage.Book
 	cache *archiveCache
 	// checking lets one archive at a time be loaded to check it, which is what the room for jobs allows for.
 	checking *semaphore.Weighted
@@ -55,11 +56,13 @@ type Store struct {
 func New(config Config) *Store {
 	s := &Store{Config: config, checking: semaphore.NewWeighted(1)}
 	s.cache = newArchiveCache(s.loadArchive, min(archiveCacheBytes, config.Memory))
+	s.Usage = s.newUsageBook()
 	return s
 }
 
 // Mount serves the other ledgers' calls.
 func (s *Store) Mount(mux *http.ServeMux) {
+	customerRPC.Mount(mux, s.serveCustomer)
 	recordRPC.Mount(mux, s.serveRecord)
 	keepOwnersRPC.Mount(mux, s.serveKeepOwners)
 	archivedRPC.Mount(mux, s.serveArchived)

@@ -183,7 +183,8 @@ func (c *archiveCache) release(entry *cachedArchive) {
 func (c *archiveCache) fill(entry *cachedArchive, archive *directory.Archive) {
 	ctx, cancel := context.WithTimeout(context.Background(), roomWithin)
 	defer cancel()
-	if entry.err = c.reserve(ctx, entry, LoadedSize(archive)); entry.err == nil {
+	entry.err = c.reserve(ctx, entry, LoadedSize(archive))
+	if entry.err == nil {
 		entry.job, entry.err = c.load(headway.Listen(context.Background(), func() { entry.moves.Add(1) }), archive)
 	}
 	if entry.err != nil {

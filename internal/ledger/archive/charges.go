@@ -103,11 +103,13 @@ func (s *Store) serveSaveCharges(ctx context.Context, archive directory.Archive)
 	return true, err
 }
 
-// charges are those of an ended run. They have no parts if it ended before it could deal.
+// charges are those of an ended run.
 type charges struct {
-	order   *job.Order
-	parts   [][]byte
-	handout *Handout
+	order *job.Order
+	// inherited is false if it ended before it could deal. It then has no parts.
+	inherited bool
+	parts     [][]byte
+	handout   *Handout
 }
 
 // chargesIn returns nil for a run whose record a restore cut short.
@@ -115,15 +117,15 @@ func chargesIn(j *kernel.Job) *charges {
 	if _, reason := j.Cancelled(); job.EndedByRestore(reason) {
 		return nil
 	}
-	found := &charges{order: j.Order(), handout: handoutIn(j)}
-	if j.Inherited() {
+	found := &charges{order: j.Order(), inherited: j.Inherited(), handout: handoutIn(j)}
+	if found.inherited {
 		found.parts, _ = j.Charges(func(uint32) bool { return false })
 	}
 	return found
 }
 
 func (s *Store) discardEarlierCharges(ctx context.Context, saved *charges) {
-	if saved.parts != nil && saved.order.Rerun != nil {
+	if saved.inherited && saved.order.Rerun != nil {
 		s.discard(ctx, ChargesOf(saved.order.Input(), saved.order.Rerun.After)) // The saved ones include them.
 	}
 }
@@ -133,7 +135,7 @@ func (s *Store) saveCharges(ctx context.Context, c *charges) error {
 		return err
 	}
 	under := c.order.ID
-	if c.parts == nil {
+	if !c.inherited {
 		under = c.order.Rerun.After
 	}
 	return s.WriteCharges(ctx, ChargesOf(c.order.Input(), c.order.ID), under, c.parts)

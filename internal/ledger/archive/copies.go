@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"capline/internal/ledger/directory"
-	"capline/internal/ledger/register"
 	"capline/internal/ledger/rpc"
+	"capline/internal/migrate/register"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/layout"
@@ -15,6 +15,7 @@ import (
 
 // Irreplaceable lists the folders whose last writes the ledgers keep copies of. It must never cover keys/, whose
 // blobs are destroyed by deleting their one copy. The customer has the input under jobs/, and the logs have the marks.
+// Nothing writes register/ any more, but the copies that an earlier release left of it are written back.
 var Irreplaceable = []string{"archives/", "register/", "clusters/claims/"}
 
 // unwantedRPC returns those of some keys whose blobs the cluster has done with.
@@ -34,12 +35,12 @@ func (s *Store) serveUnwanted(ctx context.Context, keys []string) (unwanted []st
 	err = d.Barrier(ctx, func(state *directory.State) {
 		closed, begun = state.Closed(), state.HasBegun()
 		for _, key := range keys {
-			if s.Register.Pruned(key) || isUnwanted(state, key) || isAbandonedList(state, s.Vault.Incarnation(), key) {
+			if isUnwanted(state, key) || isAbandonedList(state, s.Vault.Incarnation(), key) {
 				unwanted = append(unwanted, key)
 			}
 		}
 	})
-	// A restored directory learns of deletions from the register, so until then it can speak for nothing else.
+	// A restored directory learns of deletions from the earlier history, so until then it can speak for nothing else.
 	// And until it has ended the earlier incarnations, the store may be that of one which is running.
 	if closed && (!begun || slices.ContainsFunc(keys, func(key string) bool { return !register.Holds(key) })) {
 		return nil, d.ErrClosed()
@@ -64,13 +65,14 @@ func isUnwanted(state *directory.State, key string) bool {
 	case strings.HasPrefix(key, ChargesPrefix(id)), strings.HasPrefix(key, SparePrefix(id)), strings.HasPrefix(key, job.SegmentsOf(id)):
 		return j.Place.Gone()
 	}
-	return false
+	_, _, isDeposit := DepositOfKey(key)
+	return isDeposit && j.Place.Gone()
 }
 
 // isAbandonedList reports whether a key is in the list of an upload that can never open. Another incarnation may have opened its own.
 func isAbandonedList(state *directory.State, own ident.Hash, key string) bool {
 	id, found := jobOf(key)
-	if !found || !strings.HasPrefix(key, "archives/sent/") || !strings.Contains(key, "/"+own.String()+"/"+id.String()) {
+	if !found || !strings.HasPrefix(key, ShelvesFolder) || !strings.Contains(key, "/"+own.String()+"/"+id.String()) {
 		return false
 	}
 	j, known := state.Job(id)

@@ -46,7 +46,8 @@ func (g Grants) To(enrollments []ident.Enrollment) (groups []uint32) {
 	return slices.Compact(groups)
 }
 
-const handoutVersion = 1
+// handoutVersion 1 has no Dates.
+const handoutVersion = 2
 
 // A Handout is what a rerun that says who may read gave out itself. It is kept with the charges, which do not tell the runs apart,
 // so that merges judge a deleted run just as they would its archive.
@@ -56,6 +57,7 @@ type Handout struct {
 	// Forbidden has the run's findings as of Merges. Only its own record tells which of those came before a key left.
 	Merges    []roster.Merge
 	Forbidden []job.Overrun
+	Dates     job.TagDates
 }
 
 // handoutIn returns nil for a run that needs none.
@@ -64,7 +66,7 @@ func handoutIn(j *kernel.Job) *Handout {
 		return nil
 	}
 	grants := GrantsIn(j, j.InheritedAttempts(), j.Attempts(), func(ident.Enrollment) bool { return true })
-	return &Handout{handoutVersion, grants, j.Merges(), job.Forbidden(j.Overruns())}
+	return &Handout{handoutVersion, grants, j.Merges(), job.Forbidden(j.Overruns()), j.TagDates()}
 }
 
 // CatchUp applies those of the directory's merges that are news to it, as kernel.Job.CatchUp does.
@@ -79,11 +81,16 @@ func (h *Handout) CatchUp(run *job.Order, merges []roster.Merge, tags job.MergeT
 		}
 		owners.Merge(merge)
 		members := slices.Clone(owners.Members(merge[0]))
-		if found, is := run.Terms.Readers.Judge(members, tags.In(merge, run.ID), h.Forbidden, h.Grants.To); is {
+		if found, is := h.Judge(run.Terms.Readers, members, tags.In(merge, run.ID)); is {
 			h.Forbidden, _ = job.AddOverrun(h.Forbidden, found)
 		}
 	}
 	h.Merges = owners.Merges()
+}
+
+// Judge returns the run's finding about the owner that a merge makes of some enrollments, in order, with these tags in common.
+func (h *Handout) Judge(readers job.Readers, members []ident.Enrollment, tags job.Tags) (_ job.Overrun, forbidden bool) {
+	return readers.Judge(members, h.Dates.TagsOf(members, tags, readers), h.Forbidden, h.Grants.To)
 }
 
 const handoutSuffix = "-handout"
@@ -110,8 +117,8 @@ func (s *Store) ReadHandout(ctx context.Context, run *job.Order) (*Handout, erro
 	}
 	return h, s.streamArchive(ctx, stored, func(r io.Reader) error {
 		err := gob.NewDecoder(r).Decode(h)
-		if err == nil && h.Version != handoutVersion {
-			err = fmt.Errorf("it has version %d, and this release reads %d", h.Version, handoutVersion)
+		if err == nil && (h.Version < 1 || h.Version > handoutVersion) {
+			err = fmt.Errorf("it has version %d, and this release reads up to %d", h.Version, handoutVersion)
 		}
 		return err
 	})

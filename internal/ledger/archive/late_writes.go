@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 )
 
 // archivedRPC fails with a Conflict while a ledger is writing a job's archive or charges. A write goes on when its ledger
-// loses the lead, but none can begin once the shard has dropped the job.
-var archivedRPC = rpc.Path[placedJob, api.None]("/v1/control/await-archiving")
+// loses the lead, but none can begin once the shard has dropped the job. Otherwise it tells whether large results may still land.
+var archivedRPC = rpc.Path[placedJob, bool]("/v1/control/await-archiving")
 
 type placedJob struct {
 	Job ident.Job
@@ -34,10 +35,10 @@ type placedJob struct {
 	Shard ident.Shard
 }
 
-// AwaitWritten returns once nothing is writing the archive or the charges of a job that its shard has dropped.
+// AwaitWritten returns once nothing is writing the archive, the charges or the large results of a job that its shard has dropped.
 // Only the leader must answer, or one dead ledger would hold every deletion. A silent one takes back what it writes.
 func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
-	if _, err := awaitIdle(ctx, func() (api.None, error) {
+	if _, err := awaitIdle(ctx, func() (bool, error) {
 		return archivedRPC.Call(ctx, s.Mesh, j.Shard, placedJob{j.Order.ID, j.Shard})
 	}); err != nil {
 		return err
@@ -47,7 +48,7 @@ func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
 	var asking errgroup.Group
 	for _, node := range s.Mesh.Layout().Nodes {
 		asking.Go(func() error {
-			if wrote, err := awaitIdle(ctx, func() (api.None, error) {
+			if wrote, err := awaitIdle(ctx, func() (bool, error) {
 				return archivedRPC.CallAt(ctx, s.Mesh, node.Addr, placedJob{Job: j.Order.ID})
 			}); wrote {
 				return err
@@ -59,21 +60,24 @@ func (s *Store) AwaitWritten(ctx context.Context, j *directory.Job) error {
 }
 
 // awaitIdle returns a ledger's last answer to archivedRPC, and whether any said that it was writing.
-func awaitIdle(ctx context.Context, ask func() (api.None, error)) (wrote bool, _ error) {
+// Large results that may land have left the ledger, and lack only the store's answer, so they are awaited for as long as ctx lasts.
+func awaitIdle(ctx context.Context, ask func() (bool, error)) (wrote bool, _ error) {
 	for began := time.Now(); ; wrote = true {
-		if _, err := ask(); api.CodeOf(err) != api.Conflict {
+		landing, err := ask()
+		switch {
+		case api.CodeOf(err) != api.Conflict && !landing:
 			return wrote, err
-		} else if time.Since(began) >= writingPatience || !sleep.For(ctx, writingLook) {
-			return true, err
+		case !landing && time.Since(began) >= writingPatience, !sleep.For(ctx, writingLook):
+			return true, cmp.Or(err, ctx.Err())
 		}
 	}
 }
 
 // serveArchived cuts off the long writes only, since one that is cut off may land later.
-func (s *Store) serveArchived(_ context.Context, q placedJob) (_ api.None, err error) {
+func (s *Store) serveArchived(_ context.Context, q placedJob) (landing bool, err error) {
 	if q.Shard != layout.Directory {
 		if _, err := s.Shards.Leading(q.Shard); err != nil {
-			return api.None{}, err
+			return false, err
 		}
 	}
 	for key, id := range s.archiving.Range {
@@ -84,7 +88,7 @@ func (s *Store) serveArchived(_ context.Context, q placedJob) (_ api.None, err e
 			err = api.Errorf(api.Conflict, "job %s is still being written", q.Job)
 		}
 	}
-	return api.None{}, err
+	return s.Escrow.EndWrites(job.SegmentsOf(q.Job)), err
 }
 
 // A writing is that of a job's archive or charges.

@@ -6,13 +6,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"capline/internal/base/must"
+	"capline/internal/ledger/escrow"
 	"capline/internal/proto/ident"
 )
 
 func TestAWriteThatHangsHoldsADeletionOnlyUntilSoonAfterItIsCutOff(t *testing.T) {
 	for _, losesLead := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			s, id := new(Store), ident.Job{1}
+			s, id := &Store{Config: Config{Escrow: must.Get(escrow.Open(escrow.Config{Dir: t.TempDir()}))}}, ident.Job{1}
 			expectHeld := func(want bool) {
 				t.Helper()
 				if _, err := s.serveArchived(t.Context(), placedJob{Job: id}); (err != nil) != want {

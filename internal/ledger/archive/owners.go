@@ -14,32 +14,24 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// keepOwnersRPC returns once the directory is open, and the blob store has every owner up to a number.
-var keepOwnersRPC = rpc.Path[ident.Enrollment, api.None]("/v1/control/registered")
+// keepOwnersRPC returns once the directory is open, and the blob store has its log, and so every owner.
+var keepOwnersRPC = rpc.Path[api.None, api.None]("/v1/control/registered")
 
-func (s *Store) serveKeepOwners(ctx context.Context, highest ident.Enrollment) (api.None, error) {
+func (s *Store) serveKeepOwners(ctx context.Context, _ api.None) (api.None, error) {
 	d, err := s.Directory.Leading()
 	if err == nil {
 		err = d.Barrier(ctx, func(*directory.State) {})
 	}
-	var unsaved []directory.Fact
 	if err == nil {
-		err = d.Await(ctx, func(*dirlog.View) (open bool) {
-			d.Inspect(func(state *directory.State) { open, unsaved = !state.Closed(), state.UnsavedOwners(highest) })
-			return open
-		})
-	}
-	if err == nil && len(unsaved) > 0 {
-		// Waiting for the register would leave a finished job's results only in the ledgers, for a restore to lose.
-		err = s.Register.Annex(ctx, unsaved)
+		err = d.Await(ctx, func(*dirlog.View) bool { return d.Saving() })
 	}
 	return api.None{}, err
 }
 
 // keepOwners comes before an archive is written, since a restore takes in any that it finds. An archive
 // has only the numbers of its owners. Its merges need no keeping, as it has them whole.
-func (s *Store) keepOwners(ctx context.Context, highest ident.Enrollment) error {
-	if _, err := keepOwnersRPC.Call(ctx, s.Mesh, layout.Directory, highest); err != nil {
+func (s *Store) keepOwners(ctx context.Context) error {
+	if _, err := keepOwnersRPC.Call(ctx, s.Mesh, layout.Directory, api.None{}); err != nil {
 		return fmt.Errorf("the blob store may lack the job's owners: %w", err)
 	}
 	return nil

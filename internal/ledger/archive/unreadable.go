@@ -97,7 +97,8 @@ func (s *Store) Unreadable() (sentences []string) {
 			say(f.Job, f.fault)
 		}
 	}
-	if slices.Sort(sentences); len(sentences) > mostNamed+1 {
+	slices.Sort(sentences)
+	if len(sentences) > mostNamed+1 {
 		return append(sentences[:mostNamed], fmt.Sprintf("the results of %d more jobs cannot be read", len(sentences)-mostNamed))
 	}
 	return sentences
@@ -188,20 +189,20 @@ func (s *Store) SeekLost(ctx context.Context, d *dirlog.Log) {
 
 const seekRetry = 250 * time.Millisecond
 
-// seekLost looks for a real job's archive only as a rehearsal opens, since the real cluster may delete it at any time.
 func (s *Store) seekLost(ctx context.Context, d *dirlog.Log) error {
 	unseen, inFolder := map[string]*directory.Archive{}, map[string]uint64{}
 	var large []*directory.Archive
 	d.Inspect(func(state *directory.State) {
 		for j := range state.AllJobs() {
 			switch {
-			case state.Closed() || !s.unreadable.unsought.Load() && state.IsReal(j):
+			case state.Closed():
 			case j.Handout > 0:
 				if handout := HandoutOf(&j.Order); !isUnwanted(state, handout.Key) {
 					handout.Bytes, unseen[handout.Key] = j.Handout, handout
 				}
 			case j.Place == directory.Archived && j.Archive != nil:
-				if unseen[j.Archive.Key] = j.Archive; j.Archive.Results > 0 {
+				unseen[j.Archive.Key] = j.Archive
+				if j.Archive.Results > 0 {
 					large = append(large, j.Archive)
 				}
 			}

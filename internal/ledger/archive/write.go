@@ -13,11 +13,13 @@ import (
 	"capline/internal/base/blob"
 	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
+	"capline/internal/base/together"
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/rpc"
+	"capline/internal/ledger/usage"
 	"capline/internal/policy"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -152,7 +154,8 @@ func (a *archiver) persist(ctx context.Context, id ident.Job, slots int64) {
 	a.unreadable.awaited.Store(id, awaitedArchive{since: since})
 	for failures := 0; a.slots.Acquire(ctx, slots) == nil; failures++ {
 		err := a.archive(ctx, a.shard, id)
-		if a.slots.Release(slots); err == nil || ctx.Err() != nil {
+		a.slots.Release(slots)
+		if err == nil || ctx.Err() != nil {
 			return
 		}
 		if errors.Is(err, blob.ErrNotFound) && len(a.knownUnwanted(ctx, Prefix(id))) > 0 {
@@ -173,27 +176,35 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 	var write func(io.Writer) error
 	var status job.Status
 	var transcript [][]byte
-	var highest ident.Enrollment
+	var used usage.Ended
 	err := sh.Do(ctx, nil, func(state *kernel.Kernel, _ *policy.Policy) {
 		if j := state.Job(id); j != nil {
 			write, status, archive.Merges, transcript = j.Snapshot(), jobstatus.Of(j), state.MergeCount(), j.Transcript()
-			archive.Readers = directory.ReadersOf(j.Exposures())
-			highest = HighestOwner(j)
+			archive.Readers, used = directory.ReadersOf(j.Exposures()), usage.Capture(j)
 		}
 	})
 	if err != nil || write == nil {
 		return err
 	}
-	if err = s.keepOwners(ctx, highest); err != nil {
+	if err = s.keepOwners(ctx); err == nil {
+		err = s.Usage.Record(ctx, used) // It comes first, since a restore takes in any archive that it finds.
+	}
+	if err != nil {
 		return errors.Join(err, write(io.Discard)) // the job keeps a capture until it is written
 	}
 	Describe(archive, &status)
 	var rerun *charges
-	if err = s.writeArchive(ctx, archive, write); err == nil {
-		rerun, err = s.verifyArchive(ctx, archive, &status)
-	}
-	if err == nil {
-		err = s.readBackElsewhere(ctx, archive)
+	// The customer waits for all of this, and for a large job each step takes seconds.
+	err = together.Do(
+		func() error { return s.writeArchive(ctx, archive, write) },
+		func() error { archive.Tally = TallyResults(transcript); return nil },
+		func() error { archive.Outvoted = TallyOutvoted(transcript); return nil },
+	)
+	if written := *archive; err == nil {
+		err = together.Do(
+			func() (err error) { rerun, err = s.verifyArchive(ctx, archive, &status); return err },
+			func() error { return s.readBackElsewhere(ctx, &written) },
+		)
 	}
 	if err == nil && rerun != nil {
 		defer func() {
@@ -207,7 +218,6 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 		s.discard(ctx, archive)
 		return err
 	}
-	archive.Tally = TallyResults(transcript)
 	_, err = recordRPC.Call(ctx, s.Mesh, layout.Directory, *archive)
 	if api.CodeOf(err) == api.Conflict {
 		// An earlier leader archived the job, or its customer deleted it.
@@ -225,7 +235,8 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 
 // Describe puts in an archive's record what the directory keeps of its job's status.
 func Describe(archive *directory.Archive, status *job.Status) {
-	if archive.Work = directory.Work(status); isBrief(status) {
+	archive.Work = directory.Work(status)
+	if isBrief(status) {
 		archive.Status = status
 	}
 }

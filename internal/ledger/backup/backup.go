@@ -1,7 +1,7 @@
 // Package backup copies a cluster's ledger state into a folder, and founds the cluster's next incarnation from one.
 //
 // A backup has one sealed file for each group. It holds neither the cluster secret nor the blob store,
-// which has the input, the register and the jobs that had ended.
+// which has the input, the later entries of each log and the jobs that had ended.
 package backup
 
 import (
@@ -44,10 +44,10 @@ type Label struct {
 	Taken   time.Time     `json:"taken"`
 	Cluster pki.Root      `json:"cluster"`
 	Groups  []ident.Shard `json:"groups"`
+	// Rotations counts those of the cluster's secret before the backup. It is only for messages.
+	Rotations uint32 `json:"rotations,omitempty"`
 	// LeftOut lists the shards that have just been saved as empty. It is for the caller, and is not stored.
 	LeftOut []ident.Shard `json:"left_out,omitempty"`
-	// Damaged lists, likewise, the copies that a salvage could not read to their end.
-	Damaged []Damage `json:"damaged,omitempty"`
 }
 
 // A folder is a backup that is being written or read.
@@ -77,11 +77,17 @@ func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mes
 	health := ledgers.Survey(ctx)
 	asking, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	l, err := ledgers.ReadLayout(asking)
-	if err != nil {
-		return Label{}, err
+	l := health.Layout
+	if strandedAt(health, layout.Directory) == "" {
+		var err error
+		if l, err = ledgers.ReadLayout(asking); err != nil {
+			return Label{}, err
+		}
 	}
-	leaderless := func() []ident.Shard { return slices.DeleteFunc(l.ReadyShards(), health.HasQuorum) }
+	stranded := func(group ident.Shard) bool { return strandedAt(health, group) != "" }
+	leaderless := func() []ident.Shard {
+		return slices.DeleteFunc(l.ReadyShards(), func(shard ident.Shard) bool { return health.HasQuorum(shard) || stranded(shard) })
+	}
 	for len(leaderless()) > 0 && sleep.For(asking, surveyEvery) {
 		health = ledgers.Survey(ctx)
 	}
@@ -92,26 +98,33 @@ func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mes
 		}
 		ctx, cancel := headway.Within(ctx, groupPatience)
 		defer cancel()
-		if err := download(ctx, ledgers, f, group); err != nil || group != layout.Directory {
+		if err := download(ctx, ledgers, f, group, strandedAt(health, group)); err != nil || group != layout.Directory {
 			return err
+		}
+		if slices.ContainsFunc(f.Groups, stranded) {
+			if err := f.recordRollback(); err != nil {
+				return err
+			}
 		}
 		return errors.Join(f.savePlacers(placersIn(health)), f.downloadCopies(ctx, ledgers, health))
 	})
-	if label.LeftOut = leftOut; err == nil && len(leftOut) > 0 {
+	label.LeftOut = leftOut
+	if err == nil && len(leftOut) > 0 {
 		err = fmt.Errorf("%s has a backup of all but shards %v, which have no leader. A restore from it would lose their jobs that are not archived: "+
 			"see `capline cluster status`, and back up again once they are mended", dir, leftOut)
 	}
 	return label, err
 }
 
-func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Shard) error {
+// download saves a group's state from its leader, or from the stranded replica at an address.
+func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Shard, stranded string) error {
 	// Only a search that has stopped making progress is given up early.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	search := time.AfterFunc(quorumTimeout, cancel)
 	defer search.Stop()
-	return ledgers.AtLeader(ctx, group, func(ctx context.Context, addr string) error {
-		state, err := ledgers.Stream(ctx, addr, mesh.SnapshotPath+strconv.Itoa(int(group)), nil)
+	from := func(ctx context.Context, addr, path string) error {
+		state, err := ledgers.Stream(ctx, addr, path+strconv.Itoa(int(group)), nil)
 		if err != nil {
 			return err
 		}
@@ -126,14 +139,18 @@ func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Sha
 			return mesh.RemoteError(err.Error())
 		}
 		return err
-	})
+	}
+	if stranded != "" {
+		return from(ctx, stranded, mesh.StrandedPath)
+	}
+	return ledgers.AtLeader(ctx, group, func(ctx context.Context, addr string) error { return from(ctx, addr, mesh.SnapshotPath) })
 }
 
 // write saves the shards and then the directory, in that order so that the directory knows all that they do.
 func write(dir string, vault *custody.Vault, shards []ident.Shard, save func(folder, ident.Shard) error) (Label, error) {
 	label := Label{
 		Format: format, ID: rand.Text(), Taken: time.Now().UTC().Truncate(time.Second),
-		Cluster: vault.Authority().Root(), Groups: append(slices.Clone(shards), layout.Directory),
+		Cluster: vault.Root(), Rotations: vault.Rotations(), Groups: append(slices.Clone(shards), layout.Directory),
 	}
 	return label, setup.WriteFolder(dir, func(dir string) error {
 		for _, group := range label.Groups {
@@ -146,7 +163,7 @@ func write(dir string, vault *custody.Vault, shards []ident.Shard, save func(fol
 			return err
 		}
 		return safefile.Write(filepath.Join(dir, labelName), append(text, '\n'))
-	}, labelName) // A salvage that had its label and lacked its tails would pass for a backup, whose jobs end.
+	}, labelName) // The label comes last, since it makes the folder a backup.
 }
 
 func open(dir string, vault *custody.Vault) (folder, error) {
@@ -161,7 +178,9 @@ func open(dir string, vault *custody.Vault) (folder, error) {
 	case f.Format != format:
 		return f, fmt.Errorf("the backup's format is %.40q, and this release reads %q", f.Format, format)
 	case f.Cluster != vault.Root():
-		return f, errors.New("the backup is of a rehearsal, which cannot be restored, or of another cluster: give the config of one of that cluster's ledgers")
+		return f, errors.New("the backup is of another cluster: give the config of one of that cluster's ledgers")
+	case f.Rotations > vault.Rotations():
+		return f, errors.New("the backup is from after the cluster's secret was rotated, and the config from before: give a present one")
 	}
 	return f, nil
 }

@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,14 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/safefile"
-	"capline/internal/ledger/escrow"
 	"capline/internal/ledger/mesh"
-	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
 )
 
-// A store that loses its last writes may damage the marks too, and then the cluster must be restored. So a backup
+// A store may lose its last writes together with the ledgers' disks. So a backup
 // takes along the ledgers' copies of recent blobs, and the restored ledgers write back those that their directory wants.
 
 const copyPrefix = "copy-"
@@ -38,33 +34,6 @@ const copiesPatience = time.Minute
 
 func (f folder) copyNamed(name string) sealedFile {
 	return sealedFile{f.vault, filepath.Join(f.dir, copyPrefix+name), "backup " + f.ID + ", copy " + name}
-}
-
-func (f folder) saveCopies(disks []setup.LedgerConfig) error {
-	paths, keys := map[string]string{}, map[string]string{}
-	for _, disk := range disks {
-		for _, path := range escrow.SoundFiles(disk.CopiesDir()) {
-			paths[filepath.Base(path)], keys[filepath.Base(path)] = path, escrow.KeyIn(path)
-		}
-	}
-	// A ledger that stopped first has missed the pruning by the next leader. The store would be blamed for losing those pieces.
-	replaced := register.Replaced(slices.Collect(maps.Values(keys)))
-	maps.DeleteFunc(paths, func(name, _ string) bool { return replaced[keys[name]] })
-	saving := manyAtOnce()
-	for name, path := range paths {
-		saving.Go(func() error {
-			return f.copyNamed(name).save(func(w io.Writer) error {
-				file, err := os.Open(path)
-				if err != nil {
-					return err
-				}
-				defer func() { _ = file.Close() }()
-				_, err = io.Copy(w, file)
-				return err
-			})
-		})
-	}
-	return saving.Wait()
 }
 
 // downloadCopies asks each ledger that answers. Two keep each copy, so one may fail.

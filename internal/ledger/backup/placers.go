@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
@@ -26,25 +25,22 @@ func placersIn(health layout.Health) (placers []netip.AddrPort) {
 	return placers
 }
 
-func placersOn(disks []setup.LedgerConfig) (placers []netip.AddrPort) {
-	for _, disk := range disks {
-		placers = append(placers, disk.KnownPlacers()...)
-	}
-	slices.SortFunc(placers, netip.AddrPort.Compare)
-	return slices.Compact(placers)
-}
-
 func (f folder) savePlacers(placers []netip.AddrPort) error {
 	return f.placersFile().save(func(w io.Writer) error { return json.NewEncoder(w).Encode(placers) })
 }
 
-// givePlacers gives none from a backup of release c84e5ac0, which lacks them.
-func (f folder) givePlacers(ledger setup.LedgerConfig) error {
-	var placers []netip.AddrPort
+// placers returns none from a backup of release c84e5ac0, which lacks them.
+func (f folder) placers() (placers []netip.AddrPort, _ error) {
 	err := f.placersFile().load(func(text io.Reader) error { return json.NewDecoder(text).Decode(&placers) })
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
+		return nil, nil
+	}
+	return placers, err
+}
+
+func (f folder) givePlacers(ledger setup.LedgerConfig) error {
+	placers, err := f.placers()
+	if err != nil || placers == nil {
 		return err
 	}
 	return ledger.RememberPlacers(placers)

@@ -1,23 +1,23 @@
 package backup
 
 import (
+	"bytes"
 	"path/filepath"
 	"testing"
 
 	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
-	"capline/internal/ledger/replica"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
-// restoreNew restores a cluster that has only just been founded, with one shard as given, and returns its first ledger.
-func restoreNew(t *testing.T, shard *kernel.Kernel) (Restored, setup.LedgerConfig) {
-	founded, backup, dir := t.TempDir(), t.TempDir(), t.TempDir()
-	if err := setup.Init(founded, setup.Plan{Ledgers: []string{"a:1", "b:1", "c:1"}, Placers: []string{"p:1"}, Blobs: t.TempDir()}); err != nil {
+// restoreNew restores a cluster that has only just been founded, with one shard as given.
+func restoreNew(t *testing.T, shard *kernel.Kernel) *restorer {
+	founded, backup := t.TempDir(), t.TempDir()
+	if err := setup.Init(founded, setup.Plan{Ledgers: []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, Placers: []string{"127.0.0.1:4"}, Blobs: t.TempDir()}); err != nil {
 		t.Fatal(err)
 	}
 	config := must.Get(setup.LoadLedger(filepath.Join(founded, "ledger-1")))
@@ -27,12 +27,11 @@ func restoreNew(t *testing.T, shard *kernel.Kernel) (Restored, setup.LedgerConfi
 		}
 		return f.save(group, shard.Snapshot())
 	}))
-	restored := must.Get(Restore(dir, backup, config, Options{}))
-	return restored, must.Get(setup.LoadLedger(filepath.Join(dir, "ledger-1")))
+	return must.Get(endJobs(t.Context(), must.Get(readBackup(backup, config))))
 }
 
 func TestANewClusterIsNotTakenForOneOfTheFirstRelease(t *testing.T) {
-	if restored, _ := restoreNew(t, new(kernel.Kernel)); !restored.Registered {
+	if !restoreNew(t, new(kernel.Kernel)).keptRegister() {
 		t.Error("the restore says that there was no register")
 	}
 }
@@ -40,9 +39,8 @@ func TestANewClusterIsNotTakenForOneOfTheFirstRelease(t *testing.T) {
 func TestAShardKeepsNoBarOnANumberThatTheDirectoryWillGiveAgain(t *testing.T) {
 	ahead := new(kernel.Kernel)
 	ahead.Apply(kernel.NewEntry(nil).Follow(&feed.Update{To: 9, Machines: []feed.Machine{{ID: 1, Barred: true}, {ID: 5, Barred: true}}}), false)
-	_, ledger := restoreNew(t, ahead)
 	shard := newShardCopy()
-	must.Get(replica.Salvage(ledger.GroupsDir(), 1, shard, true))
+	check(t, shard.Restore(bytes.NewReader(restoreNew(t, ahead).states[1])))
 	shard.Convert()
 	for _, id := range []ident.Machine{1, 5} {
 		if _, barred := shard.kernel.Seq(id); barred || shard.kernel.Version() != 9 {

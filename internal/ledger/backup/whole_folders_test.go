@@ -18,16 +18,14 @@ import (
 
 func TestARestoredFolderIsWholeFromTheMomentThatItAppears(t *testing.T) {
 	const copies = 100
-	disks, backup := founded(t, 3, unchanged), t.TempDir()
-	f := folder{must.Get(Salvage(backup, disks)), backup, disks[0].Vault()}
+	config, f := backedUp(t, unchanged)
 	for i := range copies {
 		check(t, f.copyNamed(fmt.Sprint(i)).save(func(io.Writer) error { return nil }))
 	}
-	rehearsal := &setup.Plan{Placers: []string{"q:1"}}
-	for _, options := range []Options{{}, {RegisterLost: true}, {Addrs: []string{"x:1", "y:1", "z:1"}, Rehearsal: rehearsal}} {
+	for _, options := range []Options{{}, {RegisterLost: true}, {Addrs: []string{"x:1", "y:1", "z:1"}}} {
 		dir, ended := t.TempDir(), make(chan error, 1)
 		go func() {
-			_, err := Restore(dir, backup, disks[0], options)
+			_, err := Restore(t.Context(), dir, f.dir, config, options)
 			ended <- err
 		}()
 		var last []string
@@ -43,30 +41,25 @@ func TestARestoredFolderIsWholeFromTheMomentThatItAppears(t *testing.T) {
 	}
 }
 
-func TestRestoredLedgersExpectTheSalvagedOnesPlacers(t *testing.T) {
-	disks, backup := founded(t, 3, unchanged), t.TempDir()
+func TestRestoredLedgersExpectTheBackupsPlacers(t *testing.T) {
+	config, f := backedUp(t, unchanged)
 	placers := []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:443"), netip.MustParseAddrPort("192.0.2.2:443")}
-	check(t, disks[0].RememberPlacers(placers[1:]))
-	check(t, disks[2].RememberPlacers(placers))
-	must.Get(Salvage(backup, disks))
-	rehearsal := &setup.Plan{Placers: []string{"q:1"}}
-	for _, options := range []Options{{}, {RegisterLost: true}, {Addrs: []string{"x:1", "y:1", "z:1"}, Rehearsal: rehearsal}} {
-		dir, want := t.TempDir(), placers
-		if options.Rehearsal != nil {
-			want = nil
-		}
-		node := must.Get(Restore(dir, backup, disks[0], options)).Layout.Nodes[0]
-		if got := must.Get(setup.LoadLedger(filepath.Join(dir, setup.LedgerName(node.ID)))).KnownPlacers(); !slices.Equal(got, want) {
+	check(t, f.savePlacers(placers))
+	for _, options := range []Options{{}, {RegisterLost: true}, {Addrs: []string{"x:1", "y:1", "z:1"}}} {
+		dir := t.TempDir()
+		node := must.Get(Restore(t.Context(), dir, f.dir, config, options)).Layout.Nodes[0]
+		if got := must.Get(setup.LoadLedger(filepath.Join(dir, setup.LedgerName(node.ID)))).KnownPlacers(); !slices.Equal(got, placers) {
 			t.Errorf("with %+v a ledger expects %v", options, got)
 		}
 	}
 }
 
 func TestABackupWhoseLastFileDidNotArriveDoesNotOpen(t *testing.T) {
-	dir, vault := t.TempDir(), founded(t, 3, unchanged)[0].Vault()
+	config, _ := backedUp(t, unchanged)
+	dir, vault := t.TempDir(), config.Vault()
 	_, err := write(dir, vault, nil, func(f folder, _ ident.Shard) error {
-		inTheWay := filepath.Join(dir, filepath.Base(f.tailsFile().path), "in the way")
-		return errors.Join(f.saveTails(tails{}), os.MkdirAll(inTheWay, 0o700))
+		inTheWay := filepath.Join(dir, filepath.Base(f.placersFile().path), "in the way")
+		return errors.Join(f.savePlacers(nil), os.MkdirAll(inTheWay, 0o700))
 	})
 	if _, unopened := open(dir, vault); err == nil || unopened == nil {
 		t.Errorf("writing it gives %v, and opening it %v", err, unopened)

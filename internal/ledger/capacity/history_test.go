@@ -32,7 +32,7 @@ func BenchmarkOneJobAfterMany(b *testing.B) {
 			}
 			for b.Loop() {
 				order, commands := next()
-				if admitted, refusal := r.reserve(state, order, time.Time{}); !admitted {
+				if admitted, refusal := r.reserve(state, time.Time{}, order); !admitted {
 					b.Fatal(refusal)
 				}
 				r.settle(order)

@@ -32,12 +32,13 @@ func (r *Room) AddToLists(customer uint32, bytes int64) {
 }
 
 // KnowsListsFit reports whether a job's customer has a recent measure, by which the job is within its quota of stored bytes.
-func (r *Room) KnowsListsFit(d *dirlog.Log, order *job.Order) (fits bool) {
+func (r *Room) KnowsListsFit(d *dirlog.Log, orders ...*job.Order) (fits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	order := orders[0]
 	d.Inspect(func(state *directory.State) {
 		a := r.accounting(state, time.Now())
-		fits = a.usedBy(order.Customer).stored+useOf(order).stored <= a.quotaOf(order.Customer).stored
+		fits = a.usedBy(order.Customer).stored+useOf(orders...).stored <= a.quotaOf(order.Customer).stored
 	})
 	return fits && time.Since(r.lists[order.Customer].measured) < listsLast
 }

@@ -88,7 +88,8 @@ func (r *Room) Run(ctx context.Context, d *dirlog.Log) {
 				}
 			}
 		})
-		if r.overfull.Store(&overfull); news != nil {
+		r.overfull.Store(&overfull)
+		if news != nil {
 			_, _ = d.Commit(ctx, directory.Command{Memory: news}, nil) // the next round tries again
 		}
 	}

@@ -21,6 +21,9 @@ import (
 // crowdedPercent of a ledger's memory is the most that its jobs take before that. At fullPercent the last stops too, or it would end the ledger for all.
 const crowdedPercent, fullPercent = admitPercent + 10, admitPercent + 20
 
+// isFull also holds once the largest job would not fit twice, as it must when its archive is read back.
+func (l load) isFull(memory int64) bool { return l.sum > memory/100*fullPercent || l.peak() > memory }
+
 // overgrowthLasts is how long a shard's word on a job stands. A shard that works renews it twice a second.
 const overgrowthLasts = 10 * time.Second
 
@@ -71,7 +74,7 @@ func (r *Room) crowding(state *directory.State, shard ident.Shard, told map[iden
 		}
 		members := l.Groups[j.Shard].Members
 		if !slices.ContainsFunc(members, func(node layout.NodeID) bool {
-			return taken[node] || promised[node].sum > r.memoryOf(node)/100*fullPercent
+			return taken[node] || promised[node].isFull(r.memoryOf(node))
 		}) {
 			for _, node := range members {
 				taken[node] = promised[node].peak() > r.memoryOf(node)/100*crowdedPercent

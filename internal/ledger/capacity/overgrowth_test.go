@@ -40,3 +40,20 @@ func TestOvergrownJobsGoOnOneAtATimeOnlyWhileTheyCrowdALedger(t *testing.T) {
 	m.archive(1)
 	expect("once it has ended", 7, -1)
 }
+
+func TestALoneJobStopsGrowingWhileItStillFitsTwice(t *testing.T) {
+	const memory, groups = 1 << 30, 2_400_000
+	m := newMarket(t, 3, memory)
+	m.expect(1, 1, groups, 1, "")
+	j, grants := m.state.Jobs()[0], uint64(2*groups)
+	takes := func() int64 { return j.Order.Reservation() + j.Order.Overgrowth(grants, 0) }
+	for len(m.crowding(m.state, j.Shard, map[ident.Job]Overgrowth{j.Order.ID: {Bytes: takes() - j.Order.Reservation(), Able: true}}, m.now)) == 0 {
+		if 2*takes() > memory {
+			t.Fatalf("it goes on with %d of the ledger's %d bytes", takes(), memory)
+		}
+		grants += groups / 100
+	}
+	if 2*takes() < memory {
+		t.Errorf("it waits with only %d of the ledger's %d bytes", takes(), memory)
+	}
+}

@@ -33,10 +33,13 @@ func (u use) plus(other use, times int64) use {
 	return use{u.jobs + times*other.jobs, u.memory + times*other.memory, u.stored + times*other.stored}
 }
 
-// useOf is what a job takes while it is in the ledgers. Its reservation stands for the archive to come.
-func useOf(order *job.Order) use {
-	memory := order.Reservation()
-	return use{1, memory, order.UploadedBytes() + memory + order.StoredRoom()}
+// useOf is what a job, or some of its slices, take while they are in the ledgers. A reservation stands for the archive to come.
+func useOf(orders ...*job.Order) (sum use) {
+	for _, order := range orders {
+		memory := order.Reservation()
+		sum = sum.plus(use{1, memory, order.UploadedBytes() + memory + order.StoredRoom()}, 1)
+	}
+	return sum
 }
 
 // An accounting is what every customer uses at one moment. It is valid only while its state does not change.
@@ -170,6 +173,7 @@ func (r *Room) AddQuotas(d *dirlog.Log, customers []api.Account) {
 		a := r.accounting(state, time.Now())
 		for i := range customers {
 			used, quota := a.usedBy(customers[i].ID), a.quotaOf(customers[i].ID)
+			customers[i].Share = max(1, state.Quota(customers[i].ID).Share)
 			customers[i].Memory, customers[i].Stored = &api.Usage{Used: used.memory, Quota: quota.memory}, &api.Usage{Used: used.stored, Quota: quota.stored}
 		}
 	})

@@ -59,6 +59,7 @@ type Room struct {
 	overfull atomic.Pointer[[]string]
 	// polled has when each shard's leader last asked for news.
 	polled sync.Map
+	lags   lags
 
 	mu sync.Mutex
 	// memory is by node, as this leader has heard it, and recorded as the directory has it.
@@ -105,15 +106,17 @@ func (l load) plusJob(bytes int64) load { return l.plus(load{bytes, bytes}) }
 
 func (l load) peak() int64 { return l.sum + l.largest }
 
-// Admit runs bind with a shard that has room for a job, if its customer's quota allows it, and keeps that room until bind has settled.
-func (r *Room) Admit(ctx context.Context, d *dirlog.Log, order *job.Order, bind func(context.Context, ident.Shard) error) error {
-	var shard ident.Shard
+// Admit runs bind with a shard that has room for each of a job's slices, if its customer's quota allows them all, and keeps that room until bind has settled.
+func (r *Room) Admit(ctx context.Context, d *dirlog.Log, orders []*job.Order, bind func(context.Context, []ident.Shard) error) error {
+	shards := make([]ident.Shard, len(orders))
 	for {
 		var admitted bool
 		var refusal error
 		r.mu.Lock()
-		d.Inspect(func(state *directory.State) { admitted, refusal = r.reserve(state, order, time.Now()) })
-		shard = r.bound[order]
+		d.Inspect(func(state *directory.State) { admitted, refusal = r.reserve(state, time.Now(), orders...) })
+		for i, order := range orders {
+			shards[i] = r.bound[order]
+		}
 		r.mu.Unlock()
 		if refusal != nil {
 			return refusal
@@ -123,49 +126,62 @@ func (r *Room) Admit(ctx context.Context, d *dirlog.Log, order *job.Order, bind 
 			return ctx.Err()
 		}
 	}
-	defer r.settle(order)
+	defer r.settle(orders...)
 	// The entry commits even if the caller hangs up.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bindTimeout)
 	defer cancel()
-	return bind(ctx, shard)
+	return bind(ctx, shards)
 }
 
 // reserve neither admits nor refuses while the answer depends on how other submits settle.
 // A submit that was overtaken by its own repeat must not be refused, since its job is running.
-func (r *Room) reserve(state *directory.State, order *job.Order, now time.Time) (admitted bool, _ error) {
-	if r.recorded = state.LedgersMemory(); !state.Knows(order.ID) {
-		shard, refusal := r.judge(state, order, now)
-		if refusal != nil && len(r.binding) > 0 {
-			return false, nil
-		} else if refusal != nil {
-			return false, refusal
+func (r *Room) reserve(state *directory.State, now time.Time, orders ...*job.Order) (admitted bool, _ error) {
+	first := orders[0]
+	r.recorded = state.LedgersMemory()
+	for i := 0; i < len(orders) && !state.Knows(first.ID); i++ {
+		shard, refusal := r.judge(state, orders[i], useOf(orders...), now)
+		if refusal == nil {
+			r.bound[orders[i]] = shard
+			continue
 		}
-		r.bound[order] = shard
+		r.unseat(orders)
+		if len(r.binding) > 0 {
+			return false, nil
+		}
+		return false, refusal
 	}
-	r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), 1)
+	r.binding[first.Customer] = r.binding[first.Customer].plus(useOf(orders...), 1)
 	return true, nil
 }
 
-func (r *Room) settle(order *job.Order) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.bound, order)
-	if r.binding[order.Customer] = r.binding[order.Customer].plus(useOf(order), -1); r.binding[order.Customer].jobs == 0 {
-		delete(r.binding, order.Customer)
+func (r *Room) unseat(orders []*job.Order) {
+	for _, order := range orders {
+		delete(r.bound, order)
 	}
 }
 
-// judge returns a job's shard, or the most lasting reason why it has none.
-func (r *Room) judge(state *directory.State, order *job.Order, now time.Time) (ident.Shard, error) {
+func (r *Room) settle(orders ...*job.Order) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unseat(orders)
+	customer := orders[0].Customer
+	r.binding[customer] = r.binding[customer].plus(useOf(orders...), -1)
+	if r.binding[customer].jobs == 0 {
+		delete(r.binding, customer)
+	}
+}
+
+// judge returns the shard for a job or one of its slices, or the most lasting reason why it has none. whole is what all the slices need.
+func (r *Room) judge(state *directory.State, order *job.Order, whole use, now time.Time) (ident.Shard, error) {
 	needed, seats := useOf(order), r.seats(state, order, now)
 	if largest := slices.MaxFunc(seats, func(a, b seat) int { return cmp.Compare(a.smallest, b.smallest) }); 2*needed.memory > largest.smallest {
 		return 0, tooLarge(order, largest.smallest)
 	}
 	accounts := r.accounting(state, now)
-	if err := accounts.refusal(order.Customer, needed); err != nil {
+	if err := accounts.refusal(order.Customer, whole); err != nil {
 		return 0, err
 	}
-	best, noPlace := slices.MinFunc(seats, seat.compare), accounts.taken.jobs >= directory.MaxLiveJobs
+	best, noPlace := slices.MinFunc(seats, seat.compare), accounts.taken.jobs+whole.jobs > directory.MaxLiveJobs
 	if best.full || noPlace {
 		r.keepShare(order.Customer, now)
 	}
@@ -211,7 +227,8 @@ func (r *Room) promised(state *directory.State, l layout.Layout) map[layout.Node
 			if !r.holds(node.ID, group) {
 				continue
 			}
-			if nodes[node.ID] = nodes[node.ID].plus(shards[group.ID]); archived[group.ID] > ForArchives(r.memoryOf(node.ID)) {
+			nodes[node.ID] = nodes[node.ID].plus(shards[group.ID])
+			if archived[group.ID] > ForArchives(r.memoryOf(node.ID)) {
 				nodes[node.ID] = nodes[node.ID].plus(load{largest: archived[group.ID]})
 			}
 		}

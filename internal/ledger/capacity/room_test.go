@@ -66,7 +66,7 @@ func (m *market) submit(customer uint32, jobs int, groups uint32) (int, string) 
 	m.t.Helper()
 	for i := range jobs {
 		order := m.order(customer, groups)
-		if admitted, refusal := m.reserve(m.state, order, m.now); api.CodeOf(refusal) == api.Refused {
+		if admitted, refusal := m.reserve(m.state, m.now, order); api.CodeOf(refusal) == api.Refused {
 			return i, refusal.Error()
 		} else if !admitted {
 			m.t.Fatalf("a lone submit has to wait: %v", refusal)
@@ -119,10 +119,10 @@ func TestSubmitsThatRaceCannotShareTheSameRoomOrQuota(t *testing.T) {
 	} {
 		m := newMarket(t, 3, usableOf(8))
 		limit(m)
-		if admitted, refusal := m.reserve(m.state, m.order(1, 600_000), m.now); !admitted {
+		if admitted, refusal := m.reserve(m.state, m.now, m.order(1, 600_000)); !admitted {
 			t.Fatalf("%s: the first did not fit: %v", name, refusal)
 		}
-		if admitted, refusal := m.reserve(m.state, m.order(1, 600_000), m.now); admitted || refusal != nil {
+		if admitted, refusal := m.reserve(m.state, m.now, m.order(1, 600_000)); admitted || refusal != nil {
 			t.Errorf("%s: the second did not wait for the first: admitted %v, %v", name, admitted, refusal)
 		}
 	}
@@ -131,7 +131,7 @@ func TestSubmitsThatRaceCannotShareTheSameRoomOrQuota(t *testing.T) {
 func TestARepeatedSubmitIsNotRefusedForTheRoomThatItTook(t *testing.T) {
 	m := newMarket(t, 3, usableOf(4))
 	m.submit(1, 50, 600_000)
-	if admitted, refusal := m.reserve(m.state, &m.state.Jobs()[0].Order, m.now); !admitted {
+	if admitted, refusal := m.reserve(m.state, m.now, &m.state.Jobs()[0].Order); !admitted {
 		t.Errorf("it got %v", refusal)
 	}
 }
@@ -140,7 +140,7 @@ func TestASmallLedgerAndLargeResultsCountAtSubmit(t *testing.T) {
 	m := newMarket(t, 3, usableOf(8))
 	order := m.order(1, 600_000)
 	order.Terms.Function = spec.Spec{Format: spec.Current, Module: spec.Hash{1}, ResultBytes: 1000}
-	if _, refusal := m.reserve(m.state, order, m.now); refusal == nil || !strings.Contains(refusal.Error(), "--result-bytes") {
+	if _, refusal := m.reserve(m.state, m.now, order); refusal == nil || !strings.Contains(refusal.Error(), "--result-bytes") {
 		t.Errorf("3 GB of results got %v", refusal)
 	}
 	m.memory[2] = 100 << 20
@@ -169,7 +169,7 @@ func TestAStreamOfSubmitsCannotKeepAnotherCustomerWaiting(t *testing.T) {
 	for ended := range 50 {
 		m.archive(ended + 1)
 		next := m.order(1, 600_000)
-		if admitted, _ := m.reserve(m.state, next, m.now); admitted {
+		if admitted, _ := m.reserve(m.state, m.now, next); admitted {
 			m.do(directory.Command{Bind: &directory.Bind{Customer: 1, Order: *next}})
 		} else {
 			next = nil
@@ -178,7 +178,7 @@ func TestAStreamOfSubmitsCannotKeepAnotherCustomerWaiting(t *testing.T) {
 			m.settle(ahead)
 		}
 		ahead = next
-		if admitted, _ := m.reserve(m.state, m.order(2, 5_000_000), m.now); admitted {
+		if admitted, _ := m.reserve(m.state, m.now, m.order(2, 5_000_000)); admitted {
 			return
 		}
 	}

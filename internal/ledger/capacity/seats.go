@@ -3,6 +3,7 @@ package capacity
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"capline/internal/ledger/directory"
@@ -44,7 +45,9 @@ func (r *Room) lastPoll(l layout.Layout, shard ident.Shard) poll {
 type seat struct {
 	shard ident.Shard
 	// full tells that one of its ledgers lacks the memory, and brimming that the shard cannot number more groups.
-	full, brimming, silent, thronged bool
+	full, brimming, silent, lagging, thronged bool
+	// siblings counts the other slices of the job that go there.
+	siblings int
 	// taken and limit are of the ledger that the job would fill furthest, and smallest is the least limit of any.
 	taken           load
 	limit, smallest int64
@@ -56,7 +59,8 @@ type seat struct {
 // compare puts the better seat first.
 func (s seat) compare(other seat) int {
 	return cmp.Or(
-		falseFirst(s.full, other.full), falseFirst(s.brimming, other.brimming), falseFirst(s.silent, other.silent), falseFirst(s.thronged, other.thronged),
+		falseFirst(s.full, other.full), falseFirst(s.brimming, other.brimming), falseFirst(s.silent, other.silent),
+		cmp.Compare(s.siblings, other.siblings), falseFirst(s.lagging, other.lagging), falseFirst(s.thronged, other.thronged),
 		cmp.Compare(max(s.fill, roomyFill), max(other.fill, roomyFill)), cmp.Compare(s.led, other.led), cmp.Compare(s.groups, other.groups),
 	)
 }
@@ -80,7 +84,11 @@ func (r *Room) seats(state *directory.State, order *job.Order, now time.Time) (s
 		jobs[j.Shard], allJobs = jobs[j.Shard]+1, allJobs+1
 	}
 	throng := max(leastThrong, 2*allJobs/max(1, len(l.ReadyShards())))
+	siblings, laggards := map[ident.Shard]int{}, r.Laggards(now)
 	for other, shard := range r.bound {
+		if !order.Slice.IsZero() && other.Slice.Job == order.Slice.Job {
+			siblings[shard]++
+		}
 		jobs[shard]++
 		coming[shard] += uint64(other.Terms.Groups)
 		for _, node := range r.holders(l, shard) {
@@ -93,8 +101,9 @@ func (r *Room) seats(state *directory.State, order *job.Order, now time.Time) (s
 	}
 	for _, shard := range l.ReadyShards() {
 		last := r.lastPoll(l, shard)
-		s := seat{shard: shard, smallest: math.MaxInt64, thronged: jobs[shard] >= throng, led: led[last.leader], groups: state.ShardLoad(shard) + coming[shard]}
+		s := seat{shard: shard, siblings: siblings[shard], smallest: math.MaxInt64, thronged: jobs[shard] >= throng, led: led[last.leader], groups: state.ShardLoad(shard) + coming[shard]}
 		s.silent, s.brimming = !last.heard || now.Sub(last.at) > silentAfter, s.groups+uint64(order.Terms.Groups) > directory.MaxShardGroups
+		s.lagging = slices.Contains(laggards, last.leader)
 		for _, node := range r.holders(l, shard) {
 			limit := r.limitOf(node)
 			if fill := float64(promised[node].plusJob(needed).peak()) / float64(limit); fill > s.fill {

@@ -33,7 +33,7 @@ func TestAJobGoesToNoShardThatIsSilentWhileAnotherAnswers(t *testing.T) {
 	if load := m.state.ShardLoad(4); load != 1_200_000 {
 		t.Errorf("the shard that answers has %d groups", load)
 	}
-	if _, refusal := m.reserve(m.state, m.order(1, 600_000), m.now); api.CodeOf(refusal) != api.Unavailable {
+	if _, refusal := m.reserve(m.state, m.now, m.order(1, 600_000)); api.CodeOf(refusal) != api.Unavailable {
 		t.Errorf("with room only on silent shards, a job gets %v", refusal)
 	}
 }
@@ -42,7 +42,7 @@ func TestSubmitsThatRaceSpreadOverTheShards(t *testing.T) {
 	m, chosen := newMarket(t, 3, usableOf(8)), map[ident.Shard]bool{}
 	for range 6 {
 		order := m.order(1, 1000)
-		_, _ = m.reserve(m.state, order, m.now)
+		_, _ = m.reserve(m.state, m.now, order)
 		chosen[m.bound[order]] = true
 	}
 	if len(chosen) != 6 {

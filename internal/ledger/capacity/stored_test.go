@@ -24,7 +24,7 @@ func TestARerunReservesResultsOnlyForTheGroupsThatItRuns(t *testing.T) {
 	order.Terms.Function = spec.Spec{Format: spec.Current, Module: spec.Hash{1}, Large: true, ResultBytes: 100_000}
 	order.RunDocuments = order.Terms.Documents / 1000
 	for _, order.Skipped = range []uint32{0, 999} {
-		if admitted, refusal := m.reserve(m.state, order, m.now); admitted != (order.Skipped > 0) {
+		if admitted, refusal := m.reserve(m.state, m.now, order); admitted != (order.Skipped > 0) {
 			t.Errorf("with %d groups left out: %v", order.Skipped, refusal)
 		}
 	}
@@ -37,7 +37,7 @@ func TestARerunReservesRoomForTheDocumentsThatItDeclaresOrElseCouldHave(t *testi
 		order := m.order(1, 1000)
 		order.Terms.Function = spec.Spec{Format: spec.Current, Module: spec.Hash{1}, Large: true, ResultBytes: 30_000}
 		order.Terms.Documents, order.Skipped, order.RunDocuments = 5000, 998, documents
-		if admitted, err := m.reserve(m.state, order, m.now); admitted != want {
+		if admitted, err := m.reserve(m.state, m.now, order); admitted != want {
 			t.Errorf("with %d documents: %t, %v", documents, admitted, err)
 		}
 	}

@@ -87,7 +87,8 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 			account.Unclaimed = role == directory.Customer && all[i].Standing != directory.Revoked && all[i].Unclaimed()
 			if role == directory.Owner {
 				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
-				account.Results, account.Tags = state.ResultsOf(ident.Enrollment(account.ID)), all[i].Tags
+				account.Outvoted = state.OutvotedOf(ident.Enrollment(account.ID))
+				account.Results, account.Tags = state.ResultsOf(ident.Enrollment(account.ID))-account.Outvoted, all[i].Tags
 				if account.Tags != "" {
 					account.VoidTags = account.Tags.Without(state.CommonTags(state.Union([]ident.Enrollment{ident.Enrollment(account.ID)})))
 				}
@@ -130,9 +131,15 @@ func (c *caller) machines(_ context.Context, request api.MachinesRequest) (list 
 			machine := api.Machine{
 				ID: id, Owner: state.Account(directory.Owner, owner).Name, Standing: apiStandings[all[i].Standing],
 				Online: all[i].Standing == directory.Active && sightings.Online(id), Outdated: sightings.Outdated(id), Version: sightings.Version(id),
+				GPU: sightings.GPU(id),
 			}
 			machine.Unheard = sightings.Unsure() && all[i].Standing == directory.Active && !machine.Online && !machine.Outdated
 			list.Machines = append(list.Machines, machine)
+		}
+	})
+	c.inspectNumbers(func(n numbering) {
+		for i, machine := range list.Machines {
+			list.Machines[i].Check = n.machine(machine.ID).Check
 		}
 	})
 	return list, err
@@ -163,7 +170,8 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 		}
 		summary.Listening = sightings.Unsure() && summary.MachinesOnline < summary.Machines
 		for _, record := range state.MergeRecords() {
-			if summary.Merges++; !dirlog.Acknowledged(state, record.Version) {
+			summary.Merges++
+			if !dirlog.Acknowledged(state, record.Version) {
 				summary.MergesPending++
 			}
 		}
@@ -173,6 +181,9 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 
 func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (reply api.StandingReply, _ error) {
 	command, err := c.standingCommand(request)
+	if err == nil && len(request.Machines) > 0 {
+		c.inspectNumbers(func(n numbering) { err = n.checkMachines(request) })
+	}
 	if err != nil {
 		return reply, err
 	}
@@ -212,7 +223,8 @@ func (c *caller) standingCommand(request api.StandingRequest) (command *director
 	}
 	command = &directory.SetStanding{By: c.id, Seen: c.seen, Standing: directory.Standing(standing), Names: request.Names, Machines: request.Machines}
 	if len(request.Names) > 0 {
-		if command.Role, err = roleOf(request.Role); err != nil {
+		command.Role, err = roleOf(request.Role)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -220,7 +232,7 @@ func (c *caller) standingCommand(request api.StandingRequest) (command *director
 }
 
 func (c *caller) setQuota(ctx context.Context, request api.QuotaRequest) (api.None, error) {
-	command := directory.SetQuota{By: c.id, Seen: c.seen, Name: request.Customer, Memory: request.Memory, Stored: request.Stored}
+	command := directory.SetQuota{By: c.id, Seen: c.seen, Name: request.Customer, Memory: request.Memory, Stored: request.Stored, Share: request.Share}
 	if request.Customer != "" {
 		if err := directory.CheckName(request.Customer); err != nil {
 			return api.None{}, err

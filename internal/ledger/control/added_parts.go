@@ -10,8 +10,8 @@ import (
 
 // isListStored is false while an open job's own list is being sent. Those parts count only by their first, and are too many for the log.
 func (c *caller) isListStored(ctx context.Context, id ident.Job) (bool, error) {
-	stored, _, err := c.storedLists(ctx)
-	return stored[id] != ident.Hash{}, err
+	stored, err := c.storedLists(ctx)
+	return stored.lists[id] != ident.Hash{}, err
 }
 
 // addPart stores a later part of an open job's list by way of the directory, which checks the token.

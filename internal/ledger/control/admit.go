@@ -13,25 +13,38 @@ import (
 	"capline/internal/proto/pack"
 )
 
-// admit binds a new job of the caller's, if there is room for it. It fills in the order's customer, owners and wrapped secret.
+// admit binds a new job of the caller's with all its slices, if there is room for it. It fills in their orders' customer, owners and wrapped secret.
 // The job exists only once the register has it, so no restore can miss a job that has given out a key.
 func (c *caller) admit(ctx context.Context, bind directory.Bind, params []byte, unread []ident.Job, secret keys.JobSecret, input ...keys.JobSecret) error {
 	order := &bind.Order
 	if err := checkParams(order.Terms, params, secret, input); err != nil {
 		return err
 	}
-	bind.Customer, bind.Registered, order.Customer = c.id, true, c.id
-	c.directory.Inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
+	bind.Customer, bind.Registered = c.id, true
+	orders := []*job.Order{order}
+	for i := range bind.Later {
+		orders = append(orders, &bind.Later[i].Order)
+	}
 	var outcome directory.Outcome
-	err := c.admitWithLists(ctx, order, func(ctx context.Context, shard ident.Shard) (err error) {
-		bind.Shard = shard
-		checkTenure, done := c.sweeper.NoteKeying(ctx, c.directory, order.ID)
-		defer done()
-		order.WrappedSecret, err = c.Vault.WrapWithParams(ctx, params, secret, input...)
+	err := c.admitWithLists(ctx, orders, func(ctx context.Context, shards []ident.Shard) (err error) {
+		bind.Shard = shards[0]
+		for i := range bind.Later {
+			bind.Later[i].Shard = shards[i+1]
+		}
+		var tenures []func() error
+		for i := 0; i < len(orders) && err == nil; i++ {
+			checkTenure, done := c.sweeper.NoteKeying(ctx, c.directory, orders[i].ID)
+			defer done()
+			orders[i].WrappedSecret, err = c.Vault.WrapWithParams(ctx, params, secret.Slice(i), secretsOfSlice(input, i)...)
+			tenures = append(tenures, checkTenure)
+		}
 		if err == nil { // This ends those jobs' reruns for good, so it comes last.
 			err = c.releaseAll(ctx, unread)
 		}
-		if err = cmp.Or(err, checkTenure()); err == nil {
+		for _, checkTenure := range tenures {
+			err = cmp.Or(err, checkTenure())
+		}
+		if err == nil {
 			outcome, err = c.directory.Commit(ctx, directory.Command{Bind: &bind}, nil)
 		}
 		return err
@@ -40,12 +53,21 @@ func (c *caller) admit(ctx context.Context, bind directory.Bind, params []byte, 
 		return err
 	}
 	if outcome.New {
-		c.Logger.Info("job submitted", "job", order.ID, "customer", c.name, "groups", order.Terms.Groups, "cap", order.Terms.Cap)
+		whole := order.Slice.Whole(order.Terms)
+		c.Logger.Info("job submitted", "job", order.ID, "customer", c.name, "groups", whole.Groups, "cap", whole.Cap, "slices", len(orders))
 	}
 	if saved, err := c.directory.AwaitSaved(ctx, outcome.Unsaved); saved || err != nil {
 		return err
 	}
 	return api.Errorf(api.Unavailable, "the job is admitted, and starts once the blob store has recorded it: %v", c.directory.Fault())
+}
+
+// secretsOfSlice takes that of a rerun's input, or none.
+func secretsOfSlice(input []keys.JobSecret, index int) (own []keys.JobSecret) {
+	for _, secret := range input {
+		own = append(own, secret.Slice(index))
+	}
+	return own
 }
 
 func (c *caller) releaseAll(ctx context.Context, unread []ident.Job) error {
@@ -64,14 +86,34 @@ func (c *caller) hasRoom(ctx context.Context, request api.RoomRequest) (_ api.No
 	if err := request.Terms.Validate(); err != nil {
 		return api.None{}, api.Errorf(api.Invalid, "%v", err)
 	}
-	order := &job.Order{ID: request.Job, Customer: c.id, Terms: request.Terms, InputBytes: min(request.InputBytes, pack.MaxPacks*pack.MaxBytes)}
+	order := &job.Order{ID: request.Job, Terms: request.Terms, InputBytes: min(request.InputBytes, pack.MaxPacks*pack.MaxBytes)}
 	if f := request.Terms.Function; !f.IsBuiltIn() { // A manifest alone is too small to be worth a wait for the store.
-		if order.HeaderBytes, err = c.headerBytes(ctx, request.Job, f.Data, map[string]int64{}); err != nil {
+		order.HeaderBytes, err = c.headerBytes(ctx, request.Job, f.Data, map[string]int64{})
+		if err != nil {
 			return api.None{}, err
 		}
 	}
-	c.directory.Inspect(func(state *directory.State) { order.Owners = uint32(len(state.Accounts(directory.Owner))) })
-	return api.None{}, c.admitWithLists(ctx, order, func(context.Context, ident.Shard) error { return nil })
+	orders := []*job.Order{order}
+	if len(request.Cut) > 0 {
+		if err := request.Terms.CheckCut(request.Cut); err != nil {
+			return api.None{}, api.Errorf(api.Invalid, "%v", err)
+		}
+		orders = likelySlices(order, request.Cut)
+	}
+	return api.None{}, c.admitWithLists(ctx, orders, func(context.Context, []ident.Shard) error { return nil })
+}
+
+// likelySlices takes the groups, which are shuffled, to be of even size.
+func likelySlices(whole *job.Order, cut job.Cut) (orders []*job.Order) {
+	for i, groups := range cut {
+		share := float64(groups) / float64(whole.Terms.Groups)
+		orders = append(orders, &job.Order{
+			ID: whole.ID, Slice: cut.Slice(whole.ID, whole.Terms, i), InputBytes: uint64(share * float64(whole.InputBytes)),
+			Terms: whole.Terms.OfSlice(groups, uint64(share*float64(whole.Terms.Documents))),
+		})
+	}
+	orders[0].HeaderBytes = whole.HeaderBytes
+	return orders
 }
 
 // checkParams refuses parameters that are not those which a job's terms pin.

@@ -1,11 +1,10 @@
 package control
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 
-	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
@@ -68,10 +67,10 @@ func (c *caller) countAllRuns(ctx context.Context, bound *directory.Job, q query
 				_, all.finding, err = c.ask(ctx, all.run, q)
 			}
 		case run.Place == directory.Archived:
-			_, all.finding, err = c.ask(ctx, all.run, q)
+			all.finding, err = c.askOnce(ctx, &run, q)
 		default:
 			all.finding, err = c.once(ctx, recount{run: all.run}, func(ctx context.Context) (finding, error) {
-				return c.countCharges(ctx, &run, bound.Order.Terms.Cap)
+				return c.countCharges(ctx, &run, bound.Order.Slice.Whole(bound.Order.Terms).Cap)
 			})
 		}
 		all.partial = all.partial || run.EndUnconfirmed || job.EndedByRestore(all.Status.Reason)
@@ -112,13 +111,7 @@ func (all *count) show(status *api.JobStatus) {
 
 // countCharges counts, for owners as they are known now, what a deleted run left.
 func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups uint32) (found finding, _ error) {
-	var merges []roster.Merge
-	c.directory.Inspect(func(state *directory.State) { merges = state.Merges() })
-	var owners roster.Roster
-	for _, merge := range merges {
-		owners.Merge(merge)
-	}
-	groups := map[ident.Enrollment][]uint32{}
+	owners, groups := c.presentOwners(), map[ident.Enrollment][]uint32{}
 	stored, err := c.readCharges(ctx, run, func(group uint32, readers []ident.Enrollment) {
 		for _, e := range readers {
 			owner := owners.Owner(e)
@@ -132,25 +125,46 @@ func (c *caller) countCharges(ctx context.Context, run *directory.Job, capGroups
 	}
 	s := &found.Status
 	s.Stored, s.Owners = stored, uint32(len(groups))
-	for owner, given := range groups {
+	var exposures []job.Exposure
+	for _, owner := range slices.Sorted(maps.Keys(groups)) {
+		given := groups[owner]
 		exposure := uint32(len(given))
-		found.Exposures = append(found.Exposures, job.Exposure{Owner: owner, Groups: exposure})
+		exposures = append(exposures, job.Exposure{Owner: owner, Groups: exposure})
 		if s.Reads, s.LargestExposure = s.Reads+uint64(exposure), max(s.LargestExposure, exposure); exposure > capGroups {
 			s.Overruns = append(s.Overruns, job.Overrun{Owner: owner, Enrollments: owners.Members(owner), Groups: given})
 		}
 	}
-	slices.SortFunc(s.Overruns, func(a, b job.Overrun) int { return cmp.Compare(a.Owner, b.Owner) })
+	found.Exposures = tallyOf(slices.Values(exposures))
 	return found, nil
 }
 
-// exposuresOf returns a job's status, and what each owner has read over all runs of its documents.
-func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []job.Exposure, error) {
-	bound, own, err := c.ask(ctx, id, query{Exposures: true})
+// exposed has the exposures in a slice's own record, and in that of its latest run.
+type exposed struct {
+	own, latest finding
+	// lost tells that neither can be read.
+	lost bool
+}
+
+func (c *caller) exposuresOfSlice(ctx context.Context, slice *directory.Job) (exposed, error) {
+	own, err := c.askOnce(ctx, slice, query{Exposures: true})
 	if err != nil {
-		return own.Status, nil, err
+		return exposed{}, err
 	}
-	all, err := c.countAllRuns(ctx, &bound, query{Exposures: true}, own)
-	return own.Status, slices.Clone(all.Exposures), err
+	all, err := c.countAllRuns(ctx, slice, query{Exposures: true}, own)
+	return exposed{own: own, latest: all.finding}, err
+}
+
+// exposuresOf returns a job's terms and counts, and what each owner has read over all runs of its documents.
+func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []job.Exposure, error) {
+	all, err := c.slicesOf(id)
+	if err != nil {
+		return job.Status{}, nil, err
+	}
+	parts, err := eachSlice(ctx, all, c.exposuresOfSlice)
+	if err != nil {
+		return job.Status{}, nil, err
+	}
+	return all.join(func(i int) job.Status { return parts[i].own.Status }), sumExposures(parts, c.presentOwners()), nil
 }
 
 // planRerun weighs a further run against the room that the owners seen in the last day have left.
@@ -175,12 +189,12 @@ func (c *caller) weighRerun(ctx context.Context, request api.PlanRerunRequest) (
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
-	bound, _, err := c.find(request.Job)
+	all, err := c.slicesOf(request.Job)
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
 	var online []job.Exposure
-	owners, left, shutOut := c.ownersFor(request.Terms, bound.Order.InputBytes)
+	owners, left, shutOut := c.ownersFor(request.Terms, all.whole().Order.InputBytes)
 	c.directory.Inspect(func(state *directory.State) {
 		exposures = slices.DeleteFunc(exposures, func(e job.Exposure) bool {
 			return !state.Seen(e.Owner) || left.Has(e.Owner) || !state.MayRead(request.Terms.Readers, e.Owner)
@@ -204,10 +218,17 @@ func (c *caller) checkRunsEnded(ctx context.Context, id ident.Job) error {
 	if err != nil {
 		return err
 	}
-	var runs []directory.Job
-	c.directory.Inspect(func(state *directory.State) { runs = state.Runs(input.ID) })
-	if err := c.checkEnded(ctx, &runs[len(runs)-1]); err != nil {
-		return err
+	var latest sliced
+	c.directory.Inspect(func(state *directory.State) {
+		for _, slice := range state.Slices(input.ID) {
+			runs := state.Runs(slice.Order.ID)
+			latest = append(latest, runs[len(runs)-1])
+		}
+	})
+	for i := range latest {
+		if err := c.checkEnded(ctx, &latest[i]); err != nil {
+			return err
+		}
 	}
 	if input.Released || input.LacksCharges() || input.Stored < input.Terms.Groups {
 		return api.Errorf(api.Refused, "the documents of job %s cannot be run again, since they were not uploaded whole, were sent again, or lost their record in a restore: "+finishLocally, input.ID)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,10 +29,25 @@ func (c *caller) delete(ctx context.Context, ref api.JobRef) (api.Deletion, erro
 	ctx, cancel := context.WithTimeout(ctx, rpc.AwaitWithin)
 	defer cancel()
 	for {
-		if deletion := c.sweeper.Deletion(c.directory, ref.Job); len(deletion.Pending) == 0 || !sleep.For(ctx, deletionLook) {
+		if deletion := c.deletionOf(ref.Job); len(deletion.Pending) == 0 || !sleep.For(ctx, deletionLook) {
 			return deletion, nil
 		}
 	}
+}
+
+// deletionOf says what is left of any of a deleted job's slices.
+func (c *caller) deletionOf(id ident.Job) (whole api.Deletion) {
+	all, _ := c.slicesOf(id) // The deletion has found them.
+	for _, slice := range all {
+		own := c.sweeper.Deletion(c.directory, slice.Order.ID)
+		whole.Problem = cmp.Or(whole.Problem, own.Problem)
+		for _, remnant := range own.Pending {
+			if !slices.Contains(whole.Pending, remnant) {
+				whole.Pending = append(whole.Pending, remnant)
+			}
+		}
+	}
+	return whole
 }
 
 // deleteRuns saves no run's charges if the documents go too, so it works on a store that is full.
@@ -53,6 +69,7 @@ func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) 
 	if !inputStays {
 		c.deletingRuns.Store(c, bound.Order.Input())
 		defer c.deletingRuns.Delete(c)
+		c.releaseBeforeReruns(ctx, runs)
 	}
 	for i := 0; i < len(named) && err == nil; i++ {
 		err = c.recordDeletion(ctx, named[i], inputStays)
@@ -60,17 +77,40 @@ func (c *caller) deleteRuns(ctx context.Context, request api.DeleteRunsRequest) 
 	return api.None{}, err
 }
 
-func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges bool) error {
-	bound, _, err := c.find(id)
-	var handout int64
-	if err == nil && keepCharges {
-		handout, err = c.outliveDeletion(ctx, &bound)
+// releaseBeforeReruns is releaseBeforeDeletion for an upload that goes with all of its runs. Only their records tell that nobody read it.
+func (c *caller) releaseBeforeReruns(ctx context.Context, runs []directory.Job) {
+	ctx, cancel := context.WithTimeout(ctx, releaseWithin)
+	defer cancel()
+	if len(runs) < 2 {
+		return
 	}
+	latest := api.JobRef{Job: runs[len(runs)-1].Order.ID}
+	if status, err := c.status(ctx, latest); err != nil || status.Grants > 0 {
+		return
+	}
+	if _, err := c.cancel(ctx, latest); err == nil {
+		c.releaseBeforeDeletion(ctx, &runs[0])
+	}
+}
+
+func (c *caller) recordDeletion(ctx context.Context, id ident.Job, keepCharges bool) error {
+	all, err := c.slicesOf(id)
+	if len(all) == 0 {
+		return err
+	}
+	each, err := eachSlice(ctx, all, func(ctx context.Context, slice *directory.Job) (d directory.Delete, err error) {
+		if keepCharges {
+			d.Handout, err = c.outliveDeletion(ctx, slice)
+		}
+		d.Job, d.Uploading = slice.Order.ID, err == nil && c.mayBeUploading(ctx, slice)
+		return d, err
+	})
 	if err != nil {
 		return err
 	}
-	command := directory.Delete{Job: id, Registered: true, Uploading: c.mayBeUploading(ctx, &bound), Handout: handout}
-	c.releaseBeforeDeletion(ctx, &bound)
+	command := each[0]
+	command.Registered, command.Later = true, each[1:]
+	c.releaseBeforeDeletion(ctx, &all[0])
 	if _, err = c.directory.Commit(ctx, directory.Command{Delete: &command}, nil); err == nil {
 		c.sweeper.NoteDeletion()
 	}
@@ -87,7 +127,7 @@ func (c *caller) outliveDeletion(ctx context.Context, j *directory.Job) (handout
 	}
 	isLatest := runs[len(runs)-1].Order.ID == j.Order.ID
 	if isLatest {
-		_, err = c.cancel(ctx, api.JobRef{Job: j.Order.ID})
+		_, _, err = c.ask(ctx, j.Order.ID, c.cancelling(j.Order.ID))
 	}
 	if err == nil {
 		handoutBytes, err = c.Archives.SecureHandout(ctx, c.directory, &j.Order)

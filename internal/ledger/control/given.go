@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -23,29 +22,55 @@ func (c *caller) given(ctx context.Context, request api.GivenRequest) (given api
 	if err := c.checkPass(ctx, request.Pass); err != nil {
 		return given, err
 	}
-	bound, own, err := c.ask(ctx, request.Job, query{})
+	all, err := c.slicesOf(request.Job)
 	if err != nil {
 		return given, err
 	}
-	given.Cap = own.Status.CapInForce()
-	var runs []directory.Job
+	own, err := eachSlice(ctx, all, func(ctx context.Context, slice *directory.Job) (finding, error) {
+		return c.askOnce(ctx, slice, query{})
+	})
+	if err != nil {
+		return given, err
+	}
+	var enrollments []ident.Enrollment
 	c.directory.Inspect(func(state *directory.State) {
-		runs, given.Partial = state.Runs(bound.Order.Input()), !state.KnowsEveryRun(bound.Order.Input())
 		var e ident.Enrollment
 		if e, err = ownerNamed(state, request.Owner, c.seen); err == nil {
-			given.Enrollments = state.Union(roster.Merge{e})
+			enrollments = state.Union(roster.Merge{e})
 		}
 	})
 	if err != nil {
 		return given, err
 	}
+	given, err = c.givenOfWhole(ctx, all, enrollments)
+	given.Cap = all.join(func(i int) job.Status { return own[i].Status }).CapInForce()
+	return given, err
+}
+
+// givenOfWhole returns all of that but the cap, for an owner's enrollments in order.
+func (c *caller) givenOfWhole(ctx context.Context, all sliced, enrollments []ident.Enrollment) (api.Given, error) {
+	parts, err := eachSlice(ctx, all, func(ctx context.Context, slice *directory.Job) (api.Given, error) {
+		return c.givenOfSlice(ctx, slice, enrollments)
+	})
+	given := api.Given{Enrollments: enrollments, Runs: parts[0].Runs}
+	for i, part := range parts {
+		given.Groups, given.Partial = append(given.Groups, inWhole(all[i].Order.Slice, part.Groups)...), given.Partial || part.Partial
+	}
+	return given, err
+}
+
+func (c *caller) givenOfSlice(ctx context.Context, slice *directory.Job, enrollments []ident.Enrollment) (given api.Given, _ error) {
+	var runs []directory.Job
+	c.directory.Inspect(func(state *directory.State) {
+		runs, given.Partial = state.Runs(slice.Order.Input()), !state.KnowsEveryRun(slice.Order.Input())
+	})
 	if err := c.checkReaders(ctx, &runs[len(runs)-1]); errors.Is(err, archive.ErrUnknownCharges) {
 		given.Partial = true
 	} else if err != nil {
 		return given, err
 	}
-	latest, err := c.grantsByLatest(ctx, runs, given.Enrollments)
-	given.Runs, given.Groups, given.Partial = len(runs), latest.To(given.Enrollments), given.Partial || latest.partial
+	latest, err := c.grantsByLatest(ctx, runs, enrollments)
+	given.Runs, given.Groups, given.Partial = len(runs), latest.To(enrollments), given.Partial || latest.partial
 	return given, err
 }
 
@@ -74,8 +99,11 @@ func (c *caller) grantsByLatest(ctx context.Context, runs []directory.Job, to []
 func ownerNamed(state *directory.State, owner string, seen uint64) (ident.Enrollment, error) {
 	var named, numbered ident.Enrollment
 	digits, isNumber := strings.CutPrefix(owner, api.OwnerNumber)
-	if number, err := strconv.ParseUint(digits, 10, 32); err == nil && state.Names([]ident.Enrollment{ident.Enrollment(number)})[0] != "" {
-		numbered = ident.Enrollment(number)
+	if number, ok := api.ParseNumber(digits); ok {
+		e := ident.Enrollment(number.Value)
+		if state.Names([]ident.Enrollment{e})[0] != "" && (number.Check == "" || number.Check == ownerCheck(state, e)) {
+			numbered = e
+		}
 	}
 	// A customer has no list to copy a name from, and cannot see how its accents are encoded.
 	for _, name := range []string{owner, norm.NFC.String(owner), norm.NFD.String(owner)} {

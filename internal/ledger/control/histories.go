@@ -15,7 +15,7 @@ func (s *Server) ReportSecondHistory(ctx context.Context, generation uint32) err
 
 // witness gives no watermark during a muster. That of an old copy, started by mistake, would stop the latest disks when they are put back.
 func (s *Server) witness(from ident.Enrollment, beat exchange.Beat) (watermark exchange.Watermark, settled bool) {
-	s.Restore.Witness(from, beat)
+	s.Restore.HearWatermark(from, beat)
 	s.Vault.ShowWatermark(beat.Latest)
 	footing := s.feed.Footing()
 	if footing.Serving {

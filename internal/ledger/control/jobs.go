@@ -28,19 +28,43 @@ import (
 const fanOut = 256
 
 func (c *caller) status(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
-	return c.statusAfter(ctx, ref.Job, nil)
+	status, err := c.statusAfter(ctx, ref.Job, nil)
+	if err == nil {
+		c.addOutlook(ctx, &status)
+	}
+	return status, err
 }
 
 func (c *caller) cancel(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
-	return c.statusAfter(ctx, ref.Job, kernel.Entry(nil).Cancel(ref.Job, "the "+c.role.String()+" cancelled the job"))
+	return c.statusAfter(ctx, ref.Job, c.cancelling)
+}
+
+func (c *caller) cancelling(slice ident.Job) query {
+	return query{Steps: kernel.Entry(nil).Cancel(slice, "the "+c.role.String()+" cancelled the job")}
 }
 
 func (c *caller) resume(ctx context.Context, request api.ResumeRequest) (api.JobStatus, error) {
-	return c.statusOf(ctx, request.Job, query{Resume: &request})
+	if all, err := c.slicesOf(request.Job); err == nil && len(all) > 1 {
+		return c.resumeWhole(ctx, all, request)
+	}
+	return c.statusAfter(ctx, request.Job, func(ident.Job) query { return query{Resume: &request} })
 }
 
-func (c *caller) statusAfter(ctx context.Context, id ident.Job, steps []byte) (api.JobStatus, error) {
-	return c.statusOf(ctx, id, query{Steps: steps})
+// statusAfter returns a whole job's status. Unless ask is nil, it has what each slice does first.
+func (c *caller) statusAfter(ctx context.Context, id ident.Job, ask func(slice ident.Job) query) (status api.JobStatus, _ error) {
+	all, err := c.slicesOf(id)
+	if err != nil {
+		return c.bareStatus(all), err
+	}
+	if ask == nil {
+		ask = onlyRead
+	}
+	if len(all) > 1 {
+		status, _, err = c.wholeStatus(ctx, all, ask)
+	} else {
+		status, _, err = c.statusOfSlice(ctx, id, ask(id))
+	}
+	return status, err
 }
 
 // nameLostManifest adds to the reasons why an upload stands still.
@@ -56,10 +80,11 @@ func (c *caller) nameLostManifest(ctx context.Context, status *api.JobStatus) {
 	}
 }
 
-func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobStatus, error) {
+// statusOfSlice returns the status of one slice, or of a job in one piece.
+func (c *caller) statusOfSlice(ctx context.Context, id ident.Job, q query) (api.JobStatus, finding, error) {
 	bound, found, err := c.ask(ctx, id, q)
 	if bound.Customer == 0 {
-		return api.JobStatus{}, err
+		return api.JobStatus{}, found, err
 	}
 	status := api.JobStatus{
 		ID: id, Name: bound.Name, Shard: bound.Shard, Manifest: bound.Order.Manifest,
@@ -72,9 +97,17 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 		var all count
 		all, err = c.countAllRuns(ctx, &bound, query{}, found)
 		all.show(&status)
-		c.addProspects(ctx, &bound, &status)
+		if bound.Order.Slice.IsZero() {
+			c.addProspects(ctx, &bound, &status)
+		}
 		c.nameLostManifest(ctx, &status)
 	}
+	c.addNames(&bound, &status)
+	return status, found, err
+}
+
+// addNames adds what the directory knows of a job's customer, owners and other runs.
+func (c *caller) addNames(bound *directory.Job, status *api.JobStatus) {
 	var named []ident.Enrollment
 	if c.role == directory.Operator { // A customer can exclude any numbers, and would so learn every volunteer's name.
 		named = bound.Order.Terms.Readers.Exclude.List()
@@ -85,11 +118,10 @@ func (c *caller) statusOf(ctx context.Context, id ident.Job, q query) (api.JobSt
 	c.directory.Inspect(func(state *directory.State) {
 		status.Customer, status.Names = state.Account(directory.Customer, bound.Customer).Name, namesOf(state, named)
 		status.Released = status.State.Ended() && status.Reads == 0 && state.Released(bound.Order.Input())
-		if runs := state.Runs(bound.Order.Input()); runs[len(runs)-1].Order.ID != id {
+		if runs := state.Runs(bound.Order.Input()); runs[len(runs)-1].Order.ID != status.ID {
 			status.LatestRun, status.LatestReaders = runs[len(runs)-1].Order.ID, runs[len(runs)-1].Order.Terms.Readers
 		}
 	})
-	return status, err
 }
 
 func namesOf(state *directory.State, enrollments []ident.Enrollment) map[ident.Enrollment]string {
@@ -100,7 +132,7 @@ func namesOf(state *directory.State, enrollments []ident.Enrollment) map[ident.E
 	return names
 }
 
-// visibleJobs yields the jobs that the caller sees, oldest first.
+// visibleJobs yields the jobs and slices that the caller sees, oldest first.
 func (c *caller) visibleJobs(state *directory.State) iter.Seq[*directory.Job] {
 	jobs := state.AllJobs()
 	if c.role == directory.Customer {
@@ -133,6 +165,7 @@ func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList
 	c.directory.Inspect(func(state *directory.State) {
 		for j := range c.visibleJobs(state) {
 			switch {
+			case j.Order.Slice.Index > 0:
 			case skip > 0:
 				skip--
 			case len(ids) < api.MaxJobsPage:
@@ -205,16 +238,21 @@ func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (a
 }
 
 func (c *caller) results(ctx context.Context, request api.ResultsRequest) (api.ResultsPage, error) {
+	return askForPage(ctx, c, request, (*caller).resultsQuery, resultsPage)
+}
+
+func (c *caller) resultsQuery(ctx context.Context, request api.ResultsRequest) (_ query, err error) {
 	if request.MaxBytes <= 0 || request.MaxBytes > api.PageBytes {
 		request.MaxBytes = api.PageBytes
 	}
 	if !request.Partial {
-		if err := c.awaitArchive(ctx, request.Job); err != nil {
-			return api.ResultsPage{}, err
-		}
+		err = c.awaitArchive(ctx, request.Job)
 	}
-	_, found, err := c.ask(ctx, request.Job, query{Results: &request})
-	return api.ResultsPage{Page: found.Attached, Next: found.Next, More: found.More}, err
+	return query{Job: request.Job, Results: &request}, err
+}
+
+func resultsPage(found finding) (api.ResultsPage, error) {
+	return api.ResultsPage{Page: found.Attached, Next: found.Next, More: found.More}, nil
 }
 
 func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.TranscriptHead, error) {
@@ -222,11 +260,7 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 		return api.TranscriptHead{}, err
 	}
 	q := query{Steps: kernel.Entry(nil).Checkpoint(ref.Job), Checkpoint: true}
-	c.directory.Inspect(func(state *directory.State) { q.Rehearsed = state.IsRehearsed(ref.Job) })
 	bound, found, err := c.ask(ctx, ref.Job, q)
-	if err == nil {
-		c.directory.Inspect(func(state *directory.State) { err = state.CheckAuditable(&bound) })
-	}
 	if err == nil && bound.Archive != nil {
 		err = c.directory.AwaitMergesSaved(ctx)
 	}
@@ -242,17 +276,19 @@ func (c *caller) transcript(ctx context.Context, ref api.JobRef) (api.Transcript
 	if escrow.IsLost(err) || err == nil && sha256.Sum256(manifest) != bound.Order.Manifest {
 		err = c.unlessOvertaken(ctx, &bound, api.Errorf(api.Damaged, "the blob store has lost or damaged the manifest of job %s: tell the operator", ref.Job))
 	}
-	_, proof := c.signer.Seed(bound.Order.Manifest)
+	proof := c.signer.Prove(bound.Order.Manifest, bound.Order.Seed)
 	return api.TranscriptHead{Checkpoint: found.Checkpoint, Records: found.Covered, Proof: proof, Manifest: manifest, Attest: c.attested}, err
 }
 
-func (c *caller) records(ctx context.Context, request api.RecordsRequest) (page api.RecordsPage, err error) {
-	if err := c.checkPass(ctx, request.Pass); err != nil {
-		return page, err
-	}
-	_, found, err := c.ask(ctx, request.Job, query{Records: &request})
-	if err == nil {
-		err = page.UnmarshalBinary(found.Attached)
-	}
+func (c *caller) records(ctx context.Context, request api.RecordsRequest) (api.RecordsPage, error) {
+	return askForPage(ctx, c, request, (*caller).recordsQuery, recordsPage)
+}
+
+func (c *caller) recordsQuery(ctx context.Context, request api.RecordsRequest) (query, error) {
+	return query{Job: request.Job, Records: &request}, c.checkPass(ctx, request.Pass)
+}
+
+func recordsPage(found finding) (page api.RecordsPage, err error) {
+	err = page.UnmarshalBinary(found.Attached)
 	return page, err
 }

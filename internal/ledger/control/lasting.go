@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"slices"
-	"time"
 
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
@@ -16,9 +15,6 @@ import (
 
 // Nothing that outlasts the ledgers may depend on a decision that a restore can lose. This file has the checks of that.
 
-// annexAfter is how long an invitation waits for the register's next piece before it is stored by itself.
-const annexAfter = time.Second
-
 // commitInvite returns once the blob store has the accounts.
 func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (directory.Outcome, error) {
 	if err := c.Restore.Respell(ctx, c.directory, &invite); err != nil {
@@ -28,19 +24,12 @@ func (c *caller) commitInvite(ctx context.Context, invite directory.Invite) (dir
 	if err != nil {
 		return outcome, err
 	}
-	var accounts []directory.Fact
 	var made uint64
-	c.directory.Inspect(func(state *directory.State) { accounts, made = state.AccountFacts(invite.Role, outcome.IDs) })
-	waiting, cancel := context.WithTimeout(ctx, annexAfter)
-	defer cancel()
-	if saved, err := c.directory.AwaitSaved(waiting, made); saved || err != nil {
+	c.directory.Inspect(func(state *directory.State) { made = state.LastFact() })
+	if saved, err := c.directory.AwaitSaved(ctx, made); saved || err != nil {
 		return outcome, err
 	}
-	if err := c.register.Annex(ctx, accounts); err != nil {
-		return outcome, api.Errorf(api.Unavailable, "the accounts are made, but a restore would forget them until the blob store confirms them: %v", err)
-	}
-	// A restored cluster ends this one before it reads the annexes.
-	return outcome, c.directory.Barrier(ctx, func(*directory.State) {})
+	return outcome, api.Errorf(api.Unavailable, "the accounts are made, but a restore would forget them until the blob store confirms them: %v", c.directory.Fault())
 }
 
 // AwaitPlacersSaved returns once a restore would keep the added placers. It is for the directory's leader.

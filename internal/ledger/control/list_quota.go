@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"capline/internal/ledger/directory"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -25,15 +26,21 @@ func (c *caller) measureLists(ctx context.Context, id ident.Job) (own, others in
 	return own, others, nil
 }
 
-// admitWithLists is Room.Admit. Between two measures a part counts each time that it is sent, so only a new one may refuse a job.
-func (c *caller) admitWithLists(ctx context.Context, order *job.Order, bind func(context.Context, ident.Shard) error) error {
-	if !c.Room.KnowsListsFit(c.directory, order) {
-		own, others, err := c.measureLists(ctx, order.ID)
+// admitWithLists is Room.Admit for the caller, and fills in the orders' customer and owners.
+// Between two measures a part counts each time that it is sent, so only a new one may refuse a job.
+func (c *caller) admitWithLists(ctx context.Context, orders []*job.Order, bind func(context.Context, []ident.Shard) error) error {
+	c.directory.Inspect(func(state *directory.State) {
+		for _, order := range orders {
+			order.Customer, order.Owners = c.id, uint32(len(state.Accounts(directory.Owner)))
+		}
+	})
+	if !c.Room.KnowsListsFit(c.directory, orders...) {
+		own, others, err := c.measureLists(ctx, orders[0].ID)
 		if err != nil {
 			return err
 		}
 		c.Room.NoteLists(c.id, others)
 		defer c.Room.AddToLists(c.id, own) // It is stored already, so refusing its own job for it would save nothing.
 	}
-	return c.Room.Admit(ctx, c.directory, order, bind)
+	return c.Room.Admit(ctx, c.directory, orders, bind)
 }

@@ -9,9 +9,12 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/together"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/escrow"
@@ -32,12 +35,16 @@ const sealingBytes = 256
 //	heads/INCARNATION/JOB        part 0 of a list
 //	heads/INCARNATION/added      marks one that stored other parts for a job that was open
 //	parts/INCARNATION/JOB/N      the others
+//	heads/INCARNATION/JOB.NAME   part 0 of a supplement
+//	parts/INCARNATION/JOB/NAME.N the others
+//	deposit-keys/N               the name of each deposit key
+//	deposits/JOB/                a depositPlace, which alone goes with its job
 type shelf string
 
 const addedMark = "added"
 
 func (s *Server) shelfOf(d *dirlog.Log, customer uint32) shelf {
-	return shelf("archives/sent/" + ident.Hash(s.Vault.Root()).String() + "/" + s.accountOf(d, customer).String() + "/")
+	return shelf(archive.ShelvesFolder + ident.Hash(s.Vault.Root()).String() + "/" + s.accountOf(d, customer).String() + "/")
 }
 
 // accountOf goes by a customer's name, so that one whom a restore has lost finds its lists when it is invited again.
@@ -66,18 +73,22 @@ func (s shelf) part(incarnation ident.Hash, id ident.Job, number uint32) string 
 // lists reads the directory before the store, so that it finds the list of every job that it shows.
 func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 	index := api.ListIndex{Account: c.accountOf(c.directory, c.id), Incarnation: c.Vault.Incarnation()}
+	var mayLackJobs bool
 	c.directory.Inspect(func(state *directory.State) {
 		index.Version, index.Uploads, index.Lost = state.Version(), uploadsOf(state, c.id), state.LastLoss()
+		mayLackJobs = state.StoreMayBeOld() || state.HasLostHistory()
 	})
-	var stored map[ident.Job]ident.Hash
-	err := sideBySide(
-		func() (err error) { stored, index.AddedBy, err = c.storedLists(ctx); return err },
+	var found heads
+	err := together.Do(
+		func() (err error) { found, err = c.storedLists(ctx); return err },
 		func() (err error) { index.Key, _, err = c.listKey(ctx); return err },
 	)
 	if err != nil {
 		return index, err
 	}
-	// An earlier incarnation may have opened any job whose list it stored, whatever this one has heard of that.
+	stored := found.lists
+	index.AddedBy = found.addedBy
+	// Unless the directory is known to have every job, an earlier incarnation may have opened any whose list it stored.
 	isEarlier := func(by ident.Hash) bool { return by != (ident.Hash{}) && by != c.Vault.Incarnation() }
 	for i := range index.Uploads {
 		upload := &index.Uploads[i]
@@ -87,9 +98,12 @@ func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 		delete(stored, upload.Job)
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(stored), func(a, b ident.Job) int { return slices.Compare(a[:], b[:]) }) {
-		if isEarlier(stored[id]) {
+		if mayLackJobs && isEarlier(stored[id]) {
 			index.Uploads = append(index.Uploads, api.Upload{Job: id, Listed: true, StoredBy: stored[id], Gone: true})
 		}
+	}
+	for i, upload := range index.Uploads {
+		index.Uploads[i].Supplements = found.supplements[upload.Job]
 	}
 	return index, nil
 }
@@ -97,6 +111,9 @@ func (c *caller) lists(ctx context.Context, _ api.None) (api.ListIndex, error) {
 func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
 	ofReruns := map[ident.Job]job.Readers{}
 	for j := range state.JobsBy(customer) {
+		if j.Order.Slice.Index > 0 {
+			continue
+		}
 		if j.Order.Rerun == nil {
 			l, listed := state.ListOf(j.Order.ID)
 			uploads = append(uploads, api.Upload{Job: j.Order.ID, Listed: listed, Released: l.Released, Gone: j.Place.Gone(), KeptNothing: l.KeptNothing, Readers: j.Order.Terms.Readers})
@@ -112,24 +129,47 @@ func uploadsOf(state *directory.State, customer uint32) (uploads []api.Upload) {
 	return uploads
 }
 
-// storedLists returns, for each of the caller's lists, an incarnation that stored all of it, and those that have the addedMark.
-func (c *caller) storedLists(ctx context.Context) (stored map[ident.Job]ident.Hash, addedBy []ident.Hash, _ error) {
-	stored = map[ident.Job]ident.Hash{}
-	for info, err := range c.Blobs.List(ctx, c.shelf().heads()) {
-		if err != nil {
-			return nil, nil, fmt.Errorf("the blob store does not give the lists of documents that were sent: %w", err)
-		}
-		var id ident.Job
-		var by ident.Hash
-		switch name := path.Base(info.Key); {
-		case by.UnmarshalText([]byte(path.Base(path.Dir(info.Key)))) != nil:
-		case name == addedMark:
-			addedBy = append(addedBy, by)
-		case id.UnmarshalText([]byte(name)) == nil && (by != c.Vault.Incarnation() || stored[id] == ident.Hash{}):
-			stored[id] = by
-		}
+// heads is what a shelf's first parts show.
+type heads struct {
+	// lists has, for each list, an incarnation that stored all of it.
+	lists       map[ident.Job]ident.Hash
+	supplements map[ident.Job][]api.Supplement
+	// addedBy has the incarnations that have the addedMark.
+	addedBy []ident.Hash
+}
+
+// storedLists counts a supplement from when the directory holds its first part.
+func (c *caller) storedLists(ctx context.Context) (heads, error) {
+	found := heads{lists: map[ident.Job]ident.Hash{}, supplements: map[ident.Job][]api.Supplement{}}
+	prefix := c.shelf().heads()
+	if held := c.heldPart(); strings.HasPrefix(held.Key, prefix) {
+		found.add(held.Key, c.Vault.Incarnation())
 	}
-	return stored, addedBy, nil
+	for info, err := range c.Blobs.List(ctx, prefix) {
+		if err != nil {
+			return found, fmt.Errorf("the blob store does not give the lists of documents that were sent: %w", err)
+		}
+		found.add(info.Key, c.Vault.Incarnation())
+	}
+	return found, nil
+}
+
+// add prefers a list that an earlier incarnation stored to the present one's.
+func (h *heads) add(key string, present ident.Hash) {
+	var by ident.Hash
+	base := path.Base(key)
+	id, name, isSupplement := parseSupplement(base)
+	switch {
+	case by.UnmarshalText([]byte(path.Base(path.Dir(key)))) != nil:
+	case base == addedMark:
+		h.addedBy = append(h.addedBy, by)
+	case isSupplement:
+		if s := (api.Supplement{Name: name, StoredBy: by}); !slices.Contains(h.supplements[id], s) {
+			h.supplements[id] = append(h.supplements[id], s)
+		}
+	case id.UnmarshalText([]byte(base)) == nil && (by != present || h.lists[id] == ident.Hash{}):
+		h.lists[id] = by
+	}
 }
 
 // markAdded lets parts be found after a restore, although their list's head is under another incarnation.
@@ -177,7 +217,8 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	if err != nil {
 		return api.None{}, err
 	}
-	if c.Room.AddToLists(c.id, int64(len(part.Sealed))); added {
+	c.Room.AddToLists(c.id, int64(len(part.Sealed)))
+	if added {
 		err = c.addPart(ctx, directory.Part{Key: key, Sealed: part.Sealed})
 	} else {
 		err = c.storePart(ctx, key, part.Sealed)
@@ -189,10 +230,17 @@ func (c *caller) putList(ctx context.Context, part api.ListPart) (api.None, erro
 	return api.None{}, err
 }
 
+func checkPart(number uint32, bytes int) error {
+	if number >= api.MaxListParts || bytes == 0 || bytes > api.ListPartBytes+sealingBytes {
+		return api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
+	}
+	return nil
+}
+
 // admitPart does all that must come before a part is counted and stored, and returns its key. An added one is for addPart.
 func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, bytes int) (key string, added bool, err error) {
-	if number >= api.MaxListParts || bytes == 0 || bytes > api.ListPartBytes+sealingBytes {
-		return "", false, api.Errorf(api.Invalid, "a list has at most %d parts, of at most %d bytes each", api.MaxListParts, api.ListPartBytes)
+	if err := checkPart(number, bytes); err != nil {
+		return "", false, err
 	}
 	_, _, notBound := c.find(id)
 	if notBound != nil {
@@ -215,7 +263,7 @@ func (c *caller) admitPart(ctx context.Context, id ident.Job, number uint32, byt
 	return c.shelf().part(c.Vault.Incarnation(), id, number), added, nil
 }
 
-// storePart leaves no intent, which would later store a list that the store had refused. After a restore that counts as sent.
+// storePart is finished by the ledgers if it is cut off, and not if the store refuses it, since after a restore a list counts as sent.
 func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error {
 	if err := s.Escrow.Ensure(ctx, key, sealed); err != nil {
 		return fmt.Errorf("the blob store does not take the list of the job's documents: %w", err)
@@ -224,7 +272,11 @@ func (s *Server) storePart(ctx context.Context, key string, sealed []byte) error
 }
 
 func (c *caller) getList(ctx context.Context, part api.ListPart) ([]byte, error) {
-	key, held := c.shelf().part(part.StoredBy, part.Job, part.Number), c.heldPart() // It leaves the directory only once the store has it.
+	return c.readPart(ctx, c.shelf().part(part.StoredBy, part.Job, part.Number), part)
+}
+
+func (c *caller) readPart(ctx context.Context, key string, part api.ListPart) ([]byte, error) {
+	held := c.heldPart() // It leaves the directory only once the store has it.
 	stored, err := c.Blobs.Get(ctx, key)
 	if escrow.IsLost(err) && held.Key == key {
 		return held.Sealed, nil
@@ -250,8 +302,11 @@ func (c *caller) checkListed(ctx context.Context, manifest *pack.Manifest) error
 }
 
 // bindUpload binds a job that brings documents, whose list is in the store before any of their keys can leave.
-func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order) (err error) {
-	bind := directory.Bind{Name: request.Name, Order: order, Listed: true, Repeated: request.Repeated, Compared: (*directory.Compared)(request.Compared), KeptNothing: request.KeptNothing}
+func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, order job.Order, later ...directory.Seat) (err error) {
+	bind := directory.Bind{
+		Name: request.Name, Order: order, Later: later, Listed: true, Repeated: request.Repeated, Resends: request.Resends,
+		Compared: (*directory.Compared)(request.Compared), KeptNothing: request.KeptNothing,
+	}
 	// The directory would say the same, but only after a key for the job had been stored.
 	c.directory.Inspect(func(state *directory.State) {
 		if !state.Knows(order.ID) {
@@ -261,7 +316,7 @@ func (c *caller) bindUpload(ctx context.Context, request api.SubmitRequest, orde
 	if err != nil {
 		return err
 	}
-	if err := c.checkWarned(ctx, request.Heeds, request.Heeded); err != nil {
+	if err := c.checkWarned(ctx, request.Heeded); err != nil {
 		return err
 	}
 	return c.admit(ctx, bind, request.Params, request.Release, keys.JobSecret(request.Secret))
@@ -290,21 +345,28 @@ func (c *caller) noteKeptNothing(ctx context.Context, ref api.JobRef) (api.None,
 	return api.None{}, err
 }
 
-// dropList removes the list of an upload that can never open.
+// dropList removes the list and the deposit of an upload that can never open.
 func (s *Server) dropList(ctx context.Context, d *dirlog.Log, customer uint32, id ident.Job) error {
 	shelf, own := s.shelfOf(d, customer), s.Vault.Incarnation()
-	return errors.Join(s.Blobs.Delete(ctx, shelf.part(own, id, 0)), s.Blobs.DeletePrefix(ctx, shelf.parts(own, id)))
+	return errors.Join(s.Blobs.Delete(ctx, shelf.part(own, id, 0)), s.Blobs.DeletePrefix(ctx, shelf.parts(own, id)), s.dropDeposit(ctx, d, customer, id))
 }
 
 // unreadRuns counts an upload's runs, or returns zero unless each one's own record shows that it has ended without a grant.
 func (c *caller) unreadRuns(ctx context.Context, id ident.Job) (count int, released bool, _ error) {
-	if bound, _, err := c.find(id); err != nil || bound.Order.Rerun != nil {
+	all, err := c.slicesOf(id)
+	if err != nil || all[0].Order.Rerun != nil {
 		return 0, false, nil //nolint:nilerr // A job that is not known may have been read.
 	}
 	var runs []directory.Job
-	c.directory.Inspect(func(state *directory.State) { released, runs = state.Released(id), state.Runs(id) })
+	c.directory.Inspect(func(state *directory.State) {
+		released = state.Released(id)
+		for _, slice := range all {
+			runs = append(runs, state.Runs(slice.Order.ID)...)
+		}
+	})
+	count = len(runs) / len(all)
 	if released {
-		return len(runs), true, nil
+		return count, true, nil
 	}
 	for _, run := range runs {
 		_, found, err := c.ask(ctx, run.Order.ID, query{})
@@ -315,7 +377,7 @@ func (c *caller) unreadRuns(ctx context.Context, id ident.Job) (count int, relea
 			return 0, false, nil
 		}
 	}
-	return len(runs), false, nil
+	return count, false, nil
 }
 
 func (c *caller) unread(ctx context.Context, ref api.JobRef) (bool, error) {

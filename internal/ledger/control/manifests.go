@@ -44,7 +44,8 @@ func (s *Server) holdManifest(ctx context.Context, from blob.Store, id ident.Job
 	if weight > 0 && weight < lightManifest { // One that the store lacked may have come since, in any size.
 		slots = 1
 	}
-	if m.giveRoom, err = s.roomForWeight(ctx, weight); err != nil {
+	m.giveRoom, err = s.roomForWeight(ctx, weight)
+	if err != nil {
 		return m, err
 	}
 	if err := s.manifestRoom.Acquire(ctx, slots); err != nil {
@@ -52,7 +53,8 @@ func (s *Server) holdManifest(ctx context.Context, from blob.Store, id ident.Job
 		return m, fmt.Errorf("the ledger is checking too many uploads at once: %w", err)
 	}
 	defer s.manifestRoom.Release(slots)
-	if m.Manifest, m.stored, err = pack.ReadManifest(ctx, from, id, hash); err != nil {
+	m.Manifest, m.stored, err = pack.ReadManifest(ctx, from, id, hash)
+	if err != nil {
 		m.giveRoom()
 	}
 	return m, err

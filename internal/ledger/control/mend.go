@@ -11,9 +11,17 @@ import (
 	"capline/internal/proto/keys"
 )
 
-// mendKey gives the ledgers a running job's secret again, if the blob store has lost its key.
+// mendKeys gives the ledgers the secret of each of a job's running slices again, if the blob store has lost its key.
+func (c *caller) mendKeys(ctx context.Context, id ident.Job, request api.SubmitRequest) error {
+	all, err := c.slicesOf(id)
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = c.mendKey(ctx, &all[i], request)
+	}
+	return err
+}
+
 func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.SubmitRequest) error {
-	id := bound.Order.ID
+	id, index := bound.Order.ID, int(bound.Order.Slice.Index)
 	if bound.Place != directory.Live {
 		return nil
 	}
@@ -26,14 +34,14 @@ func (c *caller) mendKey(ctx context.Context, bound *directory.Job, request api.
 	}
 	var input []keys.JobSecret
 	if rerun := bound.Order.Rerun; rerun != nil {
-		if input = append(input, keys.JobSecret(request.Input)); input[0].ID() != rerun.Input {
+		if input = append(input, keys.JobSecret(request.Input)); input[0].Slice(index).ID() != rerun.Input {
 			return api.Errorf(api.Invalid, "the rerun does not fit the documents of job %s", rerun.Input)
 		}
 	}
 	if err := checkParams(bound.Order.Terms, request.Params, keys.JobSecret(request.Secret), input); err != nil {
 		return err
 	}
-	if err := c.Vault.Mend(ctx, request.Params, keys.JobSecret(request.Secret), input...); err != nil {
+	if err := c.Vault.Mend(ctx, request.Params, keys.JobSecret(request.Secret).Slice(index), secretsOfSlice(input, index)...); err != nil {
 		return err
 	}
 	c.Logger.Warn("the blob store had lost a job's key, and its customer has given the secret again", "job", id)

@@ -20,7 +20,8 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 			reply.Names = state.Names(state.Union(merge))
 		}
 	}
-	if c.directory.Inspect(describe); err != nil {
+	c.directory.Inspect(describe)
+	if err != nil {
 		return reply, err
 	}
 	if request.DryRun {
@@ -33,7 +34,8 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 	}
 	c.directory.Inspect(describe)
 	behind, err := c.directory.AwaitAcknowledged(ctx, outcome.Version)
-	if reply.Acknowledged = err == nil && behind == nil; behind != nil {
+	reply.Acknowledged = err == nil && behind == nil
+	if behind != nil {
 		reply.Pending, reply.Unsaved = behind.Shards, behind.Unsaved
 	}
 	c.Logger.Info("owners merged", "by", c.name, "owner", reply.Names[0], "enrollments", len(reply.Names), "acknowledged", reply.Acknowledged)

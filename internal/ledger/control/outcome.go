@@ -12,12 +12,9 @@ import (
 // signCheckpoint answers a query for one. found has the status if the job has ended.
 // Its results then never change, and are read a page at a time, so that a shard's other jobs go on.
 func (s *Server) signCheckpoint(ctx context.Context, q query, found finding, transcript [][]byte) (_ finding, err error) {
-	signer := s.signer
-	if q.Rehearsed {
-		signer = signer.InRehearsal()
-	}
-	if found.Covered = len(transcript); !found.Status.State.Ended() {
-		found.Checkpoint, err = signer.Checkpoint(q.Job, transcript)
+	found.Covered = len(transcript)
+	if !found.Status.State.Ended() {
+		found.Checkpoint, err = s.signer.Checkpoint(q.Job, transcript)
 		return found, err
 	}
 	results := attest.NewResultsHash()
@@ -36,6 +33,6 @@ func (s *Server) signCheckpoint(ctx context.Context, q query, found finding, tra
 		}
 	}
 	outcome := attest.Outcome{Results: results.Sum(), Restored: job.EndedByRestore(found.Status.Reason)}
-	found.Checkpoint, err = signer.LastCheckpoint(q.Job, transcript, outcome)
+	found.Checkpoint, err = s.signer.LastCheckpoint(q.Job, transcript, outcome)
 	return found, err
 }

@@ -16,28 +16,20 @@ var errOvertaken = api.Errorf(api.Unavailable, "a run of the job's documents has
 
 func errDeleted(id ident.Job) error { return api.Errorf(api.NotFound, "job %s was deleted", id) }
 
-// lookAgain shows look a directory that has any reason why a call missed something of a job.
-func (c *caller) lookAgain(ctx context.Context, j *directory.Job, missed error, look func(*directory.State)) error {
-	if api.CodeOf(missed) == api.Damaged {
-		if err := c.followRealDeletion(ctx, j); err != nil {
-			c.Logger.Warn("cannot tell whether the real cluster has deleted a job", "job", j.Order.ID, "error", err)
-		}
-	}
-	return c.directory.Barrier(ctx, look)
-}
-
 // unlessOvertaken takes the outcome of a read of a run's blobs. It passes a loss on only if the cluster cannot have removed them.
 func (c *caller) unlessOvertaken(ctx context.Context, run *directory.Job, missed error) error {
 	if !isLostRecord(missed) {
 		return missed
 	}
+	var upload ident.Job
+	c.directory.Inspect(func(state *directory.State) { upload = state.WholeID(run.Order.Input()) })
 	for _, input := range c.deletingRuns.Range { // The reruns go first, and leave no charges.
-		if input == run.Order.Input() {
+		if input == upload {
 			return errOvertaken
 		}
 	}
 	var runs []directory.Job
-	if err := c.lookAgain(ctx, run, missed, func(state *directory.State) { runs = state.Runs(run.Order.Input()) }); err != nil {
+	if err := c.directory.Barrier(ctx, func(state *directory.State) { runs = state.Runs(run.Order.Input()) }); err != nil {
 		return err
 	}
 	at := slices.IndexFunc(runs, func(j directory.Job) bool { return j.Order.ID == run.Order.ID })
@@ -45,7 +37,7 @@ func (c *caller) unlessOvertaken(ctx context.Context, run *directory.Job, missed
 	case at < 0:
 		return missed
 	case !slices.ContainsFunc(runs, func(j directory.Job) bool { return !j.Place.Gone() }):
-		return errDeleted(run.Order.Input())
+		return errDeleted(upload)
 	case runs[at].Place.Gone() != run.Place.Gone(), slices.ContainsFunc(runs[at+1:], func(j directory.Job) bool { return j.Dropped > c.version }):
 		return errOvertaken
 	}

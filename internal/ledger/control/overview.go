@@ -24,8 +24,19 @@ type Overview struct {
 	Running, Held, Stalled, OverCap, Unread int
 	// Excess has, for each job that is over the cap, the groups that its owners have read beyond it.
 	Excess map[ident.Job]int
+	// Progress has each job that is running or held.
+	Progress map[ident.Job]Progress
 	// Customers are the active ones, with their quotas.
 	Customers []api.Account
+	// OwnersSeen have been online in the last day.
+	OwnersOnline, OwnersSeen, MachinesOnline int
+}
+
+// Progress counts a job's groups, without those that a rerun leaves out. Done ones are accepted or given up.
+type Progress struct {
+	Groups, Done uint32
+	// SecondsLeft is zero while it is not known.
+	SecondsLeft float64 `json:",omitempty"`
 }
 
 // A brief is all that an Overview takes from a job's status. It is zero for a job that could not be read.
@@ -33,10 +44,12 @@ type brief struct {
 	State   job.State
 	Stalled bool `json:",omitempty"`
 	Excess  int  `json:",omitempty"`
+	Progress
 }
 
 func briefOf(status *job.Status) brief {
 	b := brief{State: status.State, Stalled: status.Stalled}
+	b.Progress = Progress{status.Terms.Groups - status.Skipped, status.Accepted + status.Failed, status.SecondsLeft}
 	for _, overrun := range status.Overruns {
 		if overrun.Forbidden {
 			b.Excess += len(overrun.Groups)
@@ -76,7 +89,7 @@ type suspects struct {
 }
 
 // briefs describes the live jobs, and any that may be over the cap. It asks each shard once, and reads a job by itself
-// only if its shard had no word on it, or the exposure of other runs or later merges may count.
+// only if its shard had no word on it, or the exposure of other slices, other runs or later merges may count.
 func (c *caller) briefs(ctx context.Context) map[ident.Job]brief {
 	earlier := cmp.Or(c.suspects.Load(), new(suspects))
 	now := &suspects{inputs: map[ident.Job]bool{}}
@@ -86,11 +99,11 @@ func (c *caller) briefs(ctx context.Context) map[ident.Job]brief {
 		now.version = state.Version()
 		for _, id := range state.PerhapsOverCap(earlier.version) {
 			j, _ := state.Job(id)
-			now.inputs[j.Order.Input()] = true
+			now.inputs[state.WholeID(j.Order.Input())] = true
 		}
 		for j := range state.LiveJobs() {
-			if j.Order.Rerun != nil {
-				now.inputs[j.Order.Input()] = true
+			if j.Order.Rerun != nil || !j.Order.Slice.IsZero() {
+				now.inputs[state.WholeID(j.Order.Input())] = true
 			} else if !j.AwaitsRegister() {
 				live[j.Shard] = append(live[j.Shard], j.Order.ID)
 			}
@@ -165,10 +178,13 @@ func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 			*n++
 		}
 	}
-	o.Excess = map[ident.Job]int{}
+	o.Excess, o.Progress = map[ident.Job]int{}, map[ident.Job]Progress{}
 	for id, j := range c.briefs(ctx) {
 		if j.Excess > 0 {
 			o.Excess[id] = j.Excess
+		}
+		if j.State == job.Running || j.State == job.Held {
+			o.Progress[id] = j.Progress
 		}
 		count(&o.Running, j.State == job.Running)
 		count(&o.Held, j.State == job.Held)
@@ -176,7 +192,13 @@ func (s *Server) Overview(ctx context.Context) (o Overview, leading bool) {
 		count(&o.OverCap, j.Excess > 0)
 		count(&o.Unread, j.State == "")
 	}
+	heard := s.Presence.Sightings()
 	d.Inspect(func(state *directory.State) {
+		owners := s.Presence.Census(state)
+		o.OwnersOnline, o.OwnersSeen = owners.Reachable, owners.Seen
+		for i := range state.Machines() {
+			count(&o.MachinesOnline, heard.Online(ident.Machine(i+1)))
+		}
 		for i, account := range state.Accounts(directory.Customer) {
 			if !account.Vacant() && account.Standing == directory.Active {
 				o.Customers = append(o.Customers, api.Account{ID: uint32(i + 1), Name: account.Name})

@@ -26,7 +26,7 @@ func (c *caller) store(ctx context.Context, request api.StoreRequest) (api.JobSt
 		return api.JobStatus{}, err
 	}
 	if bound.Place.Gone() {
-		return c.status(ctx, api.JobRef{Job: request.Job})
+		return api.JobStatus{}, errDeleted(request.Job)
 	}
 	var steps kernel.Entry
 	checks, checking := errgroup.WithContext(ctx)
@@ -45,9 +45,11 @@ func (c *caller) store(ctx context.Context, request api.StoreRequest) (api.JobSt
 	q := query{Steps: steps}
 	if len(request.Packs) > 0 && request.Packs[0].First == 0 && !bound.Order.Terms.Function.IsBuiltIn() {
 		first := pack.Layout{Job: request.Job, Groups: request.Packs[0].Groups}
-		if q.RecordBytes, err = follow.RecordBytes(ctx, c.Blobs, first.Key(), first.Groups); err != nil {
+		q.RecordBytes, err = follow.RecordBytes(ctx, c.Blobs, first.Key(), first.Groups)
+		if err != nil {
 			return api.JobStatus{}, err
 		}
 	}
-	return c.statusOf(ctx, request.Job, q)
+	status, _, err := c.statusOfSlice(ctx, request.Job, q)
+	return status, err
 }

@@ -27,7 +27,8 @@ func (s *Server) enforceAfterRestore(ctx context.Context, d *dirlog.Log) error {
 		return nil
 	}
 	var restored bool
-	if d.Inspect(func(state *directory.State) { restored = state.LastInheriting() > 0 }); restored {
+	d.Inspect(func(state *directory.State) { restored = state.LastInheriting() > 0 })
+	if restored {
 		if err := s.PublishPlacers(context.WithoutCancel(ctx)); err != nil {
 			return api.Errorf(api.Unavailable, "the restored ledgers do not yet know which placers to admit: %v", err)
 		}

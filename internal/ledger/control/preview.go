@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -52,6 +53,9 @@ func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffe
 		return c.previewRuns(ctx, runsOf[input], &p)
 	})
 	effects := slices.DeleteFunc(slices.Concat(byInput...), func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" && !e.Partial })
+	if err == nil {
+		effects, err = c.joinEffects(ctx, effects, &p)
+	}
 	slices.SortFunc(effects, func(a, b api.JobEffect) int { return place[a.Job] - place[b.Job] })
 	return effects, err
 }
@@ -101,7 +105,8 @@ func (c *caller) previewRuns(ctx context.Context, runs []directory.Job, p *propo
 		e := &effects[i]
 		// A rerun that has yet to inherit its charges is held once it has.
 		e.Holds = e.Holds || !e.State.Ended() && exposure > max(e.Exposure, e.Cap)
-		if e.Exposure, e.Forbidden, e.Partial = exposure, forbidden, partial || later.partial; err != nil && e.Problem == "" {
+		e.Exposure, e.Forbidden, e.Partial = exposure, forbidden, partial || later.partial
+		if err != nil && e.Problem == "" {
 			e.Problem = err.Error()
 		}
 	}
@@ -137,6 +142,53 @@ func (c *caller) wouldBeForbidden(ctx context.Context, runs []directory.Job, at 
 	if err != nil {
 		return false, inferred, err
 	}
-	_, forbidden = readers.Judge(p.members, p.tagsFor(&runs[at].Order), h.Forbidden, h.Grants.To)
+	_, forbidden = h.Judge(readers, p.members, p.tagsFor(&runs[at].Order))
 	return forbidden, inferred, nil
+}
+
+// joinEffects makes one effect of those that a merge would have on each run's slices.
+func (c *caller) joinEffects(ctx context.Context, effects []api.JobEffect, p *proposal) (joined []api.JobEffect, _ error) {
+	place := map[ident.Job]int{}
+	for _, e := range effects {
+		bound, _, err := c.find(e.Job)
+		if err != nil || bound.Order.Slice.IsZero() {
+			joined = append(joined, e)
+			continue
+		}
+		id := bound.Order.WholeID()
+		if _, begun := place[id]; !begun {
+			place[id], joined = len(joined), append(joined, api.JobEffect{Job: id, Name: e.Name, Customer: e.Customer})
+		}
+		sum := &joined[place[id]]
+		sum.Exposure, sum.Dependent, sum.ForbiddenGroups = sum.Exposure+e.Exposure, sum.Dependent+e.Dependent, sum.ForbiddenGroups+e.ForbiddenGroups
+		sum.Cap, sum.Forbidden, sum.Partial, sum.Problem = bound.Order.Slice.Cap, sum.Forbidden || e.Forbidden, sum.Partial || e.Partial, cmp.Or(sum.Problem, e.Problem)
+	}
+	for id, at := range place {
+		status, err := c.statusAfter(ctx, id, nil)
+		if e := &joined[at]; err == nil && e.ForbiddenGroups > 0 {
+			var groups []uint32
+			groups, err = c.givenUnderTags(ctx, id, p.members)
+			e.ForbiddenGroups = max(e.ForbiddenGroups, uint32(len(groups)))
+		}
+		if code := api.CodeOf(err); code == api.Damaged || code == api.NotFound {
+			joined[at].Problem = cmp.Or(joined[at].Problem, err.Error())
+		} else if err != nil {
+			return nil, err
+		} else {
+			judgeEffect(&joined[at], &status.Status, p.members)
+		}
+	}
+	return joined, nil
+}
+
+func judgeEffect(e *api.JobEffect, s *job.Status, members []ident.Enrollment) {
+	isNews := func(groups uint32, forbidden bool) bool {
+		_, news := job.AddOverrun(s.Overruns, job.Overrun{Enrollments: members, Groups: make([]uint32, groups), Forbidden: forbidden})
+		return news
+	}
+	e.State, e.Cap = s.State, s.CapInForce()
+	e.Holds = !s.State.Ended() && (e.Exposure > e.Cap && isNews(e.Exposure, false) || e.ForbiddenGroups > 0 && isNews(e.ForbiddenGroups, true))
+	if soFar := s.Terms.CapInForce(true, s.Stored); !s.State.Ended() && soFar < e.Cap {
+		e.CapSoFar = &soFar
+	}
 }

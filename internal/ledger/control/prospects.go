@@ -3,10 +3,12 @@ package control
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"capline/internal/base/words"
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -15,8 +17,7 @@ import (
 func (c *caller) addProspects(ctx context.Context, bound *directory.Job, s *api.JobStatus) {
 	switch {
 	case s.Needs != "" && (s.Hold == job.HoldFailing || s.Hold == job.HoldParked):
-		lacking := s.Terms.Groups - s.Skipped - s.Accepted + s.Faulty
-		if plan, err := c.weighRerun(ctx, api.PlanRerunRequest{Job: s.ID, Terms: s.Terms, Groups: lacking}); err == nil && plan.OwnersMissing > 0 {
+		if plan, err := c.weighRerun(ctx, api.PlanRerunRequest{Job: s.ID, Terms: s.Terms, Groups: lackingGroups(s.Status)}); err == nil && plan.OwnersMissing > 0 {
 			s.RerunOwnersMissing = plan.OwnersMissing
 			s.Reason += "; the owners have too little room left for a rerun, which would be held for " + words.Count(plan.OwnersMissing, "more owner")
 		}
@@ -28,4 +29,10 @@ func (c *caller) addProspects(ctx context.Context, bound *directory.Job, s *api.
 			s.Reason = fmt.Sprintf("%s (the machines of %d others lack the memory or disk: see --function-memory and --data)", plan.Shortfall(), plan.OwnersTooSmall)
 		}
 	}
+}
+
+// lackingGroups counts those that a rerun of what a job lacks would run. One that is both failed and in doubt counts twice.
+func lackingGroups(s job.Status) uint32 {
+	doubted := slices.DeleteFunc(slices.Concat(s.Dependent, s.Disputed), ident.Task.IsCombine)
+	return min(s.Terms.Groups, s.Terms.Groups-s.Skipped-s.Accepted+s.Faulty+uint32(len(doubted)))
 }

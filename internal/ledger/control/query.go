@@ -32,27 +32,30 @@ type query struct {
 	// Steps are committed first, and so is what Resume calls for, if the job is live.
 	Steps  []byte
 	Resume *api.ResumeRequest
+	// Consent is a hold of another slice of the job, which the customer has chosen to go on from.
+	Consent job.Hold `json:",omitempty"`
+	// Wait stops a slice from dealing, since its job is held in another.
+	Wait bool `json:",omitempty"`
 	// RecordBytes, if set, is the usual size of the groups that Steps store.
 	RecordBytes uint64
 	// Checked is a version at which the caller's token worked. The cluster's own steps need none.
 	Checked uint64
-	// Rehearsed goes with Checkpoint, for a job that only a rehearsal has.
-	Rehearsed bool
 
 	// At most one of these is set.
 	Exposures  bool
 	Checkpoint bool
 	Results    *api.ResultsRequest
-	Settled    *api.Position
+	Settled    *api.SettledRequest
+	Instalment bool `json:",omitempty"`
 	Records    *api.RecordsRequest
 	Preview    roster.Merge
 	GivenTo    []ident.Enrollment
 	// WrappedSecret is answered only for a job that has not ended. The directory has dropped its own copy.
 	WrappedSecret bool
 
-	// PreviewTags are those that the owner would have. Inherited limits GivenTo to what earlier runs gave.
-	PreviewTags job.Tags `json:",omitempty"`
-	Inherited   bool     `json:",omitempty"`
+	// PreviewTags are those that the owner would have. Inherited limits GivenTo to what earlier runs gave, and Own to what this one did.
+	PreviewTags    job.Tags `json:",omitempty"`
+	Inherited, Own bool     `json:",omitempty"`
 }
 
 type finding struct {
@@ -61,17 +64,22 @@ type finding struct {
 	// Unchecked tells that the shard has heard of a token that ended after the version Checked.
 	Unchecked bool
 	// Status comes with every answer but a page.
-	Status        job.Status
-	Exposures     []job.Exposure
+	Status job.Status
+	// A slice may await its ruling. Its Bars come with the Exposures.
+	AwaitsRuling  bool       `json:",omitempty"`
+	Bars          []job.Bar  `json:",omitempty"`
+	Instalment    instalment `json:",omitzero"`
+	Exposures     directory.Tally
 	Checkpoint    []byte
 	Covered       int
 	Effect        job.MergeEffect
 	Grants        archive.Grants `json:",omitempty"`
 	WrappedSecret []byte         `json:",omitempty"`
-	// The attachment is a page of records, or one of results, which More and either Next or Reached go with.
+	// The attachment is a page of records, or one of results, which More and either Next, or Reached and Starts, go with.
 	rpc.Attachment
 	Next    ident.Task
 	Reached api.Position
+	Starts  []api.InstalmentStart `json:",omitempty"`
 	More    bool
 }
 
@@ -85,9 +93,13 @@ func (c *caller) find(id ident.Job) (bound directory.Job, merges int, err error)
 		merges = state.RegisterMergeCount()
 	})
 	if !exists || !c.sees(&bound) {
-		return directory.Job{}, 0, api.Errorf(api.NotFound, "there is no job %s: `capline jobs` lists yours", id)
+		return directory.Job{}, 0, errNoJob(id)
 	}
 	return bound, merges, nil
+}
+
+func errNoJob(id ident.Job) error {
+	return api.Errorf(api.NotFound, "there is no job %s: `capline jobs` lists yours", id)
 }
 
 func (c *caller) sees(j *directory.Job) bool {
@@ -97,24 +109,14 @@ func (c *caller) sees(j *directory.Job) bool {
 // ask runs a query on one of the caller's jobs, wherever it is. Every read of a job comes through here.
 func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job, finding, error) {
 	for {
-		bound, merges, err := c.find(id)
+		bound, err := c.aim(id, &q)
 		if err != nil {
 			return bound, finding{}, err
 		}
-		q.Job, q.Shard, q.Archive, q.Merges = id, bound.Shard, bound.Archive, merges
-		needed := bound.Bound
-		c.directory.Inspect(func(state *directory.State) {
-			if q.kept = state.KeptStatusStands(&bound); bound.Place == directory.Live {
-				needed = max(needed, state.LastInheriting())
-			}
-		})
 		if found, answered, err := q.answerFromDirectory(&bound); answered {
 			return bound, found, err
 		}
-		if err := c.directory.AwaitShard(ctx, bound.Shard, needed); err != nil {
-			return bound, finding{}, err
-		}
-		if q.Checked, err = c.directory.Admitted(ctx); err != nil {
+		if err := c.awaitAimed(ctx, &bound, &q); err != nil {
 			return bound, finding{}, err
 		}
 		found, err := queryRPC.Call(ctx, c.Mesh, bound.Shard, q)
@@ -122,7 +124,7 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 			return bound, found, err
 		}
 		var now directory.Job
-		if err := c.lookAgain(ctx, &bound, err, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
+		if err := c.directory.Barrier(ctx, func(state *directory.State) { now, _ = state.Job(id) }); err != nil {
 			return bound, finding{}, err
 		}
 		if found.Missing {
@@ -132,6 +134,28 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 			return bound, finding{}, err
 		}
 	}
+}
+
+// aim tells a query where one of the caller's jobs is now.
+func (c *caller) aim(id ident.Job, q *query) (directory.Job, error) {
+	bound, merges, err := c.find(id)
+	if err == nil {
+		q.Job, q.Shard, q.Archive, q.Merges = id, bound.Shard, bound.Archive, merges
+		c.directory.Inspect(func(state *directory.State) { q.kept = state.KeptStatusStands(&bound) })
+	}
+	return bound, err
+}
+
+// awaitAimed returns once a job's shard can answer a query, which it dates by the caller's token.
+func (c *caller) awaitAimed(ctx context.Context, bound *directory.Job, q *query) (err error) {
+	needed := bound.Bound
+	if bound.Place == directory.Live {
+		c.directory.Inspect(func(state *directory.State) { needed = max(needed, state.LastInheriting()) })
+	}
+	if err = c.directory.AwaitShard(ctx, bound.Shard, needed); err == nil {
+		q.Checked, err = c.directory.Admitted(ctx)
+	}
+	return err
 }
 
 // askShard commits the cluster's own steps at a live job's shard, and returns the job's status, or nil if it has left.
@@ -152,8 +176,8 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 		return found, true, errDeleted(q.Job)
 	case bound.Place == directory.Lost && q.statusOnly():
 		return finding{Status: job.Status{State: job.Cancelled, Reason: lostReason, Terms: bound.Order.Terms}}, true, nil
-	case bound.Place == directory.Lost && (q.Results != nil || q.Settled != nil): // It has none, and `finish` can run every group.
-		return finding{Reached: *cmp.Or(q.Settled, new(api.Position))}, true, nil
+	case bound.Place == directory.Lost && (q.Results != nil || q.Settled != nil || q.Instalment): // It has none, and `finish` can run every group.
+		return finding{Reached: cmp.Or(q.Settled, new(api.SettledRequest)).After}, true, nil
 	case bound.Place == directory.Lost:
 		return found, true, api.Errorf(api.NotFound, lostReason)
 	// An earlier release kept the status of a broken upload as if nobody were over its share.
@@ -164,7 +188,7 @@ func (q *query) answerFromDirectory(bound *directory.Job) (found finding, answer
 }
 
 func (q *query) statusOnly() bool {
-	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Settled == nil && q.Records == nil && q.Preview == nil && q.GivenTo == nil
+	return !q.Exposures && !q.Checkpoint && q.Results == nil && q.Settled == nil && !q.Instalment && q.Records == nil && q.Preview == nil && q.GivenTo == nil
 }
 
 func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err error) {
@@ -172,7 +196,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 	if err != nil {
 		return found, err
 	}
-	if q.Checked != 0 && (q.Steps != nil || q.Resume != nil) {
+	if q.Checked != 0 && (q.Steps != nil || q.Resume != nil || q.Consent != "") {
 		sh = s.fences.Guard(sh, q.Checked)
 	}
 	var transcript [][]byte
@@ -181,7 +205,7 @@ func (s *Server) serveQuery(ctx context.Context, q query) (found finding, err er
 			return finding{Status: status}, nil
 		}
 		read := s.Archives.Read
-		if q.statusOnly() || q.Preview != nil {
+		if q.statusOnly() || q.Preview != nil || q.Exposures {
 			read = s.Archives.Glance
 		}
 		err = read(ctx, q.Archive, q.Merges, func(j *kernel.Job) { found, transcript = q.read(j, jobstatus.Of) })
@@ -205,9 +229,14 @@ func (q *query) readLive(ctx context.Context, sh lead.Shard) (found finding, tra
 	for steps, known := q.Steps, false; !known && err == nil; steps = nil {
 		err = sh.Do(ctx, steps, func(k *kernel.Kernel, p *policy.Policy) {
 			p.NoteRecords(q.Job, q.RecordBytes)
+			p.Consent(q.Job, q.Consent)
+			if q.Wait {
+				p.Wait(q.Job)
+			}
 			j := k.Job(q.Job)
-			if found.Missing, known = j == nil, j == nil || p.Knows(j.View()); known && j != nil {
-				found, transcript = q.read(j, func(j *kernel.Job) job.Status { return jobstatus.Live(p, j) })
+			found.Missing, known = j == nil, j == nil || p.Knows(j.View())
+			if known && j != nil {
+				found, transcript = q.read(j, func(j *kernel.Job) job.Status { return jobstatus.WithBounds(p, j) })
 			}
 		})
 	}
@@ -237,27 +266,32 @@ func (q *query) read(j *kernel.Job, status func(*kernel.Job) job.Status) (found 
 		found.Attached, found.Next, found.More = j.Results(q.Results.From, q.Results.MaxBytes)
 		return found, nil
 	case q.Settled != nil:
-		found.Attached, found.Reached, found.More = settledAfter(j, *q.Settled)
+		page := settledAfter(j, q.Settled)
+		found.Attached, found.Reached, found.More, found.Starts = page.Page, page.Next, page.More, page.Starts
 		return found, nil
+	case q.Instalment:
+		return finding{Instalment: instalmentOf(j)}, nil
 	case q.Checkpoint && j.Ended():
 		ended := status(j)
 		return finding{Status: job.Status{State: ended.State, Reason: ended.Reason}}, j.Transcript()
 	case q.Records != nil, q.Checkpoint:
 		return found, j.Transcript()
 	case q.Exposures:
-		found.Exposures = slices.Collect(j.Exposures())
+		found.Exposures, found.Bars = tallyOf(j.Exposures()), slices.Clone(j.Bars())
 	case q.GivenTo != nil:
-		attempts := j.Attempts()
+		from, to := 0, j.Attempts()
 		if q.Inherited {
-			attempts = j.InheritedAttempts()
+			to = j.InheritedAttempts()
+		} else if q.Own {
+			from = j.InheritedAttempts()
 		}
-		found.Grants = archive.GrantsIn(j, 0, attempts, func(e ident.Enrollment) bool { return isAmong(q.GivenTo, e) })
+		found.Grants = archive.GrantsIn(j, from, to, func(e ident.Enrollment) bool { return isAmong(q.GivenTo, e) })
 	case q.WrappedSecret && !j.Ended():
 		found.WrappedSecret = slices.Clone(j.Order().WrappedSecret)
 	case q.Preview != nil:
 		found.Effect = j.PreviewMerge(q.Preview, q.PreviewTags)
 	}
-	found.Status = status(j)
+	found.Status, found.AwaitsRuling = status(j), j.AwaitsRuling()
 	return found, nil
 }
 

@@ -72,19 +72,17 @@ func (c *caller) setTags(ctx context.Context, request api.TagsRequest) (reply ap
 }
 
 func (c *caller) nameReaders(_ context.Context, request api.ReadersRequest) (readers job.Readers, err error) {
-	if readers.Require, err = tagsOf(request.Require); err != nil {
+	readers.Require, err = tagsOf(request.Require)
+	if err != nil {
 		return readers, err
 	} else if len(request.Exclude) > job.MaxExcluded {
 		return readers, api.Errorf(api.Invalid, "the job excludes %d owners, and the limit is %d: have the operator give the others a tag, and require that", len(request.Exclude), job.MaxExcluded)
 	}
 	excluded := make([]ident.Enrollment, len(request.Exclude))
-	c.directory.Inspect(func(state *directory.State) {
-		err = state.CheckTags(readers.Require)
+	c.inspectNumbers(func(n numbering) {
+		err = n.state.CheckTags(readers.Require)
 		for i := 0; err == nil && i < len(excluded); i++ {
-			excluded[i], err = ownerNamed(state, request.Exclude[i], c.seen)
-			if api.CodeOf(err) == api.NotFound {
-				err = api.Errorf(api.Invalid, "no owner has the name or number %.140q: give each owner by itself, with its whole name just as the operator spells it", request.Exclude[i])
-			}
+			excluded[i], err = n.excluded(request.Exclude[i], c.seen)
 		}
 	})
 	readers.Exclude = job.EnrollmentsOf(excluded...)

@@ -21,6 +21,8 @@ type recount struct {
 	forbidden bool
 	// inferred tells that those come from the charges, for lack of a handout.
 	inferred bool
+	// archived tells that the run does have a record, and is a slice: see askOnce.
+	archived bool
 }
 
 type countedCharges struct {
@@ -79,4 +81,16 @@ func (c *caller) once(ctx context.Context, key recount, count func(context.Conte
 	}):
 		return result.Val.(finding), result.Err
 	}
+}
+
+// askOnce is ask for a query with no steps. Each status of a sliced job sums its slices' exposures, so it keeps those of one that is archived.
+func (c *caller) askOnce(ctx context.Context, run *directory.Job, q query) (finding, error) {
+	ask := func(ctx context.Context) (finding, error) {
+		_, found, err := c.ask(ctx, run.Order.ID, q)
+		return found, err
+	}
+	if q.Exposures && run.Place == directory.Archived && !run.Order.Slice.IsZero() {
+		return c.once(ctx, recount{run: run.Order.ID, archived: true}, ask)
+	}
+	return ask(ctx)
 }

@@ -15,34 +15,37 @@ import (
 	"capline/internal/proto/layout"
 )
 
-var reissueRPC = rpc.Path[api.ReissueRequest, api.None]("/v1/control/reissue")
+var reissueRPC = rpc.Path[api.ReissueRequest, api.ReissueReply]("/v1/control/reissue")
 
 // Reissue replaces a token on the authority of a ledger's config, which is all that a sole operator who lost theirs has.
-func Reissue(ctx context.Context, ledgers *mesh.Mesh, cluster api.Identity, role api.Role, name string) (api.Token, error) {
-	return api.Token{Role: role, Cluster: cluster}.Reissued(name, func(_ api.Token, request api.ReissueRequest) error {
-		_, err := reissueRPC.Call(ctx, ledgers, layout.Directory, request)
+func Reissue(ctx context.Context, ledgers *mesh.Mesh, cluster api.Identity, role api.Role, name string) (_ api.Token, reply api.ReissueReply, _ error) {
+	token, err := api.Token{Role: role, Cluster: cluster}.Reissued(name, func(_ api.Token, request api.ReissueRequest) (err error) {
+		reply, err = reissueRPC.Call(ctx, ledgers, layout.Directory, request)
 		if err != nil && api.CodeOf(err) == "" {
 			return api.Errorf(api.Unavailable, "%v", err)
 		}
 		return err
 	})
+	return token, reply, err
 }
 
-func (s *Server) serveReissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
+func (s *Server) serveReissue(ctx context.Context, request api.ReissueRequest) (api.ReissueReply, error) {
 	d, err := s.hosted.Leading()
 	if err != nil {
-		return api.None{}, err
+		return api.ReissueReply{}, err
 	}
-	var closed bool
-	if err := d.Barrier(ctx, func(state *directory.State) { closed = state.Closed() }); err != nil {
-		return api.None{}, err
+	var closed, rotating bool
+	if err := d.Barrier(ctx, func(state *directory.State) { closed, rotating = state.Closed(), s.awaitsRotation(state) }); err != nil {
+		return api.ReissueReply{}, err
 	} else if closed {
-		return api.None{}, d.ErrClosed()
+		return api.ReissueReply{}, d.ErrClosed()
+	} else if rotating {
+		return api.ReissueReply{}, errRotating
 	}
 	return (&caller{Server: s, directory: d, name: "a ledger's config", seen: math.MaxUint64}).reissue(ctx, request)
 }
 
-func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.None, error) {
+func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.ReissueReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin-time.Second)
 	defer cancel()
 	role, err := roleOf(request.Role)
@@ -50,15 +53,16 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 		err = directory.CheckName(request.Name)
 	}
 	if err != nil {
-		return api.None{}, err
+		return api.ReissueReply{}, err
 	}
 	command := directory.Reissue{By: c.id, Seen: c.seen, Role: role, Name: request.Name, Hash: request.Hash, Unused: true}
 	outcome, err := c.directory.Commit(ctx, directory.Command{Reissue: &command}, nil)
 	if err != nil {
-		return api.None{}, err
+		return api.ReissueReply{}, err
 	}
 	c.Logger.Info("token reissued", "by", c.name, "role", role, "name", request.Name)
-	if err = c.directory.Await(ctx, func(v *dirlog.View) bool { return v.Saved >= outcome.Version }); err != nil && !lead.Deposed(err) {
+	saved, err := c.directory.AwaitSaved(ctx, outcome.Version)
+	if !saved && err == nil {
 		err = c.directory.ErrUnsaved()
 	} else if err == nil {
 		if err = awaitFenced(ctx, c.directory, role, request.Name, outcome.Version); err != nil && !lead.Deposed(err) {
@@ -68,7 +72,29 @@ func (c *caller) reissue(ctx context.Context, request api.ReissueRequest) (api.N
 	if err == nil {
 		err = c.enforce(ctx, role)
 	}
-	return api.None{}, err
+	return api.ReissueReply{Keyless: err == nil && role == directory.Customer && c.isKeyless(ctx, request.Name)}, err
+}
+
+// isKeyless reports whether checkPass would let a customer's reissued token through to some job's transcript.
+// A key that cannot be read counts as none.
+func (c *caller) isKeyless(ctx context.Context, name string) bool {
+	customer := &caller{Server: c.Server, directory: c.directory, role: directory.Customer}
+	hasJobs := false
+	c.directory.Inspect(func(state *directory.State) {
+		ids, err := state.Find(directory.Customer, []string{name}, math.MaxUint64)
+		if err != nil {
+			return
+		}
+		customer.id = ids[0]
+		for j := range state.AllJobs() {
+			hasJobs = hasJobs || j.Customer == customer.id && hasRecord(j)
+		}
+	})
+	if !hasJobs {
+		return false
+	}
+	key, _, _ := customer.listKey(ctx)
+	return key == ident.Hash{}
 }
 
 // awaitFenced waits until no shard can take a step under a token that ended at a version. Only those with a job

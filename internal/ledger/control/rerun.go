@@ -17,8 +17,35 @@ import (
 const finishLocally = "`capline finish` runs them on your own machine"
 
 // bindRerun binds a job that shares its input, and so its budget, with the runs before it.
-func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manifest *pack.Manifest, stored []byte, order job.Order) error {
-	input, err := c.inputOf(ctx, request, manifest)
+func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, offers []offer) error {
+	inputs := make([]ident.Job, len(offers))
+	for i := range inputs {
+		inputs[i] = keys.JobSecret(request.Input).Slice(i).ID()
+	}
+	_, err := eachSlice(ctx, offers, func(ctx context.Context, o *offer) (api.None, error) {
+		return api.None{}, c.followEarlierRuns(ctx, o, inputs[o.Slice.Index])
+	})
+	if err != nil {
+		return err
+	}
+	var toRun uint64
+	for _, o := range offers {
+		toRun += uint64(o.Terms.Groups - o.order.Skipped)
+	}
+	for i := range offers { // The customer gives the documents only for the whole job, so the slices share them by their groups.
+		order := &offers[i].order
+		order.RunDocuments = request.RunDocuments
+		if len(offers) > 1 && toRun > 0 {
+			order.RunDocuments = (min(request.RunDocuments, order.Slice.Documents)*uint64(order.Terms.Groups-order.Skipped) + toRun - 1) / toRun
+		}
+	}
+	return c.admit(ctx, directory.Bind{Name: request.Name, Order: offers[0].order, Later: seatsOf(offers[1:])}, request.Params, nil, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
+}
+
+// followEarlierRuns completes the order of one slice of a rerun. The customer has shown the secret of the job shown.
+func (c *caller) followEarlierRuns(ctx context.Context, o *offer, shown ident.Job) error {
+	manifest, order := o.Manifest, &o.order
+	input, err := c.inputOf(ctx, shown, manifest)
 	if err != nil {
 		return err
 	}
@@ -31,38 +58,39 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, manif
 	case latest.Order.ID == order.ID: // An earlier try of this call waits for the register.
 		order.Rerun = latest.Order.Rerun
 	default:
-		if order.Rerun, err = c.following(ctx, latest, manifest); err != nil {
+		order.Rerun, err = c.following(ctx, latest, manifest)
+		if err != nil {
 			return err
 		}
 	}
-	if err := c.Archives.SaveSpareManifest(ctx, order.ID, order.Manifest, stored); err != nil {
+	if err := c.Archives.SaveSpareManifest(ctx, order.ID, order.Manifest, o.stored); err != nil {
 		return err
 	}
-	order.InputBytes, order.RunDocuments = input.InputBytes, request.RunDocuments
+	order.InputBytes = input.InputBytes
 	for group := range order.Terms.Groups {
 		if manifest.Skipped.Has(group) {
 			order.Skipped++
 		}
 	}
-	return c.admit(ctx, directory.Bind{Name: request.Name, Order: order}, request.Params, nil, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
+	return nil
 }
 
 // inputOf returns the job whose documents a rerun's manifest names, if they can be run again.
-func (c *caller) inputOf(ctx context.Context, request api.SubmitRequest, manifest *pack.Manifest) (*job.Order, error) {
+func (c *caller) inputOf(ctx context.Context, shown ident.Job, manifest *pack.Manifest) (*job.Order, error) {
 	bound, found, err := c.ask(ctx, manifest.Rerun.Job, query{})
 	if err != nil {
 		return nil, err
 	}
 	switch input, terms := &bound.Order, &manifest.Terms; {
-	case input.Terms.Documents == 0:
+	case !input.Terms.CountsDocuments():
 		return nil, api.Errorf(api.Refused, "job %s was sealed by an earlier capline, in a form that cannot be run again: "+finishLocally, input.ID)
-	case input.Rerun != nil || keys.JobSecret(request.Input).ID() != input.ID || manifest.Rerun.Manifest != input.Manifest || len(manifest.Packs) > 0 ||
+	case input.Rerun != nil || shown != input.ID || manifest.Rerun.Manifest != input.Manifest || len(manifest.Packs) > 0 ||
 		terms.Groups != input.Terms.Groups || terms.Documents != input.Terms.Documents:
 		return nil, api.Errorf(api.Invalid, "the rerun does not fit the documents of job %s", input.ID)
 	case bound.Place == directory.Lost || job.EndedByRestore(found.Status.Reason):
-		return nil, unknownCharges(input.ID)
+		return nil, unknownCharges(input.WholeID())
 	case found.Status.Stored < terms.Groups && found.Status.State.Ended():
-		return nil, api.Errorf(api.Refused, "job %s ended with only %d of its %d groups uploaded: "+finishLocally, input.ID, found.Status.Stored, terms.Groups)
+		return nil, api.Errorf(api.Refused, "%s ended with only %d of its %d groups uploaded: "+finishLocally, nameOf(input), found.Status.Stored, terms.Groups)
 	default:
 		return input, nil
 	}
@@ -84,7 +112,7 @@ func (c *caller) following(ctx context.Context, latest *directory.Job, manifest 
 		err = c.checkReaders(ctx, latest)
 	}
 	if errors.Is(err, archive.ErrUnknownCharges) {
-		return nil, unknownCharges(id)
+		return nil, unknownCharges(latest.Order.WholeID())
 	} else if err != nil {
 		return nil, err
 	}
@@ -107,7 +135,7 @@ func (c *caller) checkEnded(ctx context.Context, run *directory.Job) error {
 	if _, found, err := c.ask(ctx, run.Order.ID, query{}); err != nil && api.CodeOf(err) != api.NotFound {
 		return err
 	} else if !found.Status.State.Ended() {
-		return api.Errorf(api.Refused, "documents have one run at a time, and job %s has not ended: wait for it, or cancel it, which keeps its results", run.Order.ID)
+		return api.Errorf(api.Refused, "documents have one run at a time, and job %s has not ended: wait for it, or cancel it, which keeps its results", run.Order.WholeID())
 	}
 	return nil
 }

@@ -69,7 +69,8 @@ func (s *shares) join(token ident.Hash) *share {
 func (s *shares) leave(token ident.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.byToken[token].users--; s.byToken[token].users == 0 {
+	s.byToken[token].users--
+	if s.byToken[token].users == 0 {
 		delete(s.byToken, token)
 	}
 }

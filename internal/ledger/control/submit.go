@@ -1,11 +1,11 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
 
+	"capline/internal/base/together"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/rpc"
@@ -33,6 +33,9 @@ func (c *caller) plan(_ context.Context, request api.PlanRequest) (job.Plan, err
 	plan.OwnersOutdated, plan.OwnersTooSmall, plan.OwnersUntried = len(left.Outdated), len(left.Small), left.Untried
 	if plan.OwnersMissing == 0 { // No suspension raises a limit: see job.Outlook.
 		plan.Limit = terms.Plan(plan.Owners + owners.Suspended).Limit
+	}
+	if terms.Function.Needs&spec.Workspace != 0 {
+		plan.GPUs = c.Presence.GPUsOnline(terms.Readers)
 	}
 	if request.Cores && plan.OwnersMissing == 0 && plan.Refusal == "" {
 		plan.Cores = terms.BusyCores(c.Presence.CoresFor(c.directory, terms), plan.Limit)
@@ -88,7 +91,7 @@ func (c *caller) submit(ctx context.Context, request api.SubmitRequest) (api.Job
 	case err != nil:
 	case bound != nil:
 		if err = bound.Repeats(c.id, request.Manifest); err == nil {
-			err = c.mendKey(ctx, bound, request)
+			err = c.mendKeys(ctx, id, request)
 		}
 	default:
 		err = c.bind(ctx, id, request)
@@ -112,50 +115,108 @@ func (c *caller) bind(ctx context.Context, id ident.Job, request api.SubmitReque
 			return err
 		}
 	}
-	manifest, err := c.checkUpload(ctx, id, request.Manifest)
-	if errors.Is(err, pack.ErrInvalid) {
-		return api.Errorf(api.Incomplete, "%v", err)
-	} else if err != nil {
+	offers, reopen, err := c.takeOffers(ctx, id, request)
+	defer reopen()
+	if err != nil {
 		return err
 	}
-	seed, _ := c.signer.Seed(request.Manifest)
-	order := job.Order{ID: id, Terms: manifest.Terms, Manifest: request.Manifest, Seed: seed, InputBytes: manifest.InputBytes()}
-	coming, reopen := c.headers.close(id)
-	defer reopen()
+	if offers[0].Rerun != nil {
+		return c.bindRerun(ctx, request, offers)
+	}
+	return c.bindUpload(ctx, request, offers[0].order, seatsOf(offers[1:])...)
+}
+
+// An offer is a job, or one slice of it, whose header is in the store.
+type offer struct {
+	heldManifest
+	order job.Order
+	// data is where the store has the function's.
+	data pack.DataHome
+}
+
+// seatsOf leaves their shards to be chosen.
+func seatsOf(offers []offer) (seats []directory.Seat) {
+	for _, o := range offers {
+		seats = append(seats, directory.Seat{Order: o.order})
+	}
+	return seats
+}
+
+// takeOffers checks a job's slices. None may add to its header until reopen is called, which is never nil.
+func (c *caller) takeOffers(ctx context.Context, id ident.Job, request api.SubmitRequest) (_ []offer, reopen func(), _ error) {
+	var reopens sync.Map
+	reopen = func() {
+		for _, own := range reopens.Range {
+			own.(func())()
+		}
+	}
+	take := func(ctx context.Context, source *pack.Source) (offer, error) {
+		manifest, err := c.checkUpload(ctx, source.Job, source.Manifest)
+		if errors.Is(err, pack.ErrInvalid) {
+			return offer{}, api.Errorf(api.Incomplete, "%v", err)
+		} else if err != nil {
+			return offer{}, err
+		}
+		defer manifest.giveRoom()
+		coming, reopenOwn := c.headers.close(source.Job)
+		reopens.Store(source.Job, reopenOwn)
+		return c.takeOffer(ctx, manifest, source.Manifest, coming)
+	}
+	first, err := take(ctx, &pack.Source{Job: id, Manifest: request.Manifest})
+	if err != nil || first.Slice.IsZero() {
+		return []offer{first}, reopen, err
+	}
+	for i, source := range first.Later { // Whoever lacks a slice's secret must not get it claimed.
+		if keys.JobSecret(request.Secret).Slice(i+1).ID() != source.Job {
+			return nil, reopen, api.Errorf(api.Invalid, "slice %d does not have the ID that the job's secret gives it", i+1)
+		}
+	}
+	later, err := eachSlice(ctx, first.Later, take)
+	if err != nil {
+		return nil, reopen, err
+	}
+	offers, manifests := []offer{first}, []*pack.Manifest{first.Manifest}
+	for _, o := range later {
+		if o.data.IsShared() && o.data.Copy == first.data.Copy { // It is stored once, and so counts once.
+			o.order.HeaderBytes -= min(o.order.HeaderBytes, o.Terms.Function.Data.Bytes)
+		}
+		offers, manifests = append(offers, o), append(manifests, o.Manifest)
+	}
+	if err := pack.CheckSlices(manifests); err != nil {
+		return nil, reopen, api.Errorf(api.Invalid, "%v", err)
+	}
+	return offers, reopen, nil
+}
+
+// takeOffer claims one slice, and counts its header. coming has the blobs of that which may be on their way.
+func (c *caller) takeOffer(ctx context.Context, manifest heldManifest, hash ident.Hash, coming map[string]int64) (offer, error) {
+	id := manifest.Job
+	seed, _ := c.signer.Seed(hash)
+	o := offer{heldManifest: manifest, order: job.Order{ID: id, Terms: manifest.Terms, Slice: manifest.Slice, Manifest: hash, Seed: seed, InputBytes: manifest.InputBytes()}}
 	// Each of these waits for the store, and none needs another.
-	err = sideBySide(
+	err := together.Do(
 		func() error { return c.sweeper.ClaimToOpen(ctx, id) },
 		func() error {
 			if manifest.Rerun != nil { // Its spare waits for its checks, since deleting the documents finds no rerun that was refused.
 				return nil
 			}
-			return c.Archives.SaveSpareManifest(ctx, id, request.Manifest, manifest.stored)
+			return c.Archives.SaveSpareManifest(ctx, id, hash, manifest.stored)
 		},
-		func() error { return c.checkListed(ctx, manifest.Manifest) },
+		func() error {
+			if manifest.Slice.Index > 0 { // The list is the whole job's.
+				return nil
+			}
+			return c.checkListed(ctx, manifest.Manifest)
+		},
 		func() (err error) {
-			order.HeaderBytes, err = c.headerBytes(ctx, id, order.Terms.Function.Data, coming)
+			o.order.HeaderBytes, err = c.headerBytes(ctx, id, manifest.Terms.Function.Data, coming)
+			if err == nil && !manifest.Slice.IsZero() && !manifest.Terms.Function.Data.IsZero() {
+				o.data, err = pack.FindData(ctx, c.Blobs, id)
+			}
 			return err
 		},
 	)
-	manifest.giveRoom()
-	if err != nil {
-		return err
-	}
-	if manifest.Rerun != nil {
-		return c.bindRerun(ctx, request, manifest.Manifest, manifest.stored, order)
-	}
-	return c.bindUpload(ctx, request, order)
-}
-
-// sideBySide returns the error of the first step that has one, whichever failed first.
-func sideBySide(steps ...func() error) error {
-	failures := make([]error, len(steps))
-	var wg sync.WaitGroup
-	for i, step := range steps {
-		wg.Go(func() { failures[i] = step() })
-	}
-	wg.Wait()
-	return cmp.Or(failures...)
+	return o, err
 }
 
 func (c *caller) checkUpload(ctx context.Context, id ident.Job, hash ident.Hash) (heldManifest, error) {

@@ -104,7 +104,8 @@ func (b *Books) enter(k *kernel.Kernel, reply *kernel.Reply) (within bool) {
 			}
 		}
 		owner := k.Owner(enrollment)
-		if bk.add(owner, grant.Held().Task); bk.counts.Get(owner) > bk.cap {
+		bk.add(owner, grant.Held().Task)
+		if bk.counts.Get(owner) > bk.cap {
 			return false
 		}
 	}

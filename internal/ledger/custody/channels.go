@@ -1,23 +1,51 @@
 package custody
 
 import (
+	"context"
 	"sync/atomic"
+	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/keys"
 )
 
-const channelsInPage = 1 << 16
+const (
+	channelsInPage = 1 << 16
+	// A machine's channel goes after it has been silent for one to two times silentFor. Its agreement for replies has lapsed by then.
+	silentFor = 15 * time.Minute
+)
 
 // A channelCache has a place for every machine's number, since a machine that lost its place would cost a new agreement.
-// Machines are numbered densely, and only those that are enrolled get in, so it grows with the fleet.
+// Machines are numbered densely, and only those that are enrolled get in, so it grows with the fleet that is online.
 type channelCache [1 << 32 / channelsInPage]atomic.Pointer[channelPage]
 
 type channelPage [channelsInPage]atomic.Pointer[cachedChannel]
 
 type cachedChannel struct {
 	enrollment ident.Enrollment
-	channel    keys.Channel
+	// silent is set by each pass of ForgetSilent, and cleared by a request.
+	silent  atomic.Bool
+	channel keys.Channel
+}
+
+// ForgetSilent frees the channels of machines that have gone, until ctx ends.
+func (v *Vault) ForgetSilent(ctx context.Context) {
+	for sleep.For(ctx, silentFor) {
+		for i := range v.channels {
+			if page := v.channels[i].Load(); page != nil {
+				page.forgetSilent()
+			}
+		}
+	}
+}
+
+func (p *channelPage) forgetSilent() {
+	for i := range p {
+		if cached := p[i].Load(); cached != nil && cached.silent.Swap(true) {
+			p[i].CompareAndSwap(cached, nil)
+		}
+	}
 }
 
 func (c *channelCache) load(machine ident.Machine) *cachedChannel {
@@ -38,6 +66,9 @@ func (c *channelCache) store(machine ident.Machine, channel *cachedChannel) {
 
 func (v *Vault) channel(machine ident.Machine, enrollment ident.Enrollment) (channel keys.Channel, cached bool) {
 	if hit := v.channels.load(machine); hit != nil && hit.enrollment == enrollment {
+		if hit.silent.Load() {
+			hit.silent.Store(false)
+		}
 		return hit.channel, true
 	}
 	return v.MachineSecret(machine, enrollment).Channel(), false
@@ -55,7 +86,7 @@ func (v *Vault) OpenRequest(dst []byte, machine ident.Machine, enrollment ident.
 	channel, cached := v.channel(machine, enrollment)
 	plaintext, err := channel.OpenRequest(dst, shard, sealed)
 	if err == nil && !cached {
-		v.channels.store(machine, &cachedChannel{enrollment, channel})
+		v.channels.store(machine, &cachedChannel{enrollment: enrollment, channel: channel})
 	}
 	return plaintext, err
 }

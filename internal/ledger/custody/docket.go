@@ -45,7 +45,8 @@ func (v *Vault) NoteJudged(shown Shown) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for epoch, version := range shown {
-		if d.judged[epoch] = max(d.judged[epoch], version); d.pending[epoch] <= version {
+		d.judged[epoch] = max(d.judged[epoch], version)
+		if d.pending[epoch] <= version {
 			delete(d.pending, epoch)
 		}
 	}

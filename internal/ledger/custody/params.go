@@ -51,7 +51,7 @@ func (v *Vault) paramsIn(ctx context.Context, at string, offset int) ([]byte, er
 	} else if len(stored) < offset {
 		return nil, fmt.Errorf("what is left of them %w", errUnopened)
 	}
-	params, err := v.wrapper(stored[:jobKeySize]).Open(nil, nil, stored[offset:], []byte(paramsLabel))
+	params, err := v.openWrapped(stored[:jobKeySize], stored[offset:], []byte(paramsLabel))
 	if err != nil {
 		return nil, fmt.Errorf("their blob %w", errUnopened)
 	}

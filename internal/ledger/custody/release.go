@@ -2,6 +2,7 @@ package custody
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"capline/internal/base/erase"
@@ -45,7 +46,7 @@ func (r *Releaser) Release(dst []byte, cleared *Cleared, turn int, request keys.
 	erase.ShallowStack() // If the stack must grow, it does so while it has no key.
 	defer erase.ShallowStack()
 	defer r.wipe()
-	for grants := range kernel.ByJob(outcome.Grants) {
+	for grants := range ByJob(outcome.Grants) {
 		if machine, enrollment := grants[0].To(); machine != outcome.Machine || enrollment != outcome.Enrollment {
 			return nil, ErrNotCommitted
 		}
@@ -84,7 +85,8 @@ func (r *Releaser) addPart(grants []kernel.Grant, kept []exchange.Name) error {
 	first := len(r.grants)
 	for i := range grants {
 		grant := exchange.Grant{Task: grants[i].Held().Task}
-		switch grant.Kept = grants[i].From() == kernel.Again && slices.Contains(kept, exchange.Name{Job: order.ID, Task: grant.Task}); {
+		grant.Kept = grants[i].From() == kernel.Again && slices.Contains(kept, exchange.Name{Job: order.ID, Task: grant.Task})
+		switch {
 		case grant.Kept:
 		case grant.Task.IsCombine():
 			firstInput := len(r.inputs)
@@ -104,4 +106,19 @@ func (r *Releaser) addPart(grants []kernel.Grant, kept []exchange.Name) error {
 	}
 	r.parts = append(r.parts, part)
 	return nil
+}
+
+// ByJob yields the stretches of a reply's grants that are of one job.
+func ByJob(grants []kernel.Grant) iter.Seq[[]kernel.Grant] {
+	return func(yield func([]kernel.Grant) bool) {
+		for start, end := 0, 1; start < len(grants); end++ {
+			if end < len(grants) && grants[end].Order() == grants[start].Order() {
+				continue
+			}
+			if !yield(grants[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
 }

@@ -24,7 +24,7 @@ func (v *Vault) Sift(request *exchange.Request) int {
 				if !job.function.Large || report.Task.IsCombine() {
 					report.Chunk = nil
 				}
-				if !report.Witnessed() || sift(&report, schedule, job.function) {
+				if !report.HasInputEcho() || sift(&report, schedule, job.function) {
 					kept = append(kept, report)
 				}
 			}
@@ -32,14 +32,15 @@ func (v *Vault) Sift(request *exchange.Request) int {
 		}
 		rest = rest[run:]
 	}
-	if request.Reports = kept; len(kept) < sent {
+	request.Reports = kept
+	if len(kept) < sent {
 		request.Seq = 0
 	}
 	return sent - len(kept)
 }
 
 func sift(report *exchange.Report, schedule *keys.Job, function spec.Spec) (genuine bool) {
-	group, seen := report.Task.Index(), keys.Witness(report.Witness)
+	group, seen := report.Task.Index(), keys.InputEcho(report.InputEcho)
 	if function.Format == 0 {
 		return schedule.GenuineUncounted(group, seen)
 	}

@@ -28,8 +28,8 @@ func admitting(t *testing.T, secrets ...keys.JobSecret) *Vault {
 // reportOn is an honest report on a group of five documents.
 func reportOn(secret keys.JobSecret, group uint32) exchange.Report {
 	schedule := secret.Keys()
-	_, witness, _ := schedule.Group(group).Open(nil, schedule.SealGroup(nil, group, 5, []byte("text")))
-	return exchange.Report{Job: secret.ID(), Task: ident.GroupTask(group), Witness: witness, Sealed: make([]byte, 5+keys.ResultOverhead)}
+	_, echo, _ := schedule.Group(group).Open(nil, schedule.SealGroup(nil, group, 5, []byte("text")))
+	return exchange.Report{Job: secret.ID(), Task: ident.GroupTask(group), InputEcho: echo, Sealed: make([]byte, 5+keys.ResultOverhead)}
 }
 
 func TestSiftChecksEachReportAgainstItsOwnJob(t *testing.T) {
@@ -60,8 +60,8 @@ func TestAResultOfTheWrongLengthIsAFailure(t *testing.T) {
 		}
 	}
 	padded := reportOn(secret, 1)
-	padded.Witness[17], padded.Sealed = 200, make([]byte, 200+keys.ResultOverhead)
-	if keys.Witness(padded.Witness).Documents() != 200 || v.Sift(&exchange.Request{Reports: []exchange.Report{padded}}) != 1 {
+	padded.InputEcho[17], padded.Sealed = 200, make([]byte, 200+keys.ResultOverhead)
+	if keys.InputEcho(padded.InputEcho).Documents() != 200 || v.Sift(&exchange.Request{Reports: []exchange.Report{padded}}) != 1 {
 		t.Error("a liar's own count of documents passes")
 	}
 }

@@ -45,9 +45,8 @@ func (v *Vault) ProveEnds(ended []ident.Hash) map[ident.Hash]exchange.Proof {
 	return proofs
 }
 
-// proveEnd is salted, since a rehearsal ends the real cluster only in its own view of the store.
 func (v *Vault) proveEnd(incarnation ident.Hash) exchange.Proof {
-	proof := v.Derive("end of " + incarnation.String() + v.salt)
+	proof := v.Derive("end of " + incarnation.String())
 	return exchange.Proof(proof[:])
 }
 

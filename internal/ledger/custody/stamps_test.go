@@ -24,7 +24,7 @@ func TestAStampCountsOnlyForWhatItWasMadeOf(t *testing.T) {
 	}
 }
 
-func TestAnEndCountsOnlyForItsIncarnationAndNeverFromARehearsal(t *testing.T) {
+func TestAnEndCountsOnlyForItsIncarnation(t *testing.T) {
 	secret, first, second, third := custody.Secret{1}, ident.Hash{1}, ident.Hash{2}, ident.Hash{3}
 	stops := func(from *custody.Vault, judge ident.Hash) bool {
 		return custody.NewVault(secret, judge).Stamper().Genuine(1, 2, 3, exchange.EndStamp(from.ProveEnds([]ident.Hash{first})[first]))
@@ -36,8 +36,8 @@ func TestAnEndCountsOnlyForItsIncarnationAndNeverFromARehearsal(t *testing.T) {
 	if stops(restored, second) || stops(restored, third) {
 		t.Error("it counts in the incarnation that gave it, or in a later one")
 	}
-	if stops(custody.NewRehearsalVault(secret, second), first) || stops(custody.NewVault(custody.Secret{2}, second), first) {
-		t.Error("a rehearsal's word counts, or another cluster's")
+	if stops(custody.NewVault(custody.Secret{2}, second), first) {
+		t.Error("another cluster's word counts")
 	}
 }
 

@@ -20,15 +20,16 @@ const (
 	segmentSlack = 128
 )
 
-func (v *Vault) archiveCipher(segment int) *subtle.AESGCMHKDF {
-	key := v.Derive("archives")
+const archivesPurpose = "archives"
+
+func archiveCipher(key [32]byte, segment int) *subtle.AESGCMHKDF {
 	return must.Get(subtle.NewAESGCMHKDF(key[:], "SHA256", len(key), segment, 0))
 }
 
 // SealArchive encrypts a stream, bound to its label. The stream is whole only once the writer is closed.
 func (v *Vault) SealArchive(w io.Writer, label string) io.WriteCloser {
 	return &sealer{start: func(segment int) (io.WriteCloser, error) {
-		return v.archiveCipher(segment).NewEncryptingWriter(w, []byte(label))
+		return archiveCipher(v.Derive(archivesPurpose), segment).NewEncryptingWriter(w, []byte(label))
 	}}
 }
 
@@ -61,7 +62,8 @@ func (s *sealer) Close() error {
 // begin acts only the first time.
 func (s *sealer) begin(segment int) error {
 	if s.start != nil {
-		if s.cipher, s.err = s.start(segment); s.err == nil {
+		s.cipher, s.err = s.start(segment)
+		if s.err == nil {
 			_, s.err = s.cipher.Write(s.held)
 		}
 		s.start, s.held = nil, nil
@@ -78,10 +80,35 @@ func (v *Vault) OpenArchive(r io.Reader, label string) (io.Reader, error) {
 	n, err := start.ReadFrom(io.LimitReader(r, shortStream))
 	if err != nil {
 		return nil, err
-	} else if n < shortStream {
-		return v.archiveCipher(int(n)+segmentSlack).NewDecryptingReader(&head{start}, []byte(label))
 	}
-	return v.archiveCipher(archiveSegment).NewDecryptingReader(io.MultiReader(&head{start}, r), []byte(label))
+	segment, sealed := int(n)+segmentSlack, io.Reader(&head{start})
+	if n == shortStream {
+		segment, sealed = archiveSegment, io.MultiReader(sealed, r)
+	}
+	key := v.Derive(archivesPurpose)
+	if len(v.earlier) > 0 {
+		// The cipher looks one byte past a segment, to see whether that is the last.
+		if _, err := start.ReadFrom(io.LimitReader(r, int64(segment)+1-n)); err != nil {
+			return nil, err
+		}
+		key = v.keyThatOpens(start.Bytes(), segment, label)
+	}
+	return archiveCipher(key, segment).NewDecryptingReader(sealed, []byte(label))
+}
+
+// keyThatOpens tries a stream's first segment, since a stream does not name its secret. One that is damaged gets the present key.
+func (v *Vault) keyThatOpens(start []byte, segment int, label string) [32]byte {
+	keys := v.deriveAll(archivesPurpose)
+	for _, key := range keys {
+		plain, err := archiveCipher(key, segment).NewDecryptingReader(bytes.NewReader(start), []byte(label))
+		if err == nil {
+			_, err = plain.Read(make([]byte, 1))
+		}
+		if err == nil || errors.Is(err, io.EOF) {
+			return key
+		}
+	}
+	return keys[0]
 }
 
 // A head gives its buffer back once that is read.

@@ -14,7 +14,7 @@ import (
 // Earlier releases gave every stream the cipher with whole segments.
 func TestAStreamOfAnyLengthIsAsWithWholeSegments(t *testing.T) {
 	v := NewVault(Secret{1}, ident.Hash{1})
-	whole, label := v.archiveCipher(archiveSegment), "label"
+	whole, label := archiveCipher(v.Derive(archivesPurpose), archiveSegment), "label"
 	sealers := []func(io.Writer) io.WriteCloser{
 		func(w io.Writer) io.WriteCloser { return v.SealArchive(w, label) },
 		func(w io.Writer) io.WriteCloser { return must.Get(whole.NewEncryptingWriter(w, []byte(label))) },

@@ -3,27 +3,12 @@ package custody
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
 
-	"capline/internal/base/blob"
 	"capline/internal/proto/ident"
 )
-
-// A restore by release 7781b03 may be rehearsed beside a cluster that runs on. It leaves a challenge among that cluster's keys,
-// and destroys them unless the challenge is removed.
-const challengeName = "pulse"
-
-// AnswerChallenge shows that this incarnation still needs its keys. It writes nothing unless it is asked.
-func (v *Vault) AnswerChallenge(ctx context.Context) error {
-	key := v.ownKeys() + challengeName
-	if _, err := v.store.Stat(ctx, key); errors.Is(err, blob.ErrNotFound) {
-		return nil
-	}
-	return v.store.Delete(ctx, key)
-}
 
 // OtherIncarnations lists the cluster's other incarnations that have keys.
 func (v *Vault) OtherIncarnations(ctx context.Context) ([]ident.Hash, error) {

@@ -12,11 +12,11 @@ func (v *Vault) watermarkAt(version, epoch uint64, interim bool) exchange.Waterm
 	if interim {
 		kind = "interim watermark "
 	}
-	proof := v.Derive(fmt.Sprint(kind, version, epoch, v.salt))
+	proof := v.Derive(fmt.Sprint(kind, version, epoch))
 	return exchange.Watermark{Version: version, Epoch: epoch, Interim: interim, Proof: exchange.Proof(proof[:])}
 }
 
-// RaiseWatermark takes a version that the register has reached. A doubt changes the kind, and not the version.
+// RaiseWatermark takes a version that the stored directory has reached. A doubt changes the kind, and not the version.
 func (v *Vault) RaiseWatermark(version, epoch uint64, interim bool) {
 	isNews := func(w exchange.Watermark) bool {
 		return version > w.Version || version > 0 && version == w.Version && interim != w.Interim

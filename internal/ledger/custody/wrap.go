@@ -123,7 +123,7 @@ func (v *Vault) unwrap(ctx context.Context, order *job.Order) (secrets []keys.Jo
 }
 
 func (v *Vault) openSecrets(id ident.Job, key, sealed []byte) (secrets []keys.JobSecret, _ error) {
-	plain, err := v.wrapper(key).Open(nil, nil, sealed, id[:])
+	plain, err := v.openWrapped(key, sealed, id[:])
 	if err != nil {
 		return nil, fmt.Errorf("the secret of job %s %w", id, errUnopened)
 	}
@@ -138,9 +138,24 @@ func (v *Vault) read32(ctx context.Context, at string) (value [32]byte, err erro
 	return value, err
 }
 
+const wrapPurpose = "job secrets"
+
 // wrapper with no job key is the cipher of the releases that had none.
 func (v *Vault) wrapper(jobKey []byte) cipher.AEAD {
-	key := v.Derive("job secrets" + string(jobKey))
+	return wrapCipher(v.Derive(wrapPurpose + string(jobKey)))
+}
+
+// openWrapped reverses a wrapper's Seal, under whichever secret the cluster had then.
+func (v *Vault) openWrapped(jobKey, sealed, label []byte) (plain []byte, err error) {
+	for _, key := range v.deriveAll(wrapPurpose + string(jobKey)) {
+		if plain, err = wrapCipher(key).Open(nil, nil, sealed, label); err == nil {
+			break
+		}
+	}
+	return plain, err
+}
+
+func wrapCipher(key [32]byte) cipher.AEAD {
 	return must.Get(cipher.NewGCMWithRandomNonce(must.Get(aes.NewCipher(key[:]))))
 }
 

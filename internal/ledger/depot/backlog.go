@@ -56,7 +56,8 @@ func (in *Intake) hasItsShareOfSpool() bool {
 func (in *Intake) forget(s *segment) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.unstored = slices.DeleteFunc(in.unstored, func(other *segment) bool { return other == s }); s.upload != nil {
+	in.unstored = slices.DeleteFunc(in.unstored, func(other *segment) bool { return other == s })
+	if s.upload != nil {
 		in.inSpool -= int64(s.size)
 		return
 	}

@@ -31,7 +31,8 @@ type ballots struct {
 func (b *ballots) prune(j *kernel.Job) {
 	for range min(2, len(b.round)) {
 		task := b.round[0]
-		if b.round = b.round[1:]; j.Verdict(task) == kernel.Open {
+		b.round = b.round[1:]
+		if j.Verdict(task) == kernel.Open {
 			b.round = append(b.round, task)
 		} else {
 			delete(b.byTask, task)
@@ -85,7 +86,8 @@ func (in *Intake) count(k *kernel.Kernel, j *kernel.Job, e ident.Enrollment, a *
 			owners = append(owners, owner)
 		}
 	}
-	if a.segment = in.ballots.storing(a.Task, stub).segment; a.segment != nil || len(owners) < lacking || own == nil {
+	a.segment = in.ballots.storing(a.Task, stub).segment
+	if a.segment != nil || len(owners) < lacking || own == nil {
 		return
 	}
 	switch {
@@ -94,7 +96,8 @@ func (in *Intake) count(k *kernel.Kernel, j *kernel.Job, e ident.Enrollment, a *
 	case a.isWhole():
 		own.segment, own.offset = in.storeBytes(a.Chunk.Bytes)
 	}
-	if a.segment = own.segment; a.segment == nil {
+	a.segment = own.segment
+	if a.segment == nil {
 		a.state = refused
 	}
 }

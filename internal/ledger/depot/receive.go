@@ -121,7 +121,8 @@ func (a *arrival) judge(digest ident.Hash) {
 func (in *Intake) take(machine ident.Machine, e ident.Enrollment, arrivals []*arrival) {
 	in.shard.Inspect(func(k *kernel.Kernel) {
 		for _, a := range arrivals {
-			if a.state = unheard; mayReport(k, machine, e, a.Report) {
+			a.state = unheard
+			if mayReport(k, machine, e, a.Report) {
 				a.state, a.votes = unchecked, k.Job(in.job).Votes(e, a.Task)
 			}
 		}

@@ -72,7 +72,8 @@ func (s *spool) open(e ident.Enrollment, length int64, drop func()) (*room, erro
 	half, ifEmpty := s.measure()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.half = half; length > ifEmpty {
+	s.half = half
+	if length > ifEmpty {
 		return nil, fmt.Errorf("a result of %d bytes needs four times that free in %s", length, s.dir)
 	}
 	if length > half || s.byOwner[e]+length > ownerSpoolBytes {
@@ -178,7 +179,8 @@ func (r *room) release() {
 	if r.isReserved {
 		s.reserved -= r.length
 	}
-	if s.byOwner[r.enrollment] -= r.length; s.byOwner[r.enrollment] == 0 {
+	s.byOwner[r.enrollment] -= r.length
+	if s.byOwner[r.enrollment] == 0 {
 		delete(s.byOwner, r.enrollment)
 	}
 }

@@ -126,7 +126,8 @@ func (in *Intake) uploadOf(machine ident.Machine, e ident.Enrollment, a *arrival
 	u = &upload{task: a.Task, stub: bytes.Clone(a.Sealed), length: a.length(), path: filepath.Join(in.spool.dir, rand.Text()), sum: sha256.New()}
 	drop := func() { in.drop(machine, u) }
 	var err error
-	if u.room, err = in.spool.open(e, int64(u.length), drop); err != nil {
+	u.room, err = in.spool.open(e, int64(u.length), drop)
+	if err != nil {
 		in.noteNoDisk(u.length, err)
 	}
 	if u.room == nil {

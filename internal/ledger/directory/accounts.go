@@ -3,15 +3,26 @@ package directory
 import (
 	"errors"
 	"fmt"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"capline/internal/base/words"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
+
+// An accountTable finds accounts by number, name or token.
+type accountTable struct {
+	accountTableUses
+
+	// accounts are numbered from 1, by their place in these tables. The maps are derived from them.
+	accounts [roleCount][]Account
+	// byHash has each account's first token as well as its present one.
+	byHash map[ident.Hash]accountRef
+	byName [roleCount]map[string]uint32
+	folded [roleCount]map[string]bool
+	// Rotated counts the secrets whose tokens have been ended: see rotation.go.
+	Rotated uint32
+}
 
 // A Role is a kind of account. Each has its own names and numbers, and an owner's number is its enrollment.
 type Role uint8
@@ -28,7 +39,7 @@ const (
 func (r Role) String() string { return [roleCount]string{"owner", "customer", "operator", "placer"}[r] }
 
 // MaxName is the most bytes in the name of an account or a job.
-const MaxName = 200
+const MaxName = words.MaxName
 
 // An Account is the holder of one token.
 type Account struct {
@@ -40,6 +51,8 @@ type Account struct {
 	// Reissued is the version that last replaced its token, if any did. First is then the hash that it was made with.
 	Reissued uint64
 	First    ident.Hash
+	// Rotations counts those of the cluster's secret before its token was set.
+	Rotations uint32
 	// Named is the version that last gave it its name, or zero. Invited is the name that it was first known by, if that differs.
 	Named   uint64
 	Invited string
@@ -64,27 +77,22 @@ type accountRef struct {
 	id   uint32
 }
 
-// CheckName reports a name that could not be shown or typed again as it is.
+// CheckName is words.CheckName, with an error that is an ErrInvalid.
 func CheckName(name string) error {
-	switch {
-	case name == "" || len(name) > MaxName:
-		return errorf(ErrInvalid, "the name %.40q has %d bytes, but must have 1 to %d", name, len(name), MaxName)
-	case !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }):
-		return errorf(ErrInvalid, "the name %q has a character that cannot be printed", name)
-	case name != strings.TrimSpace(name):
-		return errorf(ErrInvalid, "the name %q starts or ends with a space", name)
+	if err := words.CheckName(name); err != nil {
+		return errorf(ErrInvalid, "%v", err)
 	}
 	return nil
 }
 
 // Accounts returns a role's accounts, the one numbered 1 first. They are valid until the next change, and read-only.
 // Some of the owners' may be Vacant.
-func (s *State) Accounts(role Role) []Account { return s.accounts[role] }
+func (s *accountTable) Accounts(role Role) []Account { return s.accounts[role] }
 
 // Account returns an account that exists.
-func (s *State) Account(role Role, id uint32) Account { return s.accounts[role][id-1] }
+func (s *accountTable) Account(role Role, id uint32) Account { return s.accounts[role][id-1] }
 
-func (s *State) account(role Role, id uint32) *Account {
+func (s *accountTable) account(role Role, id uint32) *Account {
 	if id == 0 || int(id) > len(s.accounts[role]) || s.accounts[role][id-1].Vacant() {
 		return nil
 	}
@@ -92,8 +100,8 @@ func (s *State) account(role Role, id uint32) *Account {
 }
 
 // Holder finds the account of a token by its hash. The number is zero if there is none, or the token was replaced.
-func (s *State) Holder(hash ident.Hash) (Role, uint32) {
-	if ref := s.byHash[hash]; ref.id != 0 && s.account(ref.role, ref.id).Hash == hash {
+func (s *accountTable) Holder(hash ident.Hash) (Role, uint32) {
+	if ref := s.byHash[hash]; ref.id != 0 && s.account(ref.role, ref.id).Hash == hash && s.hasPresentToken(ref.role, s.account(ref.role, ref.id)) {
 		return ref.role, ref.id
 	}
 	return 0, 0
@@ -101,7 +109,7 @@ func (s *State) Holder(hash ident.Hash) (Role, uint32) {
 
 // Find numbers the named accounts. Those made after version seen do not count,
 // so a call that failed for a wrong name cannot be replayed once the name exists.
-func (s *State) Find(role Role, names []string, seen uint64) ([]uint32, error) {
+func (s *accountTable) Find(role Role, names []string, seen uint64) ([]uint32, error) {
 	ids := make([]uint32, len(names))
 	for i, name := range names {
 		ids[i] = s.byName[role][name]
@@ -113,7 +121,7 @@ func (s *State) Find(role Role, names []string, seen uint64) ([]uint32, error) {
 }
 
 // Names names enrollments.
-func (s *State) Names(enrollments []ident.Enrollment) []string {
+func (s *accountTable) Names(enrollments []ident.Enrollment) []string {
 	names := make([]string, len(enrollments))
 	for i, e := range enrollments {
 		if account := s.account(Owner, uint32(e)); account != nil {
@@ -123,113 +131,14 @@ func (s *State) Names(enrollments []ident.Enrollment) []string {
 	return names
 }
 
-// Invite makes accounts. A name is never used twice in a role, so a replay cannot bring a revoked account back.
-type Invite struct {
-	Role     Role      `json:"role"`
-	Invitees []Invitee `json:"invitees"`
-	// Unlike refuses names that only look different, which logs of release 59ac79b and earlier took.
-	Unlike bool `json:"unlike,omitempty"`
-	// Numbers are those that owners may get. Earlier releases' commands lack them.
-	Numbers *Numbers `json:"numbers,omitempty"`
-	// FiledAs has the spelling that some of the names had before a restore lost them.
-	FiledAs map[string]string `json:"filed_as,omitempty"`
-}
-
-// An Invitee is a name and the hash of its token.
-type Invitee struct {
-	Name string     `json:"name"`
-	Hash ident.Hash `json:"hash"`
-}
-
-func (s *State) invite(c *Invite) Outcome {
-	if err := s.checkInvite(c); err != nil {
-		return Outcome{Err: err}
-	}
-	ids, claimable := make([]uint32, len(c.Invitees)), s.claimable(c.Role)
-	for i, invitee := range c.Invitees {
-		if id := claimable[words.Fold(invitee.Name)]; id != 0 {
-			s.claim(id, invitee)
-		}
-		if ids[i] = s.byName[c.Role][invitee.Name]; ids[i] == 0 {
-			s.skipNumbers(c.after())
-			account := Account{Name: invitee.Name, Hash: invitee.Hash, Made: s.nextVersion(), Invited: c.FiledAs[invitee.Name]}
-			if s.Begun {
-				account.Named = account.Made
-			}
-			ids[i] = s.addAccount(c.Role, account)
-		}
-	}
-	return Outcome{IDs: ids}
-}
-
-// NewNames returns the names that an Invite would make accounts for, or why it would be refused.
-func (s *State) NewNames(c *Invite) (names []string, _ error) {
-	for _, invitee := range c.Invitees {
-		if s.byName[c.Role][invitee.Name] == 0 {
-			names = append(names, invitee.Name)
-		}
-	}
-	return names, s.checkInvite(c)
-}
-
-func (s *State) checkInvite(c *Invite) error {
-	if c.Role >= roleCount {
-		return errorf(ErrInvalid, "there is no such role")
-	}
-	names, hashes := map[string]bool{}, map[ident.Hash]bool{}
-	total, claimable := max(len(s.accounts[c.Role]), int(c.after())), s.claimable(c.Role)
-	for _, invitee := range c.Invitees {
-		if err := CheckName(invitee.Name); err != nil {
-			return err
-		}
-		id := s.byName[c.Role][invitee.Name]
-		if claimable[words.Fold(invitee.Name)] != 0 {
-			id = 0
-		}
-		holder, taken := s.byHash[invitee.Hash]
-		switch {
-		case names[invitee.Name]:
-			return errorf(ErrInvalid, "the name %q is given twice", invitee.Name)
-		case id != 0 && holder != (accountRef{c.Role, id}) && c.Role == Owner:
-			return errorf(ErrConflict, "the owner name %q is taken: `capline owners reissue` replaces an invitation that was lost unused. Otherwise choose another, and if it is for the same owner, merge the two before you pass the invitation on", invitee.Name)
-		case id != 0 && holder != (accountRef{c.Role, id}):
-			return errorf(ErrConflict, "the %s name %q is taken: choose another", c.Role, invitee.Name)
-		case id == 0 && (taken || hashes[invitee.Hash]):
-			return errorf(ErrConflict, "the token for %q is already another account's", invitee.Name)
-		case id == 0:
-			total++
-		}
-		names[invitee.Name], hashes[invitee.Hash] = true, true
-	}
-	if c.Unlike {
-		if err := s.checkUnlike(c); err != nil {
-			return err
-		}
-	}
-	if total > int(ident.MaxEnrollment) {
-		return errorf(ErrInvalid, "a cluster has at most %d %ss", ident.MaxEnrollment, c.Role)
-	}
-	if c.Numbers != nil && total > int(c.Numbers.UpTo) {
-		return ErrOutOfNumbers
-	}
-	return nil
-}
-
-func (c *Invite) after() uint32 {
-	if c.Numbers == nil || c.Role != Owner {
-		return 0
-	}
-	return c.Numbers.After
-}
-
-func (s *State) addAccount(role Role, account Account) uint32 {
+func (s *accountTable) addAccount(role Role, account Account) uint32 {
 	s.accounts[role] = append(s.accounts[role], Account{})
 	id := uint32(len(s.accounts[role]))
 	s.putAccount(accountRef{role, id}, account)
 	return id
 }
 
-func (s *State) putAccount(ref accountRef, account Account) {
+func (s *accountTable) putAccount(ref accountRef, account Account) {
 	s.accounts[ref.role][ref.id-1] = account
 	s.touchAccount(ref.role, ref.id)
 	if names := s.folded[ref.role]; names != nil {
@@ -256,7 +165,7 @@ func (s Standing) bar(format string, args ...any) error {
 func (a *Account) used() bool { return a.Machines > 0 || a.Joined > 0 }
 
 // Admit reports an account that does not exist, or is suspended or revoked.
-func (s *State) Admit(role Role, id uint32) error {
+func (s *accountTable) Admit(role Role, id uint32) error {
 	switch account := s.account(role, id); {
 	case account == nil:
 		return errorf(ErrNotFound, "there is no %s %d", role, id)
@@ -264,4 +173,35 @@ func (s *State) Admit(role Role, id uint32) error {
 		return account.Standing.bar("the %s %q is %s: ask the cluster's operator", role, account.Name, account.Standing)
 	}
 	return nil
+}
+
+// enrollmentOf returns zero for an owner that the directory does not know. That happens in a piece of the register
+// that a whole copy has replaced, and the copy has the fact too.
+func (s *accountTable) enrollmentOf(first ident.Hash) ident.Enrollment {
+	if ref := s.byHash[first]; ref.role == Owner {
+		return ident.Enrollment(ref.id)
+	}
+	return 0
+}
+
+// CustomerHash names a customer in every incarnation of the cluster, whatever its number or its present token.
+func (s *accountTable) CustomerHash(customer uint32) ident.Hash {
+	return s.account(Customer, customer).first()
+}
+
+// InvitedAs returns the name that the operator gave a customer, and would give it again if a restore lost its account.
+func (s *accountTable) InvitedAs(customer uint32) string {
+	return s.account(Customer, customer).invitedAs()
+}
+
+func (s *accountTable) indexAccounts() {
+	s.byHash = make(map[ident.Hash]accountRef, len(s.accounts[Owner]))
+	for role := range roleCount {
+		s.byName[role], s.folded[role] = make(map[string]uint32, len(s.accounts[role])), nil
+		for i, account := range s.accounts[role] {
+			if ref := (accountRef{role, uint32(i + 1)}); !account.Vacant() {
+				s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref
+			}
+		}
+	}
 }

@@ -3,7 +3,7 @@ package directory
 import "capline/internal/base/words"
 
 // checkUnlike refuses a new name that looks like another, since one person would then get two accounts and two caps.
-func (s *State) checkUnlike(c *Invite) error {
+func (s *issuer) checkUnlike(c *Invite) error {
 	fresh, claimable := map[string]string{}, s.claimable(c.Role)
 	var suspect bool
 	for _, invitee := range c.Invitees {
@@ -29,7 +29,7 @@ func (s *State) checkUnlike(c *Invite) error {
 }
 
 // foldedNames has those of all of a role's accounts. It is made when an invitation first needs it.
-func (s *State) foldedNames(role Role) map[string]bool {
+func (s *issuer) foldedNames(role Role) map[string]bool {
 	if s.folded[role] == nil {
 		s.folded[role] = make(map[string]bool, len(s.accounts[role]))
 		for i := range s.accounts[role] {

@@ -3,7 +3,7 @@ package directory
 import "capline/internal/proto/ident"
 
 // AdmitToken reports a token that is unknown or replaced, or whose account is suspended or revoked.
-func (s *State) AdmitToken(hash ident.Hash) error {
+func (s *accountTable) AdmitToken(hash ident.Hash) error {
 	role, id := s.Holder(hash)
 	if id == 0 {
 		return errorf(ErrNoToken, "the cluster does not know this token, or has replaced it: ask its operator for a new one")
@@ -11,16 +11,20 @@ func (s *State) AdmitToken(hash ident.Hash) error {
 	return s.Admit(role, id)
 }
 
-// LastEnding returns the last version at which a token may have stopped working.
-func (s *State) LastEnding() uint64 { return min(s.Latest, max(s.Barring, s.Reissuing)) }
-
-// JobsOf lists a shard's jobs whose customers have a standing. The list is never nil.
-func (s *State) JobsOf(standing Standing, shard ident.Shard) []ident.Job {
-	jobs := []ident.Job{}
-	for j := range s.openJobs() {
-		if j.Shard == shard && s.Account(Customer, j.Customer).Standing == standing {
-			jobs = append(jobs, j.Order.ID)
-		}
+func (s *accountTable) setToken(ref accountRef, hash ident.Hash, version uint64) {
+	account := s.account(ref.role, ref.id)
+	if account.Reissued == 0 {
+		account.First = account.Hash
+	} else if account.Hash != account.First {
+		delete(s.byHash, account.Hash)
 	}
-	return jobs
+	account.Hash, account.Reissued, s.byHash[hash] = hash, version, ref
+	account.Rotations, s.Reissuing = s.Rotated, max(s.Reissuing, version)
+}
+
+// Rotations counts the secrets whose tokens have been ended.
+func (s *accountTable) Rotations() uint32 { return s.Rotated }
+
+func (s *accountTable) hasPresentToken(role Role, a *Account) bool {
+	return role == Owner || a.Rotations >= s.Rotated
 }

@@ -23,15 +23,15 @@ type SeeHour struct {
 	Hour int64 `json:"hour"`
 }
 
-func (s *State) seeHour(c *SeeHour) Outcome {
-	old := s.Witnessed
+func (s *settings) seeHour(c *SeeHour) Outcome {
+	old := s.Hours
 	hours := append(slices.DeleteFunc(slices.Clone(old.Hours), func(h int64) bool { return h == c.Hour }), c.Hour)
-	s.Witnessed = Calendar{min(cmp.Or(old.First, c.Hour), c.Hour), hours[max(0, len(hours)-calendarHours):]}
+	s.Hours = Calendar{min(cmp.Or(old.First, c.Hour), c.Hour), hours[max(0, len(hours)-calendarHours):]}
 	return Outcome{}
 }
 
 // Calendar returns the hours that have been seen.
-func (s *State) Calendar() Calendar { return s.Witnessed }
+func (s *settings) Calendar() Calendar { return s.Hours }
 
 // EndsWith reports whether an hour is the last that was seen.
 func (c Calendar) EndsWith(hour int64) bool {

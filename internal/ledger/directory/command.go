@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,7 +33,10 @@ type Command struct {
 	Confront *Progress      `json:"confront,omitempty"`
 	Doubt    *RaiseDoubt    `json:"doubt,omitempty"`
 	Heard    *Heard         `json:"heard,omitempty"`
+	Unproven *Unproven      `json:"unproven,omitempty"`
+	Mustered uint64         `json:"mustered,omitempty"`
 	Finding  *Finding       `json:"finding,omitempty"`
+	Suspect  *struct{}      `json:"suspect,omitempty"`
 	Warn     uint32         `json:"warn,omitempty"`
 	Start    *Start         `json:"start,omitempty"`
 	Vouch    *Vouch         `json:"vouch,omitempty"`
@@ -48,6 +50,8 @@ type Command struct {
 	ListKey  *SetListKey    `json:"list_key,omitempty"`
 	Part     *HoldPart      `json:"part,omitempty"`
 	Tags     *SetTags       `json:"tags,omitempty"`
+	Slicing  *Slicing       `json:"slicing,omitempty"`
+	Rotate   *Rotate        `json:"rotate,omitempty"`
 
 	// Token is the hash of the token whose call asks for the change, which is refused if that has ended by the time it applies.
 	// The cluster's own commands lack it, and so do earlier releases'.
@@ -60,7 +64,7 @@ type Outcome struct {
 	Err error
 	// Version is the one that shards must apply for the command to be in force.
 	Version uint64
-	// Unsaved answers a Bind with the version that the register must reach for the job to exist.
+	// Unsaved answers a Bind with the version that the blob store must have for the job to exist.
 	Unsaved uint64
 	// IDs numbers the accounts of an Invite.
 	IDs []uint32
@@ -97,8 +101,16 @@ func refuse(kind error, format string, args ...any) Outcome {
 
 // Do applies one command.
 func (s *State) Do(c Command) Outcome {
+	outcome := s.do(c)
+	if s.Logged {
+		s.saveAll()
+	}
+	return outcome
+}
+
+func (s *State) do(c Command) Outcome {
 	if c.Token != (ident.Hash{}) {
-		if err := cmp.Or(s.AdmitToken(c.Token), s.spareRealJobs(c)); err != nil {
+		if err := s.AdmitToken(c.Token); err != nil {
 			return Outcome{Err: err}
 		}
 	}
@@ -149,8 +161,14 @@ func (s *State) Do(c Command) Outcome {
 		return s.raiseDoubt(c.Doubt)
 	case c.Heard != nil:
 		return s.heard(c.Heard)
+	case c.Unproven != nil:
+		return s.Proving.Note(*c.Unproven, s.nextPressingVersion)
+	case c.Mustered != 0:
+		return s.Proving.NoteMustered(c.Mustered, s.nextPressingVersion)
 	case c.Finding != nil:
 		return s.find(c.Finding)
+	case c.Suspect != nil:
+		return s.suspectLists()
 	case c.Warn != 0:
 		return s.warn(c.Warn)
 	case c.Start != nil:
@@ -161,6 +179,8 @@ func (s *State) Do(c Command) Outcome {
 		return s.inherit(c.Inherit)
 	case c.Reissue != nil:
 		return s.reissue(c.Reissue)
+	case c.Rotate != nil:
+		return s.rotate(c.Rotate)
 	case c.Quota != nil:
 		return s.setQuota(c.Quota)
 	case c.List != nil:
@@ -173,6 +193,9 @@ func (s *State) Do(c Command) Outcome {
 		return s.seeHour(c.Hour)
 	case c.Tags != nil:
 		return s.setTags(c.Tags)
+	case c.Slicing != nil:
+		s.Slicing = c.Slicing.Or(s.Slicing)
+		return Outcome{}
 	case c.ListKey != nil:
 		return s.setListKey(c.ListKey)
 	case c.Part != nil:
@@ -182,7 +205,7 @@ func (s *State) Do(c Command) Outcome {
 }
 
 // newestVersion is the version of the log entries and snapshots that this program writes.
-const newestVersion = 7
+const newestVersion = 10
 
 // Encode makes a log entry of commands. With none, the entry only proves that its proposer leads.
 func Encode(commands ...Command) []byte {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 
 	"capline/internal/kernel/roster"
@@ -8,6 +9,17 @@ import (
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
+
+// doubts holds uploads while a start may have hidden a rollback, and stops the cluster once one is proved.
+type doubts struct {
+	doubtsUses
+
+	Starting Start
+	Doubting Doubt
+	Vouched  uint64
+	// Proving: see proof.go.
+	Proving Proof
+}
 
 // Time is no evidence. If too few owners answer the muster after a cold start, the cluster may have been rolled back unseen.
 // It then serves uploads that are new, and holds each earlier one until enough of the owners whom it knew have shown their stamps.
@@ -18,7 +30,7 @@ type Start struct {
 	Since uint64 `json:"since,omitempty"`
 }
 
-func (s *State) start(c Start) Outcome {
+func (s *doubts) start(c Start) Outcome {
 	if c.Cold != s.Starting.Cold {
 		s.Starting = c
 	}
@@ -26,10 +38,10 @@ func (s *State) start(c Start) Outcome {
 }
 
 // IsCold reports whether the log has a start whose muster has not ended.
-func (s *State) IsCold() bool { return s.Starting.Cold }
+func (s *doubts) IsCold() bool { return s.Starting.Cold }
 
-// knownBy returns the version by which a witness of a start must have joined.
-func (s *State) knownBy(since uint64) uint64 {
+// knownBy returns the version by which a respondent of a start must have joined.
+func (s *doubts) knownBy(since uint64) uint64 {
 	if s.Starting.Cold {
 		return min(since, s.Starting.Since)
 	}
@@ -41,12 +53,14 @@ type Doubt struct {
 	// Raised is the version that recorded it, and Since the last before the start.
 	Raised uint64 `json:"raised"`
 	Since  uint64 `json:"since"`
-	// Witnesses are never changed in place. Every shard has Heard so many of their owners, and so many are Needed.
-	Witnesses feed.Enrollments `json:"witnesses,omitempty"`
-	Heard     int              `json:"heard"`
-	Needed    int              `json:"needed"`
+	// Respondents are never changed in place. Every shard has Heard so many of their owners, and so many are Needed.
+	Respondents feed.Enrollments `json:"witnesses,omitempty"`
+	Heard       int              `json:"heard"`
+	Needed      int              `json:"needed"`
+	// Answered has, by shard, an enrollment of each owner whom it has heard, until the doubt is answered. It is never changed in place.
+	Answered map[ident.Shard][]ident.Enrollment `json:"answered,omitempty"`
 	// Former are the doubts of earlier starts that were still open, oldest first, and are never changed in place.
-	// Each holds only the uploads from before it, for its own witnesses: those who came later cannot speak for it.
+	// Each holds only the uploads from before it, for its own respondents: those who came later cannot speak for it.
 	Former []Doubt `json:"former,omitempty"`
 }
 
@@ -67,18 +81,18 @@ func (d Doubt) Open() bool { return !d.isAnswered() || slices.ContainsFunc(d.For
 
 // Awaits reports whether an enrollment's word is still wanted.
 func (d Doubt) Awaits(e ident.Enrollment) bool {
-	return !d.isAnswered() && d.Witnesses.Has(e) || slices.ContainsFunc(d.Former, func(former Doubt) bool { return former.Awaits(e) })
+	return !d.isAnswered() && d.Respondents.Has(e) || slices.ContainsFunc(d.Former, func(former Doubt) bool { return former.Awaits(e) })
 }
 
 // Doubt returns the last that was raised.
-func (s *State) Doubt() Doubt { return s.Doubting }
+func (s *doubts) Doubt() Doubt { return s.Doubting }
 
 // RaiseDoubt tells that a muster which began after a version has waited in vain.
 type RaiseDoubt struct {
 	Since uint64 `json:"since"`
 }
 
-func (s *State) raiseDoubt(c *RaiseDoubt) Outcome {
+func (s *doubts) raiseDoubt(c *RaiseDoubt) Outcome {
 	if max(s.Doubting.Raised, s.Vouched) > c.Since {
 		return Outcome{}
 	}
@@ -87,56 +101,111 @@ func (s *State) raiseDoubt(c *RaiseDoubt) Outcome {
 	for i := range s.accounts[Owner] {
 		a, e := &s.accounts[Owner][i], ident.Enrollment(i+1)
 		if a.Presence != roster.Absent && !a.Standing.final() && a.Joined <= s.knownBy(c.Since) {
-			next.Witnesses.Add(e)
+			next.Respondents.Add(e)
 			owners[s.owners.Owner(e)] = true
 		}
 	}
 	next.Needed = muster.Enough(len(owners))
-	// One with the same witnesses asks nothing that this does not, of fewer uploads.
-	next.Former = slices.DeleteFunc(next.Former, func(d Doubt) bool { return slices.Equal(d.Witnesses, next.Witnesses) && len(s.resending(d.Since)) == 0 })
+	// One with the same respondents asks nothing that this does not, of fewer uploads.
+	next.Former = slices.DeleteFunc(next.Former, func(d Doubt) bool {
+		return slices.Equal(d.Respondents, next.Respondents) && len(s.resending(d.Since)) == 0
+	})
 	if len(next.Former) > mostFormer {
 		next.Former = next.Former[1:]
-		next.Former[0].Witnesses, next.Former[0].Heard = nil, 0
+		next.Former[0].Respondents, next.Former[0].Answered, next.Former[0].Heard = nil, nil, 0
 	}
 	s.Doubting = next
 	return Outcome{}
 }
 
-// Heard tells how many owners every shard has heard since a doubt was raised.
+// Heard tells whom a shard has heard since a doubt was raised. The log keeps that, so no election makes them answer again.
 type Heard struct {
-	Raised uint64 `json:"raised"`
-	// Owners has a count for each of the doubt's All.
-	Owners []int `json:"of_each"`
+	Raised   uint64             `json:"raised"`
+	Shard    ident.Shard        `json:"shard,omitempty"`
+	Answered []ident.Enrollment `json:"answered,omitempty"`
+	// Owners is in earlier releases' logs only. It has the least that any shard had heard, for each of the doubt's All.
+	Owners []int `json:"of_each,omitempty"`
 }
 
-func (s *State) heard(c *Heard) Outcome {
-	if next, isNews := s.Doubting.With(*c); isNews {
-		s.Doubting = next
+func (s *doubts) heard(c *Heard) Outcome {
+	all, risen := s.Doubting.All(), false
+	if c.Raised != s.Doubting.Raised || c.Shard == 0 && len(c.Owners) != len(all) {
+		return Outcome{}
+	}
+	for i := range all {
+		d := &all[i]
+		if d.isAnswered() {
+			continue
+		}
+		var owners int
+		if c.Shard == 0 {
+			owners = c.Owners[i]
+		} else {
+			d.addAnswers(c.Shard, s.newAnswers(*d, *c))
+			owners = s.heardByAll(*d)
+		}
+		if owners > d.Heard {
+			d.Heard, risen = owners, true
+		}
+		if d.isAnswered() {
+			d.Answered = nil
+		}
+	}
+	s.Doubting = all[len(all)-1]
+	if len(all) > 1 {
+		s.Doubting.Former = all[:len(all)-1]
+	}
+	if risen {
 		s.nextPressingVersion()
 	}
 	return Outcome{}
 }
 
-// With returns the doubt after some owners have been heard.
-func (d Doubt) With(heard Heard) (next Doubt, isNews bool) {
-	all := d.All()
-	if heard.Raised != d.Raised || len(heard.Owners) != len(all) {
-		return d, false
+// IsNews reports whether a shard has heard an owner whom some doubt still awaits from it.
+func (s *doubts) IsNews(heard Heard) bool {
+	return heard.Raised == s.Doubting.Raised && slices.ContainsFunc(s.Doubting.All(), func(d Doubt) bool { return len(s.newAnswers(d, heard)) > 0 })
+}
+
+func (s *doubts) newAnswers(d Doubt, heard Heard) (fresh []ident.Enrollment) {
+	if d.isAnswered() {
+		return nil
 	}
-	for i, owners := range heard.Owners {
-		if !all[i].isAnswered() && owners > all[i].Heard {
-			all[i].Heard, isNews = owners, true
+	owners := s.ownersOf(d.Answered[heard.Shard])
+	for _, e := range heard.Answered {
+		if owner := s.owners.Owner(e); d.Respondents.Has(e) && !owners[owner] && len(owners) < d.Needed {
+			owners[owner] = true
+			fresh = append(fresh, e)
 		}
 	}
-	next = all[len(all)-1]
-	if len(all) > 1 {
-		next.Former = all[:len(all)-1]
+	return fresh
+}
+
+func (d *Doubt) addAnswers(shard ident.Shard, fresh []ident.Enrollment) {
+	answered := map[ident.Shard][]ident.Enrollment{}
+	maps.Copy(answered, d.Answered)
+	answered[shard] = slices.Concat(answered[shard], fresh)
+	d.Answered = answered
+}
+
+// heardByAll is the least that any shard has heard, since each can prove only its own loss.
+func (s *doubts) heardByAll(d Doubt) int {
+	least := d.Needed
+	for _, shard := range s.Placement.ReadyShards() {
+		least = min(least, len(s.ownersOf(d.Answered[shard])))
 	}
-	return next, isNews
+	return least
+}
+
+func (s *doubts) ownersOf(enrollments []ident.Enrollment) map[ident.Enrollment]bool {
+	owners := map[ident.Enrollment]bool{}
+	for _, e := range enrollments {
+		owners[s.owners.Owner(e)] = true
+	}
+	return owners
 }
 
 // Newcomers lists the enrollments that were not known at a version, and may be now.
-func (s *State) Newcomers(since uint64) (newcomers feed.Enrollments) {
+func (s *doubts) Newcomers(since uint64) (newcomers feed.Enrollments) {
 	since = s.knownBy(since)
 	for i := range s.AccountsAfter(Owner, since) {
 		if s.accounts[Owner][i].Joined > since {
@@ -147,13 +216,13 @@ func (s *State) Newcomers(since uint64) (newcomers feed.Enrollments) {
 }
 
 // IsNewcomer reports whether an enrollment is one of the Newcomers.
-func (s *State) IsNewcomer(e ident.Enrollment, since uint64) bool {
+func (s *doubts) IsNewcomer(e ident.Enrollment, since uint64) bool {
 	a := s.account(Owner, uint32(e))
 	return a == nil || a.Joined > s.knownBy(since)
 }
 
 // DoubtedJobs returns the live jobs that wait for more owners to be heard, after a restore or a cold start.
-func (s *State) DoubtedJobs() (jobs []*Job) {
+func (s *doubts) DoubtedJobs() (jobs []*Job) {
 	if !s.Doubting.Open() && s.Inquiry.Needed == 0 {
 		return nil
 	}
@@ -172,7 +241,7 @@ func (s *State) DoubtedJobs() (jobs []*Job) {
 }
 
 // HoldingDoubt returns the oldest for which a job waits, or zero.
-func (s *State) HoldingDoubt() Doubt {
+func (s *doubts) HoldingDoubt() Doubt {
 	for _, d := range s.Doubting.All() {
 		if len(s.heldBy(d)) > 0 {
 			return d
@@ -182,22 +251,39 @@ func (s *State) HoldingDoubt() Doubt {
 }
 
 // heldBy has no job wait for more owners than it takes to finish it.
-func (s *State) heldBy(d Doubt) (jobs []*Job) {
+func (s *doubts) heldBy(d Doubt) (jobs []*Job) {
 	if d.isAnswered() {
 		return nil
 	}
 	resending := s.resending(d.Since)
 	for j := range s.openJobs() {
 		terms := &j.Order.Terms
-		if d.Heard < max(2, terms.EnoughOwners(terms.HighestLimit())) && (resending[j.Customer] || s.mayHaveRunBy(j.Order.Input(), d.Since)) {
+		if d.Heard < max(2, terms.EnoughOwners(terms.HighestLimit())) && s.mayHaveBeenRead(j, d.Since, resending) {
 			jobs = append(jobs, j)
 		}
 	}
 	return jobs
 }
 
+// mayHaveBeenRead reports whether a history that parted from this one at a version can have dealt some of a job's documents.
+// An upload whose client did not say which others it sends again may send any that its customer has released.
+func (s *doubts) mayHaveBeenRead(j *Job, since uint64, resending map[uint32]bool) bool {
+	id := s.WholeID(j.Order.Input())
+	if s.mayHaveRunBy(id, since) {
+		return true
+	}
+	resends := s.job(id).Resends
+	if resends == nil {
+		return resending[j.Customer]
+	}
+	return slices.ContainsFunc(resends, func(unread ident.Job) bool {
+		l := s.list(unread)
+		return l == nil || l.Noted > since && s.mayHaveRunBy(unread, since)
+	})
+}
+
 // resending has the customers who have released, since a version, an upload that a lost history may have read.
-func (s *State) resending(since uint64) map[uint32]bool {
+func (s *doubts) resending(since uint64) map[uint32]bool {
 	customers := map[uint32]bool{}
 	for i := range s.recent.lists.after(since, len(s.Lists)) {
 		if l := &s.Lists[i]; l.Released && l.Noted > since && s.mayHaveRunBy(l.Job, since) {
@@ -208,7 +294,7 @@ func (s *State) resending(since uint64) map[uint32]bool {
 }
 
 // mayHaveRunBy reports whether a history that parted from this one at a version can have had an upload.
-func (s *State) mayHaveRunBy(upload ident.Job, version uint64) bool {
+func (s *doubts) mayHaveRunBy(upload ident.Job, version uint64) bool {
 	j, l := s.job(upload), s.list(upload)
 	return j == nil || l == nil || j.Repeated || l.Added <= version
 }
@@ -219,15 +305,19 @@ type Vouch struct {
 	Seen uint64 `json:"seen"`
 }
 
-func (s *State) vouch(c *Vouch) Outcome {
+func (s *doubts) vouch(c *Vouch) Outcome {
 	if s.Vouched > c.Seen {
 		return Outcome{Version: s.Vouched}
 	}
 	s.Vouched = s.nextPressingVersion()
+	s.Proving.Vouched = s.Proving.Vouched || c.Seen >= s.Proving.Began
 	s.Noting, s.Inquiry.Needed = s.Vouched, 0
-	s.Doubting.Needed, s.Doubting.Witnesses, s.Doubting.Former = 0, nil, nil
+	s.Doubting.Needed, s.Doubting.Respondents, s.Doubting.Answered, s.Doubting.Former = 0, nil, nil, nil
 	return Outcome{Version: s.Vouched}
 }
 
+// Proof returns how far the cluster has come with its unproven logs.
+func (s *doubts) Proof() Proof { return s.Proving }
+
 // LastVouching returns the version of the last Vouch.
-func (s *State) LastVouching() uint64 { return s.Vouched }
+func (s *doubts) LastVouching() uint64 { return s.Vouched }

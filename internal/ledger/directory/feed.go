@@ -9,9 +9,16 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// A feeder makes the updates that shards follow, and knows how far each has come.
+type feeder struct {
+	feederUses
+
+	Followers Followers
+}
+
 // Update returns what brings a shard from a version that it has applied to the present one.
 // It shares no memory that later commands change.
-func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
+func (s *feeder) Update(shard ident.Shard, from uint64) feed.Update {
 	update := feed.Update{From: from, To: s.Latest}
 	// An inherited standing keeps the version that set it, which the shard may have passed without hearing of it.
 	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
@@ -49,13 +56,13 @@ func (s *State) Update(shard ident.Shard, from uint64) feed.Update {
 	return update
 }
 
-func (s *State) standingAt(i int) feed.Enrollment {
+func (s *feeder) standingAt(i int) feed.Enrollment {
 	a := &s.accounts[Owner][i]
 	return feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active, Suspended: a.Standing == Suspended}
 }
 
 // MakeWhole adds to an update what a shard's leader keeps outside its log, and so a new one lacks.
-func (s *State) MakeWhole(update *feed.Update) {
+func (s *feeder) MakeWhole(update *feed.Update) {
 	update.Whole, update.Enrollments = true, s.Standings()
 	for i := range s.machines {
 		if s.machines[i].Standing == Suspended {
@@ -65,7 +72,7 @@ func (s *State) MakeWhole(update *feed.Update) {
 }
 
 // Standings returns every enrollment's.
-func (s *State) Standings() []feed.Enrollment {
+func (s *feeder) Standings() []feed.Enrollment {
 	all := make([]feed.Enrollment, len(s.accounts[Owner]))
 	for i := range all {
 		all[i] = s.standingAt(i)
@@ -74,24 +81,25 @@ func (s *State) Standings() []feed.Enrollment {
 }
 
 // Shares gives each of a shard's jobs its part of the fleet. Every customer with a job gets one whole,
-// which its jobs on all shards divide by weight.
-func (s *State) Shares(shard ident.Shard) map[ident.Job]float64 {
+// which its jobs on all shards divide by weight. The slices of a job that are still on their shards divide its part equally.
+func (s *feeder) Shares(shard ident.Shard) map[ident.Job]float64 {
 	weights, shares := map[uint32]float64{}, map[ident.Job]float64{}
 	var here []*Job
+	running := map[ident.Job]float64{}
 	for j := range s.openJobs() {
-		weights[j.Customer] += j.Order.Terms.Weight
+		running[j.Order.WholeID()]++
+		if running[j.Order.WholeID()] == 1 {
+			weights[j.Customer] += j.Order.Terms.Weight
+		}
 		if j.Shard == shard {
 			here = append(here, j)
 		}
 	}
 	for _, j := range here {
-		shares[j.Order.ID] = j.Order.Terms.Weight / weights[j.Customer]
+		shares[j.Order.ID] = j.Order.Terms.Weight / weights[j.Customer] / running[j.Order.WholeID()]
 	}
 	return shares
 }
-
-// LastPressing returns the last version that shards should hear of at once.
-func (s *State) LastPressing() uint64 { return s.Pressing }
 
 // Followers is how far the shards are known to have followed the directory.
 type Followers struct {
@@ -115,12 +123,12 @@ func (f Followers) Pending(shards []ident.Shard, version uint64) []ident.Shard {
 }
 
 // Following returns a copy of how far the shards have followed.
-func (s *State) Following() Followers {
+func (s *feeder) Following() Followers {
 	return Followers{slices.Clone(s.Followers.Applied), s.Followers.Acknowledged}
 }
 
 // Acknowledged reports whether every shard has applied a version, so that a merge or revocation made at it is in force.
-func (s *State) Acknowledged(version uint64) bool { return version <= s.Followers.Acknowledged }
+func (s *feeder) Acknowledged(version uint64) bool { return version <= s.Followers.Acknowledged }
 
 // Progress tells that a shard has committed and applied a version.
 type Progress struct {
@@ -130,7 +138,7 @@ type Progress struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 
-func (s *State) progress(c *Progress) Outcome {
+func (s *feeder) progress(c *Progress) Outcome {
 	if c.Shard == 0 || int(c.Shard) >= len(s.Placement.Groups) || c.Version > s.Latest {
 		return refuse(ErrInvalid, "shard %d at version %d does not belong with this directory, which is at version %d", c.Shard, c.Version, s.Latest)
 	}

@@ -36,15 +36,8 @@ func (j *Job) inheritEnd(fact *JobFact) {
 	}
 }
 
-// noteEnd is for a job that deals no more, though its shard still has it.
-func (s *State) noteEnd(j *Job) {
-	if j != nil && j.Place == Live && j.Ended == 0 && j.Order.Terms.Readers.Require != "" {
-		j.Ended = s.Latest
-	}
-}
-
 // lastEndWithTags is the latest version at which a job that requires tags has ended, or may turn out to have.
-func (s *State) lastEndWithTags() (last uint64) {
+func (s *tagTable) lastEndWithTags() (last uint64) {
 	for i := range s.Bindings {
 		switch j := &s.Bindings[i]; {
 		case j.Order.Terms.Readers.Require == "":
@@ -100,35 +93,11 @@ func (a *Account) lastHad(tags job.Tags, upTo uint64) (last uint64) {
 	return min(last, upTo)
 }
 
-func (s *State) allHad(members []ident.Enrollment, tags job.Tags, version uint64) bool {
-	return !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return !s.accounts[Owner][e-1].tagsAt(version).HasAll(tags) })
-}
-
-// allHadAtLastChance reports whether all of some enrollments had a job's tags at the last moment at which any of them could get a key.
-func (s *State) allHadAtLastChance(members []ident.Enrollment, j *Job) bool {
-	required, end := j.Order.Terms.Readers.Require, j.end()
-	if end == 0 && j.Place == Live {
-		end = math.MaxUint64
-	}
-	var last uint64
-	for _, e := range members {
-		last = max(last, s.accounts[Owner][e-1].lastHad(required, end))
-	}
-	return s.allHad(members, required, last)
-}
-
-// allHadAtRestore is for a run that one cut short. Its end is that of the record which survives, and it may have dealt until its life ended.
-// Tags that a loss has made void show nothing, since the ruling that took one may be lost.
-func (s *State) allHadAtRestore(members []ident.Enrollment, run *Job) bool {
-	end := run.end()
-	return end > beforeAnyTag && LifeOf(end) >= s.WrittenOff.Tags && s.allHad(members, run.Order.Terms.Readers.Require, endOfLife(end))
-}
-
 // endOfLife returns the highest version that the life of another could make.
 func endOfLife(version uint64) uint64 { return version | (1<<lifeShift - 1) }
 
 // Cleared lists the jobs whose tags the owner of just these enrollments lacks only by what it has lost since it could last read them.
-func (s *State) Cleared(members []ident.Enrollment) (cleared []ident.Job) {
+func (s *tagTable) Cleared(members []ident.Enrollment) (cleared []ident.Job) {
 	if !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return len(s.accounts[Owner][e-1].Former) > 0 }) {
 		return nil
 	}
@@ -147,19 +116,8 @@ func (s *State) Cleared(members []ident.Enrollment) (cleared []ident.Job) {
 	return cleared[max(0, len(cleared)-mostCleared):]
 }
 
-func (s *State) setCleared(merge roster.Merge, jobs []ident.Job) {
-	switch key := job.MergeKey(merge); {
-	case len(jobs) == 0:
-		delete(s.MergeCleared, key)
-	case s.MergeCleared == nil:
-		s.MergeCleared = map[ident.Hash][]ident.Job{key: jobs}
-	default:
-		s.MergeCleared[key] = jobs
-	}
-}
-
 // TagsOfMerges returns a copy of what some merges left their owners, as it counts for the jobs that are wanted.
-func (s *State) TagsOfMerges(merges []roster.Merge, wanted func(*Job) bool) (tags job.MergeTags) {
+func (s *tagTable) TagsOfMerges(merges []roster.Merge, wanted func(*Job) bool) (tags job.MergeTags) {
 	for _, merge := range merges {
 		if own := s.MergeTags.Of(merge); own != "" {
 			tags.Set(merge, own)
@@ -171,7 +129,7 @@ func (s *State) TagsOfMerges(merges []roster.Merge, wanted func(*Job) bool) (tag
 	return tags
 }
 
-func (s *State) clearedBy(merge roster.Merge, wanted func(*Job) bool) (jobs []*Job) {
+func (s *tagTable) clearedBy(merge roster.Merge, wanted func(*Job) bool) (jobs []*Job) {
 	if len(s.MergeCleared) == 0 {
 		return nil
 	}
@@ -189,11 +147,18 @@ func onShardsAt(version uint64) func(*Job) bool {
 }
 
 // Requiring lists the jobs that require any of some tags, and are not known to have ended.
-func (s *State) Requiring(tags job.Tags) (jobs []ident.Job) {
+func (s *tagTable) Requiring(tags job.Tags) (jobs []ident.Job) {
 	for j := range s.openJobs() {
 		if j.Ended == 0 && j.Order.Terms.Readers.Require.Common(tags) != "" {
 			jobs = append(jobs, j.Order.ID)
 		}
 	}
 	return jobs
+}
+
+// noteEnd is for a job that deals no more, though its shard still has it.
+func (s *tagTable) noteEnd(j *Job) {
+	if j != nil && j.Place == Live && j.Ended == 0 && j.Order.Terms.Readers.Require != "" {
+		j.Ended = s.Latest
+	}
 }

@@ -1,6 +1,8 @@
 package directory
 
-import "sort"
+import (
+	"sort"
+)
 
 // A directory that has gone back in time counts its lost versions again, so a number alone does not show what a shard has applied.
 // Each entry therefore begins with its writer's epoch, which is random, and a shard keeps the epoch that made its version.
@@ -11,7 +13,7 @@ type epoch struct {
 	ID    uint64 `json:"id"`
 }
 
-func (s *State) enterEpoch(id uint64) Outcome {
+func (s *incarnation) enterEpoch(id uint64) Outcome {
 	if n := len(s.Epochs); n == 0 || s.Epochs[n-1].ID != id {
 		if n > 0 && s.Epochs[n-1].After == s.Latest {
 			n-- // It made no version.
@@ -22,7 +24,7 @@ func (s *State) enterEpoch(id uint64) Outcome {
 }
 
 // EpochOf is zero for a version that an earlier release made, or that came before the last restore.
-func (s *State) EpochOf(version uint64) uint64 {
+func (s *incarnation) EpochOf(version uint64) uint64 {
 	if i := sort.Search(len(s.Epochs), func(i int) bool { return s.Epochs[i].After >= version }); i > 0 {
 		return s.Epochs[i-1].ID
 	}
@@ -30,7 +32,7 @@ func (s *State) EpochOf(version uint64) uint64 {
 }
 
 // Before returns the last version before the present run of an epoch's entries.
-func (s *State) Before(id uint64) uint64 {
+func (s *incarnation) Before(id uint64) uint64 {
 	if n := len(s.Epochs); n > 0 && s.Epochs[n-1].ID == id {
 		return s.Epochs[n-1].After
 	}
@@ -38,15 +40,6 @@ func (s *State) Before(id uint64) uint64 {
 }
 
 // Lacks reports whether a shard has applied a version that this history does not have.
-func (s *State) Lacks(p Progress) bool {
+func (s *incarnation) Lacks(p Progress) bool {
 	return p.Version > s.Latest || p.Epoch != 0 && p.Epoch != s.EpochOf(p.Version)
-}
-
-// confront makes that comparison in the log, since a leader's own state may be out of date. A shard hears only of committed
-// versions, so each comes before this command in any log that has lost nothing.
-func (s *State) confront(p Progress) Outcome {
-	if s.Lacks(p) {
-		return s.noteRollback()
-	}
-	return Outcome{}
 }

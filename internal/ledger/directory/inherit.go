@@ -7,44 +7,38 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// A restorer starts a directory from a backup, and gives it what the earlier incarnations knew.
+type restorer struct {
+	restorerUses
+}
+
 // Inherit gives a restored directory facts from the cluster's earlier incarnations. It keeps whichever is newer, the fact
 // or what it has, so facts may come twice. The latest incarnation's come first, since its order of merges stands.
 // The directory opens for calls once the Last one is saved.
 type Inherit struct {
 	Facts []Fact `json:"facts,omitempty"`
-	// First begins a reading of the register, which starts again after any failure.
+	// First begins a reading of the earlier history, which starts again after any failure.
 	First bool `json:"first,omitempty"`
-	// Machines comes with it, and is the highest number that a machine may have had. Earlier releases' commands lack it.
+	// Machines comes with it, and is the highest number that a machine may have had.
 	Machines uint32 `json:"machines,omitempty"`
-	// Life is only in the commands of release 7781b03, which began a life with each reading.
-	Life uint32 `json:"life,omitempty"`
 	// Owners is the highest number in an archive that is among the facts.
 	Owners uint32 `json:"owners,omitempty"`
 	Last   bool   `json:"last,omitempty"`
-	// Superseded comes with the Last, and so do the uploads that are to be Unlisted.
+	// Superseded comes with the Last.
 	Superseded []ident.Hash `json:"superseded,omitempty"`
-	Unlisted   []ident.Job  `json:"unlisted,omitempty"`
-	// Reach comes with it too, and opens an Inquest. Earlier releases' commands lack it.
+	// Reach comes with it too, and opens an Inquest.
 	Reach   []uint64 `json:"reach,omitzero"`
 	History History  `json:"history,omitzero"`
-	// Untag takes every tag with the Last.
-	Untag bool `json:"untag,omitempty"`
+	// Lost comes with the Last if history is known to be lost. The directory then assumes the worst, as after a Finding.
+	Lost bool `json:"lost,omitempty"`
+	// Witnessed comes with it if the witness has shown that none is.
+	Witnessed bool `json:"witnessed,omitempty"`
 }
 
-// AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
-// Until then it cannot tell who may call it.
-func (s *State) AwaitsRegister() bool { return s.Inheriting }
-
-// SupersededIncarnations lists those whose job keys this one is to destroy.
-func (s *State) SupersededIncarnations() []ident.Hash { return s.Superseded }
-
-// Expected is what a restored directory demands of the register: that it reach a version and have no gap, unless that is Waived.
+// Expected is what a restored directory demands of the earlier history: that it reach a version and have no gap, unless that is Waived.
 type Expected struct {
 	Version uint64
 	Waived  bool
-	// Life and Unended are those that it began with.
-	Life    uint32
-	Unended []string
 	Brought Brought
 }
 
@@ -59,7 +53,7 @@ func (b Brought) Covers(version uint64) bool {
 	return LifeOf(version) > 0 && LifeOf(version) == LifeOf(b.Version) && version <= b.Version
 }
 
-func (s *State) noteBrought() {
+func (s *restorer) noteBrought() {
 	switch {
 	case s.IsRolledBack(): // The lost history had the same versions.
 		s.Brought = Brought{}
@@ -68,98 +62,25 @@ func (s *State) noteBrought() {
 	}
 }
 
-// ExpectedRegister is for a directory that AwaitsRegister.
-func (s *State) ExpectedRegister() Expected {
-	return Expected{s.Registered, s.Waived, s.Life, s.Unended, s.Brought}
-}
-
 func (s *State) inherit(c *Inherit) Outcome {
-	if !s.Inheriting {
-		return Outcome{}
-	}
-	if slices.ContainsFunc(c.Facts, func(f Fact) bool { return !f.wellFormed() }) || c.Owners > uint32(ident.MaxEnrollment) {
-		return refuse(ErrInvalid, "the register has a malformed fact")
-	}
-	if c.First || c.Life > s.Life {
-		s.Life = max(s.Life, c.Life)
-		s.beginRetelling()
-	}
-	s.skipNumbers(c.Owners)
-	s.MachinesGiven = max(s.MachinesGiven, c.Machines)
-	var merges []roster.Merge
-	for _, fact := range c.Facts {
-		switch {
-		case fact.Account != nil:
-			s.inheritAccount(fact.Account)
-		case fact.Machine != nil:
-			s.inheritMachine(fact.Machine)
-		case fact.Quota != nil:
-			s.inheritQuota(fact.Quota)
-		case fact.Job != nil:
-			s.inheritJob(fact.Job, fact.Written)
-		case fact.List != nil:
-			s.inheritList(fact.List)
-		case fact.Placers != nil:
-			s.inheritPlacers(fact.Placers)
-		case fact.Results != nil:
-			s.inheritResults(fact.Results)
-		default:
-			merges = append(merges, s.inheritMerge(fact))
+	return s.InheritBy(c, func(h Heir) {
+		if c.First {
+			h.BeginRetelling()
 		}
-	}
-	if c.Last {
-		s.Lists = slices.DeleteFunc(slices.Clone(s.Lists), func(l List) bool { return slices.Contains(c.Unlisted, l.Job) })
-		s.indexLists()
-		s.WrittenOff.add(c.History.WrittenOff)
-		s.WrittenOff.addVerdict(c.History.RolledBack)
-		if s.WrittenOff.Tags > 0 { // The backup may have tags that were not there to take then. A later life's were given after it.
-			s.dropTagsOfLives(s.WrittenOff.Tags - 1)
+		h.SkipNumbers(c)
+		var merges []roster.Merge
+		for _, fact := range c.Facts {
+			merges = append(merges, h.Take(fact)...)
 		}
-		s.writeOffRuns()
-		if s.Begun {
-			s.reconcile(c.Reach != nil)
+		if c.Last {
+			h.WriteOff(c.History)
+			h.Reconcile(true)
+			h.Open(c.Superseded)
+			h.OpenInquest(c)
+			merges = append(merges, s.Merges()...)
 		}
-		if c.Untag {
-			s.dropTags()
-			s.WrittenOff.add(WrittenOff{Tags: s.Life})
-		}
-		if s.Rehearsal && c.Reach != nil {
-			s.forgetRealFleet()
-		}
-		if s.Waived {
-			s.LastWaived = s.Latest
-		}
-		s.Inheriting, s.Waived, s.Inherited = false, false, s.nextPressingVersion()
-		s.Barring, s.Superseded = s.Inherited, c.Superseded
-		for i := range s.Bindings {
-			// No job opens before the register has it. One that lacks it is another life's, begun after a loss, and may lack its reruns too.
-			j := &s.Bindings[i]
-			j.RunsForgotten, j.Unheard, j.Copied = j.RunsForgotten || j.Unheard, false, 0
-		}
-		if c.Reach != nil && !s.Rehearsal {
-			s.openInquest(c.Reach, c.History)
-		}
-		merges = append(merges, s.Merges()...)
-	}
-	if c.Life > 0 || s.Begun {
-		s.retell(merges)
-	}
-	return Outcome{Version: s.Latest}
-}
-
-// reconcile settles what two lives decided that cannot both stand. Earlier releases' logs left namesakes' tags alone.
-func (s *State) reconcile(withTags bool) {
-	s.joinNamesakes(withTags)
-	s.renewAttendance(s.nextVersion())
-	s.voidOutrunReleases()
-	for i := range s.Bindings {
-		if j := &s.Bindings[i]; j.EndInDoubt {
-			j.EndInDoubt, j.EndUnconfirmed, j.RunsForgotten = false, true, true
-		}
-	}
-	if !s.Waived {
-		s.notePlacers() // The command that asks for what is so already reaches no log, and so cannot renew it.
-	}
+		h.Retell(merges)
+	})
 }
 
 func (f Fact) wellFormed() bool {
@@ -172,13 +93,20 @@ func (f Fact) wellFormed() bool {
 	return f.Machine == nil || f.Machine.Standing < standingCount
 }
 
-func (s *State) inheritAccount(fact *AccountFact) {
-	if s.Rehearsal && fact.Role == Placer {
-		return
+func (s *restorer) addInherited(fact *AccountFact, name string) uint32 {
+	account := Account{Name: name, Invited: fact.Invited, Hash: fact.First, Rotations: fact.Rotations, Made: s.nextVersion()}
+	numbered := fact.Role == Owner && fact.Number > 0
+	if numbered && s.addOwnerAt(fact.Number, account) {
+		return fact.Number
 	}
+	s.Waived = s.Waived || numbered // If a number was given twice, no record of who read what can be relied on.
+	return s.addAccount(fact.Role, account)
+}
+
+func (s *restorer) inheritAccount(fact *AccountFact) {
 	ref, known := s.byHash[fact.First]
 	if !known {
-		ref = s.addInherited(fact)
+		ref = accountRef{fact.Role, s.addInherited(fact, fact.Name)} // joinNamesakes sees to a name that is taken.
 	}
 	account := s.account(ref.role, ref.id)
 	if ref.role == Owner && fact.Used && (!account.used() || fact.Joined > account.Joined) {
@@ -194,14 +122,14 @@ func (s *State) inheritAccount(fact *AccountFact) {
 	if fact.Reissued > account.Reissued {
 		s.Latest = max(s.Latest, fact.Reissued)
 		s.setToken(ref, fact.Token, fact.Reissued)
+		account.Rotations = fact.Rotations
 	}
 }
 
 // inheritAttendance has an owner who came after the backup stand as those who were there at the backup do. Left out, it would
 // cost jobs their margin. One who has gone since no longer counts, or jobs would wait for more owners than there ever were at once.
-func (s *State) inheritAttendance(e ident.Enrollment, absent bool) {
+func (s *restorer) inheritAttendance(e ident.Enrollment, absent bool) {
 	switch {
-	case !s.Begun:
 	case absent:
 		s.attend(e, roster.Absent, 0)
 	case s.account(Owner, uint32(e)).Presence == roster.Absent:
@@ -209,25 +137,7 @@ func (s *State) inheritAttendance(e ident.Enrollment, absent bool) {
 	}
 }
 
-func (s *State) addInherited(fact *AccountFact) accountRef {
-	account, namesake := Account{Name: fact.Name, Invited: fact.Invited, Hash: fact.First, Made: s.nextVersion()}, s.byName[fact.Role][fact.Name]
-	if s.Begun {
-		namesake = 0 // joinNamesakes sees to it. The rest is as earlier releases' logs ran.
-	} else if namesake != 0 {
-		account.Name = markedName(fact.Name, fact.First)
-	}
-	id, numbered := fact.Number, fact.Role == Owner && fact.Number > 0
-	if !numbered || !s.addOwnerAt(id, account) {
-		// If an earlier release gave the number twice, no record of who read what can be relied on.
-		id, s.Waived = s.addAccount(fact.Role, account), s.Waived || numbered
-	}
-	if fact.Role == Owner && namesake != 0 && s.Life > 0 {
-		s.unite(convert[ident.Enrollment]([]uint32{min(namesake, id), max(namesake, id)}))
-	}
-	return accountRef{fact.Role, id}
-}
-
-func (s *State) inheritMachine(fact *MachineFact) {
+func (s *restorer) inheritMachine(fact *MachineFact) {
 	key := machineKey{s.enrollmentOf(fact.Owner), fact.Key}
 	if key.enrollment == 0 {
 		return
@@ -239,9 +149,10 @@ func (s *State) inheritMachine(fact *MachineFact) {
 	s.adopt(fact.Ruling, &s.machines[id-1].Standing, &s.machines[id-1].Changed)
 }
 
-func (s *State) inheritQuota(fact *QuotaFact) {
+func (s *restorer) inheritQuota(fact *QuotaFact) {
 	ref := s.byHash[fact.Customer]
-	if s.Latest = max(s.Latest, fact.Changed); fact.Customer != (ident.Hash{}) && ref.role != Customer {
+	s.Latest = max(s.Latest, fact.Changed)
+	if fact.Customer != (ident.Hash{}) && ref.role != Customer {
 		return // as in enrollmentOf
 	}
 	if fact.Changed > s.quotaRuling(ref.id).Changed {
@@ -249,7 +160,7 @@ func (s *State) inheritQuota(fact *QuotaFact) {
 	}
 }
 
-func (s *State) inheritMerge(fact Fact) (merge roster.Merge) {
+func (s *restorer) inheritMerge(fact Fact) (merge roster.Merge) {
 	for _, first := range fact.Merge {
 		if e := s.enrollmentOf(first); e != 0 {
 			merge = append(merge, e)
@@ -264,17 +175,8 @@ func (s *State) inheritMerge(fact Fact) (merge roster.Merge) {
 	return merge
 }
 
-// enrollmentOf returns zero for an owner that the directory does not know. That happens in a piece of the register
-// that a whole copy has replaced, and the copy has the fact too.
-func (s *State) enrollmentOf(first ident.Hash) ident.Enrollment {
-	if ref := s.byHash[first]; ref.role == Owner {
-		return ident.Enrollment(ref.id)
-	}
-	return 0
-}
-
 // adopt sets a standing from a ruling that is final or later. A ruling keeps its own version.
-func (s *State) adopt(r Ruling, standing *Standing, changed *uint64) {
+func (s *restorer) adopt(r Ruling, standing *Standing, changed *uint64) {
 	s.Latest = max(s.Latest, r.Changed)
 	later := r.Changed > *changed || r.Changed == *changed && r.Standing > *standing
 	if !standing.final() && (later || r.Standing.final()) {

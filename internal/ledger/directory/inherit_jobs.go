@@ -29,7 +29,7 @@ func (a *Archive) work() uint64 {
 func (j *Job) MayHaveLaterArchive() bool { return j.Place == Lost || j.Copied > 0 && !j.Place.Gone() }
 
 // inheritJob makes a job that the backup lacks Lost, and then keeps its deletion, or else its latest archive.
-func (s *State) inheritJob(fact *JobFact, written uint64) {
+func (s *restorer) inheritJob(fact *JobFact, written uint64) {
 	j := s.job(fact.Order.ID)
 	if j == nil {
 		customer := s.byHash[fact.Customer]
@@ -57,10 +57,10 @@ func (s *State) inheritJob(fact *JobFact, written uint64) {
 		j.inheritEnd(fact)
 		s.move(j, Deleting, nil)
 	case fact.Archive == nil, !s.supersedes(fact.Archive, j):
-	case !s.Begun && fact.Archive.Merges > len(s.MergeLog): // as earlier releases' logs ran
 	default:
 		if j.Archive == nil {
-			s.addResults(j, fact.Archive.Tally) // Only one that the register lacks has it.
+			s.addResults(j, fact.Archive.Tally) // Only one that the earlier history lacks has it.
+			s.addOutvoted(fact.Archive.Outvoted)
 		}
 		j.inheritEnd(fact)
 		s.move(j, Archived, fact.Archive.kept())
@@ -69,22 +69,16 @@ func (s *State) inheritJob(fact *JobFact, written uint64) {
 }
 
 // WouldDisplace reports whether inheriting an archive would discard results that the directory has of its job.
-func (s *State) WouldDisplace(archive *Archive) bool {
+func (s *restorer) WouldDisplace(archive *Archive) bool {
 	j := s.job(archive.Job)
 	return j != nil && (j.Archive != nil || j.Place == Live) && s.supersedes(archive, j)
 }
 
 // supersedes reports whether an archive takes the place of what the directory has of its job. It wins a tie with the
 // backup's copy, since Work counts neither a cancellation nor a merge, and customers may have seen those in the archive.
-func (s *State) supersedes(archive *Archive, j *Job) bool {
+func (s *restorer) supersedes(archive *Archive, j *Job) bool {
 	if j.Archive != nil {
 		return archive.work() > j.Archive.work()
 	}
 	return archive.work() >= j.Copied
-}
-
-// readerOf spreads the reading of archives that no shard of this incarnation wrote.
-func (s *State) readerOf(id ident.Job) ident.Shard {
-	shards := s.Placement.ReadyShards()
-	return shards[int(id[0])%len(shards)]
 }

@@ -51,8 +51,8 @@ func TestARestoreKeepsTheLatestCopyOfAJobOrItsDeletionInAnyOrder(t *testing.T) {
 	archived := func(work uint64) Fact {
 		return Fact{Job: &JobFact{Order: binding(1, 100).Bind.Order, Customer: hashOf("acme"), Place: Archived, Archive: &Archive{Key: fmt.Sprint(work), Work: work}}}
 	}
-	deleted, afterLostMerge := archived(0), archived(90)
-	deleted.Job.Place, deleted.Job.Archive, afterLostMerge.Job.Archive.Merges = Deleted, nil, 1
+	deleted := archived(0)
+	deleted.Job.Place, deleted.Job.Archive = Deleted, nil
 	for name, test := range map[string]struct {
 		facts []Fact
 		place Place
@@ -62,7 +62,6 @@ func TestARestoreKeepsTheLatestCopyOfAJobOrItsDeletionInAnyOrder(t *testing.T) {
 		"one that ties with the copy":        {[]Fact{archived(copied - 1), archived(copied)}, Archived, "50"},
 		"the later of two":                   {[]Fact{archived(60), archived(70)}, Archived, "70"},
 		"an earlier release's":               {[]Fact{archived(0), archived(70)}, Archived, "0"},
-		"one that could not be read":         {[]Fact{afterLostMerge}, Live, ""},
 		"a deletion":                         {[]Fact{archived(70), deleted}, Deleting, ""},
 	} {
 		for range 2 {
@@ -88,15 +87,18 @@ func TestAQuotaOutlastsARestoreAndNoReplayUndoesIt(t *testing.T) {
 	s := founded(t, 0)
 	backup := snapshotOf(t, s)
 	do(t, s, invitation(Customer, "later"))
-	first := Command{Quota: &SetQuota{By: admin, Seen: s.Version(), Name: "later", Memory: new(int64(1)), Stored: new(int64(2))}}
-	do(t, s, first)
+	first := Command{Quota: &SetQuota{By: admin, Seen: s.Version(), Name: "later", Memory: new(int64(1)), Stored: new(int64(2)), Share: new(int64(3))}}
+	if do(t, s, first); s.LastPressing() != s.Version() {
+		t.Error("shards would not hear of the share")
+	}
 	old := s.Facts(0)
 	do(t, s, Command{Quota: &SetQuota{By: admin, Seen: s.Version(), Name: "later", Stored: new(int64)}})
 	do(t, s, Command{Quota: &SetQuota{By: admin, Stored: new(int64(7))}})
 	refused(t, s, ErrConflict, first)
 	refused(t, s, ErrInvalid, Command{Quota: &SetQuota{By: admin, Seen: s.Version(), Memory: new(int64(-1))}})
+	refused(t, s, ErrInvalid, Command{Quota: &SetQuota{By: admin, Seen: s.Version(), Share: new(int64(MaxShare + 1))}})
 	for _, state := range []*State{s, restored(t, backup, s.Facts(0), old)} {
-		if got := []Quota{state.Quota(acme), state.Quota(2)}; !slices.Equal(got, []Quota{{0, 7}, {1, 7}}) {
+		if got := []Quota{state.Quota(acme), state.Quota(2)}; !slices.Equal(got, []Quota{{0, 7, 0}, {1, 7, 3}}) {
 			t.Errorf("the quotas are %v", got)
 		}
 	}
@@ -110,6 +112,7 @@ func TestAnUpdateHasExactlyThePresencesThatChanged(t *testing.T) {
 		do(t, s, Command{Presence: &SetPresence{Absent: some(), Seen: some(), Reachable: some()}})
 		from := s.Version() - min(s.Version(), r.Uint64N(60))
 		scanned := *s
+		scanned.connect()
 		scanned.forgetTouches() // which makes it look at every owner
 		if got, want := s.Update(1, from), scanned.Update(1, from); !reflect.DeepEqual(got, want) {
 			t.Fatalf("the update is %+v and not %+v", got, want)

@@ -1,12 +1,10 @@
 package directory
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/ident"
 )
 
@@ -74,17 +72,4 @@ func TestAnOwnerWhoOnlySleepsAndWakesGivesTheRegisterNothing(t *testing.T) {
 	if s.do(Command{Presence: &SetPresence{NowMs: 2, Reachable: []ident.Enrollment{1}}}); s.LastFact() > before {
 		t.Errorf("the register is given %+v", s.Facts(before))
 	}
-}
-
-func TestKnownARestoreForgetsAnOwnerWhoCameBackUnderAnEarlierRelease(t *testing.T) {
-	s := &saga{State: founded(t, 1), t: t}
-	s.do(Command{Enroll: &Enroll{Enrollment: 1, Key: hashOf(1)}})
-	s.do(Command{Presence: &SetPresence{NowMs: 1, Absent: []ident.Enrollment{1}}})
-	backup := s.backUp()
-	s.pieces = [][]Fact{s.Facts(0)}
-	s.do(Command{Presence: &SetPresence{NowMs: 2, Seen: []ident.Enrollment{1}}})
-	_, before, _ := s.Census()
-	s.restore(backup)
-	_, after, _ := s.Census()
-	knownbugs.Expect(t, "restore-forgets-owners-who-came-back", after < before, fmt.Sprint(before, " counted as seen, and after the restore ", after))
 }

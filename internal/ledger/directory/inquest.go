@@ -2,14 +2,27 @@ package directory
 
 import (
 	"cmp"
+	"slices"
 
 	"capline/internal/ledger/muster"
 	"capline/internal/proto/ident"
 )
 
+// inquests settles whether the last restore's blob store was an old copy, and applies what that costs.
+type inquests struct {
+	inquestsUses
+
+	Inquiry Inquest
+	// ListsLost is the last version at which the store was found to have gone back. Warned has the customers who were told since, and is never changed in place.
+	ListsLost uint64
+	Warned    []uint32
+	// Warning is the last version that added to Warned.
+	Warning uint64
+}
+
 // A blob store that is an old copy is just as it once rightly was, so a restored cluster cannot tell it from the latest.
-// Machines can: each keeps a watermark, which says how far the register had come. Until enough have shown theirs,
-// an upload from before the restore may have had a run that nobody knows of.
+// A witness can. Without one, an upload from before the restore may have had a run that nobody knows of, until the operator vouches.
+// Machines' watermarks say how far the directory had come. One can prove a loss, and no number of them can rule it out.
 
 // An Inquest is that of the last restore.
 type Inquest struct {
@@ -19,6 +32,8 @@ type Inquest struct {
 	Epochs map[uint64]uint64 `json:"epochs,omitempty"`
 	// Needed is how many owners must show a watermark. It is zero once the question is settled.
 	Needed int `json:"needed,omitempty"`
+	// Heard tells that they have. Only reruns of earlier uploads then still wait.
+	Heard bool `json:"heard,omitempty"`
 	// Lacking is the version at which a watermark showed that the store was old, if one has.
 	Lacking uint64 `json:"lacking,omitempty"`
 	// From is the first life whose losses are not written off.
@@ -50,9 +65,9 @@ func (j *Job) existedAt(version uint64) {
 	j.Earliest = min(cmp.Or(j.Earliest, version), cmp.Or(version, j.Earliest))
 }
 
-// writeOffRuns ends a reading of the register. A loss marked only the jobs that were known then,
+// writeOffRuns ends a reading of the earlier history. A loss marked only the jobs that were known then,
 // and another backup or copy of the store can bring more of that time, for which no watermark will be heard.
-func (s *State) writeOffRuns() {
+func (s *inquests) writeOffRuns() {
 	for i := range s.Bindings {
 		j := &s.Bindings[i]
 		if LifeOf(j.Earliest) < s.WrittenOff.Runs {
@@ -92,7 +107,7 @@ func (q Inquest) branched(version, epoch uint64) bool {
 	return false
 }
 
-// A History is what the register keeps for a later inquest.
+// A History is what an incarnation leaves for a later inquest.
 type History struct {
 	// Epochs has the last version that each made.
 	Epochs    map[uint64]uint64 `json:"epochs,omitempty"`
@@ -108,7 +123,8 @@ type History struct {
 func (h *History) Add(other History) {
 	h.WrittenOff.add(other.WrittenOff)
 	h.RolledBack = max(h.RolledBack, other.RolledBack)
-	if h.addStops(other); h.Epochs == nil {
+	h.addStops(other)
+	if h.Epochs == nil {
 		h.Epochs = map[uint64]uint64{}
 	}
 	for id, last := range other.Epochs {
@@ -117,7 +133,7 @@ func (h *History) Add(other History) {
 }
 
 // HistoryFact goes with the Facts after a version. Release c84e5ac0 takes it for one about placers that changes nothing.
-func (s *State) HistoryFact(since uint64) Fact {
+func (s *inquests) HistoryFact(since uint64) Fact {
 	h := &History{Epochs: map[uint64]uint64{}, ListsLost: max(s.ListsLost, s.RolledBack), RolledBack: s.RolledBack, WrittenOff: s.WrittenOff}
 	if s.Warning > since && h.ListsLost == s.ListsLost {
 		for _, customer := range s.Warned {
@@ -136,9 +152,12 @@ func (s *State) HistoryFact(since uint64) Fact {
 func LifeOf(version uint64) uint32 { return uint32(version >> lifeShift) }
 
 // Inquest returns the last restore's.
-func (s *State) Inquest() Inquest { return s.Inquiry }
+func (s *inquests) Inquest() Inquest { return s.Inquiry }
 
-func (s *State) openInquest(reach []uint64, history History) {
+// AwaitsMachines reports whether more owners are to show their watermarks.
+func (q Inquest) AwaitsMachines() bool { return q.Needed > 0 && !q.Heard }
+
+func (s *inquests) openInquest(reach []uint64, history History) {
 	s.inheritStops(history)
 	_, seen, _ := s.Census()
 	s.Inquiry = Inquest{Reach: reach, Epochs: history.Epochs, Needed: max(1, muster.Enough(seen)), From: s.WrittenOff.Runs}
@@ -147,14 +166,21 @@ func (s *State) openInquest(reach []uint64, history History) {
 // Finding is what machines' watermarks have shown of the store that the cluster was restored on.
 type Finding struct {
 	Old bool `json:"old,omitempty"`
+	// Heard tells that enough have shown nothing. In earlier releases' commands that is a Finding with no field, and settles the question.
+	Heard bool `json:"heard,omitempty"`
 }
 
 // find takes proof that the store was old at any time, even after the operator's word.
-func (s *State) find(c *Finding) Outcome {
+func (s *inquests) find(c *Finding) Outcome {
 	if s.Inquiry.Lacking > 0 || !c.Old && s.Inquiry.Needed == 0 {
 		return Outcome{}
 	}
-	s.Inquiry.Needed, s.Noting = 0, s.nextPressingVersion()
+	s.Noting = s.nextPressingVersion()
+	if c.Heard {
+		s.Inquiry.Heard = true
+		return Outcome{}
+	}
+	s.Inquiry.Needed = 0
 	if !c.Old {
 		return Outcome{}
 	}
@@ -171,21 +197,21 @@ func (s *State) find(c *Finding) Outcome {
 	return Outcome{}
 }
 
-func (s *State) isInherited(id ident.Job) bool {
+func (s *inquests) isInherited(id ident.Job) bool {
 	j := s.job(id)
 	return j != nil && j.Bound <= s.Inherited
 }
 
 // AwaitsInquest reports whether it is too early to say that an upload has had no run but those on record.
-func (s *State) AwaitsInquest(upload ident.Job) bool {
+func (s *inquests) AwaitsInquest(upload ident.Job) bool {
 	return s.Inquiry.Needed > 0 && s.isInherited(upload)
 }
 
 // StoreMayBeOld reports whether the last restore's store has not been found to be the latest.
-func (s *State) StoreMayBeOld() bool { return s.Inquiry.Needed > 0 || s.Inquiry.Lacking > 0 }
+func (s *inquests) StoreMayBeOld() bool { return s.Inquiry.Needed > 0 || s.Inquiry.Lacking > 0 }
 
 // Unfounded lists a shard's reruns that began before a late machine showed that their charges may be too few.
-func (s *State) Unfounded(shard ident.Shard) (jobs []ident.Job) {
+func (s *inquests) Unfounded(shard ident.Shard) (jobs []ident.Job) {
 	if s.Inquiry.Lacking == 0 {
 		return nil
 	}
@@ -197,12 +223,23 @@ func (s *State) Unfounded(shard ident.Shard) (jobs []ident.Job) {
 	return jobs
 }
 
-// Watermark returns how far machines may be told that the register has come, or zero.
-// It is an interim one while their own are needed, or the register lacks what those showed.
+// Follows reports whether a directory has every decision of an earlier one, from its own incarnation or from one before.
+func (s *inquests) Follows(earlier *State) bool {
+	last := earlier.LastFact()
+	if earlier.Inherited == s.Inherited { // No restore lies between them.
+		return !s.Lacks(Progress{Version: earlier.Latest, Epoch: earlier.EpochOf(earlier.Latest)}) && (s.IsRolledBack() || !earlier.IsRolledBack())
+	}
+	return !earlier.IsRolledBack() && slices.ContainsFunc(s.Inquiry.Reach, func(reached uint64) bool {
+		return LifeOf(reached) == LifeOf(last) && reached >= last && !s.Inquiry.branched(last, earlier.EpochOf(last))
+	})
+}
+
+// Watermark returns how far machines may be told that the stored directory has come, or zero.
+// It is an interim one while their own are needed, or the store lacks what those showed.
 // So it is during a doubt, which no restore keeps: whoever has known only the doubted history must not speak for it afterwards.
-func (s *State) Watermark() (version uint64, interim bool) {
+func (s *doubts) Watermark() (version uint64, interim bool) {
 	if !s.HasSavedLife() || s.Closed() {
 		return 0, false
 	}
-	return min(s.LastFact(), s.Registered), s.Inquiry.Needed > 0 || s.Registered < s.Inquiry.Lacking || s.Doubting.Open()
+	return min(s.LastFact(), s.Registered), s.Inquiry.AwaitsMachines() || s.Registered < s.Inquiry.Lacking || s.Doubting.Open()
 }

@@ -44,7 +44,7 @@ func (l *lineage) save(confirmed bool) (arrive func()) {
 	arrive = func() { l.lives[len(l.lives)-age] = [][]Fact{facts} }
 	if confirmed {
 		arrive()
-		do(l.t, l.State, Command{Saved: &Saved{l.Version()}})
+		do(l.t, l.State, Command{Saved: &Saved{Version: l.Version()}})
 	}
 	return arrive
 }
@@ -57,11 +57,12 @@ func (l *lineage) restore(backup int, waived bool) {
 	if l.Restart(l.Layout(), nil); waived {
 		l.WaiveRegister()
 	}
-	life := uint32(len(l.lives))
+	do(l.t, l.State, Command{Begin: &Begin{Life: uint32(len(l.lives))}})
+	do(l.t, l.State, Command{Inherit: &Inherit{First: true}})
 	for _, facts := range slices.Concat(l.lives...) {
-		do(l.t, l.State, Command{Inherit: &Inherit{Facts: facts, Life: life}})
+		do(l.t, l.State, Command{Inherit: &Inherit{Facts: facts}})
 	}
-	do(l.t, l.State, Command{Inherit: &Inherit{Last: true, Life: life}})
+	do(l.t, l.State, Command{Inherit: &Inherit{Last: true}})
 	l.lives = slices.Insert(l.lives, 0, nil)
 }
 

@@ -2,36 +2,57 @@ package directory
 
 import "capline/internal/proto/ident"
 
+// An incarnation is this directory's place in the cluster's history: its life, its epochs, and how far its restore has come.
+type incarnation struct {
+	incarnationUses
+
+	// Life is higher than that of every earlier incarnation. Begun tells that it is this one's own: see life.go.
+	Life  uint32
+	Begun bool
+	// Rebuffed tells that a restored directory found earlier ledgers running, and so never begins.
+	Rebuffed bool
+	// Ended is Begin's.
+	Ended []ident.Hash
+	// Inheriting holds from a restore until the earlier history has been read, which version Inherited completed.
+	Inheriting bool
+	Inherited  uint64
+	// Waived tells, while Inheriting, that the operator has given up whatever the blob store has lost.
+	Waived bool
+	// Brought is what the last restore's backup had.
+	Brought Brought
+	// LastWaived is the version at which the last such restore opened. A job from before it may have had runs that are forgotten.
+	LastWaived uint64
+	// RolledBack is the version at which the cluster stopped for a rollback, until it is restored.
+	RolledBack uint64
+	// Epochs are never changed in place: see history.go.
+	Epochs []epoch
+	// Superseded lists the earlier incarnations that had job keys or marks when this one opened.
+	Superseded []ident.Hash
+	// Restated is the version at which a restore found a shard that knew more than this directory.
+	Restated   uint64
+	WrittenOff WrittenOff
+}
+
 // A restore branches history, and two branches' counts of changes say nothing of which came later. So each incarnation
 // takes a life that is higher than any before it, and counts its versions from that life's first. Of two rulings, in
 // whichever backups or pieces of the register, the later then has the higher version.
 
 const lifeShift = 32
 
-// Begin starts the life that the blob store has given this incarnation. Earlier releases' logs lack it, so it also
-// marks where the rules that they did not have begin to apply.
-type Begin struct {
-	Life uint32 `json:"life"`
-	// Ended names every incarnation that had a tombstone in the store before this one claimed its life. None may serve again.
-	Ended []ident.Hash `json:"ended,omitempty"`
-	// Unended names the incarnations that no earlier life had ended, and that therefore ran last.
-	Unended []string `json:"unended,omitempty"`
-}
-
 // HasBegun reports whether this incarnation has its life.
-func (s *State) HasBegun() bool { return s.Begun }
+func (s *incarnation) HasBegun() bool { return s.Begun }
 
 // EndedIncarnations returns Begin's Ended.
-func (s *State) EndedIncarnations() []ident.Hash { return s.Ended }
+func (s *incarnation) EndedIncarnations() []ident.Hash { return s.Ended }
 
 // WasRebuffed reports whether the directory must never begin.
-func (s *State) WasRebuffed() bool { return s.Rebuffed }
+func (s *incarnation) WasRebuffed() bool { return s.Rebuffed }
 
-// HasSavedLife reports whether the register has what the life began with.
-func (s *State) HasSavedLife() bool { return s.Begun && s.Registered >= s.firstVersion() }
+// HasSavedLife reports whether the blob store has what the life began with.
+func (s *incarnation) HasSavedLife() bool { return s.Begun && s.Registered >= s.firstVersion() }
 
 // CurrentLife is this incarnation's once it HasBegun. Until then it is the latest that the directory has heard of.
-func (s *State) CurrentLife() uint32 {
+func (s *incarnation) CurrentLife() uint32 {
 	if s.Begun {
 		return s.Life
 	}
@@ -41,96 +62,39 @@ func (s *State) CurrentLife() uint32 {
 // FirstVersion returns the one that a life counts from.
 func FirstVersion(life uint32) uint64 { return uint64(life) << lifeShift }
 
-func (s *State) firstVersion() uint64 { return FirstVersion(s.Life) }
+func (s *incarnation) firstVersion() uint64 { return FirstVersion(s.Life) }
 
 // renews reports whether a command that asks for what is so already gives that ruling a new version. Another branch may
 // have ruled otherwise since, even during this life. A replay has not seen the ruling that it made, and leaves it alone.
-func (s *State) renews(ruling, seen uint64) bool {
+func (s *incarnation) renews(ruling, seen uint64) bool {
 	return s.Begun && (ruling <= seen || ruling < s.firstVersion())
 }
 
-func (s *State) begin(c *Begin) Outcome {
-	if s.Begun || s.Rebuffed {
-		return Outcome{}
-	}
-	s.Begun, s.Life, s.Ended, s.Unended = true, c.Life, c.Ended, c.Unended
-	if s.Latest = max(s.Latest, s.firstVersion()); !s.Inheriting {
-		s.renewRulings()
-	}
-	return Outcome{Version: s.Latest}
+// AwaitsRegister reports whether the directory comes from a backup and may still lack what was decided after it.
+// Until then it cannot tell who may call it.
+func (s *incarnation) AwaitsRegister() bool { return s.Inheriting }
+
+// SupersededIncarnations lists those whose job keys this one is to destroy.
+func (s *incarnation) SupersededIncarnations() []ident.Hash { return s.Superseded }
+
+// ExpectedRegister is for a directory that AwaitsRegister.
+func (s *incarnation) ExpectedRegister() Expected {
+	return Expected{s.Registered, s.Waived, s.Brought}
 }
 
-// renewRulings makes all that is in force this life's. The directory may have come by way of an earlier release's restore,
-// which passed over the register, and so count from lower versions than a history that was abandoned.
-func (s *State) renewRulings() {
-	version := s.nextPressingVersion()
-	s.Barring, s.Noting, s.PlacersChanged = version, version, version
-	renew := func(changed *uint64) {
-		if *changed > 0 {
-			*changed = version
-		}
-	}
-	for role := range roleCount {
-		for i := range s.accounts[role] {
-			if a := &s.accounts[role][i]; !a.Vacant() {
-				a.Named = version
-				renew(&a.Changed)
-				renew(&a.Reissued)
-			}
-		}
-	}
-	for i := range s.machines {
-		renew(&s.machines[i].Changed)
-	}
-	for i := range s.Quotas {
-		renew(&s.Quotas[i].Changed)
-	}
-	s.renewAttendance(version)
-	s.voidOutrunReleases()
+// Closed reports whether a restored directory has yet to read the earlier history, or to save what it made of it.
+func (s *incarnation) Closed() bool { return s.Inheriting || s.Life > 0 && s.Registered < s.Inherited }
+
+// LastInheriting returns the version that a shard must have applied to know all that came before the last restore.
+func (s *incarnation) LastInheriting() uint64 { return s.Inherited }
+
+// HasLostHistory reports whether numbers may have been given of which neither the directory nor the store has a record.
+func (s *incarnation) HasLostHistory() bool { return s.WrittenOff.Runs > 0 || s.LastWaived > 0 }
+
+// MayHaveRead is false if none of the enrollments of some whole owners has read an archived job.
+func (s *incarnation) MayHaveRead(j *Job, enrollments []ident.Enrollment) bool {
+	return j.Archive == nil || j.Dropped <= s.Inherited || j.Archive.Readers.Among(enrollments) > 0
 }
 
-// A Matter is something that is ruled on, as facts name it.
-type Matter struct {
-	kind             string
-	account, machine ident.Hash
-}
-
-// Rulings returns the places of a fact's versions.
-func (f Fact) Rulings() map[Matter]*uint64 {
-	switch {
-	case f.Account != nil:
-		return map[Matter]*uint64{{kind: "standing", account: f.Account.First}: &f.Account.Changed, {kind: "token", account: f.Account.First}: &f.Account.Reissued}
-	case f.Machine != nil:
-		return map[Matter]*uint64{{"machine", f.Machine.Owner, f.Machine.Key}: &f.Machine.Changed}
-	case f.Quota != nil:
-		return map[Matter]*uint64{{kind: "quota", account: f.Quota.Customer}: &f.Quota.Changed}
-	}
-	return nil
-}
-
-// Postdate moves a fact of an earlier release, whose versions know no lives, to the start of a life. It leaves rulings up to the stale versions.
-func (f Fact) Postdate(life uint32, stale map[Matter]uint64) {
-	first := FirstVersion(life)
-	if f.Account != nil {
-		f.Account.Named = first + 1
-	}
-	for m, version := range f.Rulings() {
-		if *version > stale[m] {
-			*version += first
-		}
-	}
-}
-
-// ForgetAttendance is for a life's fact if an earlier release has run since. That kept no word of who is absent, so the backup's is better.
-func (f Fact) ForgetAttendance() {
-	if f.Account != nil {
-		f.Account.Absent, f.Account.Joined = false, 0
-	}
-}
-
-// ForgetTagsBefore makes a fact say that its owner lost at a version whatever tags it had then.
-func (f Fact) ForgetTagsBefore(version uint64) {
-	if a := f.Account; a != nil && a.Role == Owner && a.Tagged < version {
-		a.Tags, a.Tagged = "", version
-	}
-}
+// WaiveRegister lets a restored directory open with whatever is left of the earlier history, even if that is nothing.
+func (s *incarnation) WaiveRegister() { s.Waived = true }

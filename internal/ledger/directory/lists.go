@@ -8,6 +8,18 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// A listTable records the customers' lists of sent documents.
+type listTable struct {
+	listTableUses
+
+	// Lists are in the order in which they were added.
+	Lists  []List
+	byList map[ident.Job]int
+	// ListKeys and Parts are by customer, and are never changed in place.
+	ListKeys map[uint32]ident.Hash
+	Parts    map[uint32]Part
+}
+
 // A List records that the blob store has the sealed list of an upload's documents. It outlasts the job.
 type List struct {
 	Customer uint32    `json:"customer"`
@@ -43,31 +55,21 @@ type Compared struct {
 var ErrOvertaken = errors.New("overtaken")
 
 // ListOf finds a job's list.
-func (s *State) ListOf(job ident.Job) (List, bool) {
+func (s *listTable) ListOf(job ident.Job) (List, bool) {
 	if l := s.list(job); l != nil {
 		return *l, true
 	}
 	return List{}, false
 }
 
-func (s *State) indexLists() {
+func (s *listTable) indexLists() {
 	s.byList = make(map[ident.Job]int, len(s.Lists))
 	for i, l := range s.Lists {
 		s.byList[l.Job] = i
 	}
 }
 
-// CustomerHash names a customer in every incarnation of the cluster, whatever its number or its present token.
-func (s *State) CustomerHash(customer uint32) ident.Hash {
-	return s.account(Customer, customer).first()
-}
-
-// InvitedAs returns the name that the operator gave a customer, and would give it again if a restore lost its account.
-func (s *State) InvitedAs(customer uint32) string {
-	return s.account(Customer, customer).invitedAs()
-}
-
-func (s *State) list(job ident.Job) *List {
+func (s *listTable) list(job ident.Job) *List {
 	if i, listed := s.byList[job]; listed {
 		return &s.Lists[i]
 	}
@@ -75,7 +77,7 @@ func (s *State) list(job ident.Job) *List {
 }
 
 // CheckCompared is the comparison in the compare-and-swap by which an upload opens.
-func (s *State) CheckCompared(customer uint32, compared *Compared) error {
+func (s *listTable) CheckCompared(customer uint32, compared *Compared) error {
 	if compared == nil {
 		return nil
 	}
@@ -91,7 +93,7 @@ func (s *State) CheckCompared(customer uint32, compared *Compared) error {
 }
 
 // ensureList returns a job's list, which is valid until the next one is added.
-func (s *State) ensureList(customer uint32, job ident.Job) *List {
+func (s *listTable) ensureList(customer uint32, job ident.Job) *List {
 	if l := s.list(job); l != nil {
 		return l
 	}
@@ -108,7 +110,7 @@ type SetListKey struct {
 	Key      ident.Hash `json:"key"`
 }
 
-func (s *State) setListKey(c *SetListKey) Outcome {
+func (s *listTable) setListKey(c *SetListKey) Outcome {
 	keys := map[uint32]ident.Hash{c.Customer: c.Key}
 	maps.Copy(keys, s.ListKeys)
 	s.ListKeys = keys
@@ -116,7 +118,7 @@ func (s *State) setListKey(c *SetListKey) Outcome {
 }
 
 // ListKey is zero unless SetListKey has chosen one. A restore may have lost that, so the blob store's copy comes first.
-func (s *State) ListKey(customer uint32) ident.Hash { return s.ListKeys[customer] }
+func (s *listTable) ListKey(customer uint32) ident.Hash { return s.ListKeys[customer] }
 
 // AddList records the list of an upload that opened before there were lists, or what its record lacks.
 type AddList struct {
@@ -124,7 +126,7 @@ type AddList struct {
 	KeptNothing bool      `json:"kept_nothing,omitempty"`
 }
 
-func (s *State) addList(c *AddList) Outcome {
+func (s *listTable) addList(c *AddList) Outcome {
 	j := s.job(c.Job)
 	if j == nil {
 		return refuse(ErrNotFound, "there is no job %s", c.Job)
@@ -134,7 +136,7 @@ func (s *State) addList(c *AddList) Outcome {
 	return Outcome{Version: l.Noted}
 }
 
-func (s *State) noteKept(l *List, keptNothing bool) {
+func (s *listTable) noteKept(l *List, keptNothing bool) {
 	if keptNothing && !l.KeptNothing {
 		s.Noting = s.nextVersion()
 		l.KeptNothing, l.Noted = true, s.Noting
@@ -149,15 +151,16 @@ type Release struct {
 	Runs int       `json:"runs"`
 }
 
-func (s *State) release(c *Release) Outcome {
-	if runs := s.Runs(c.Job); len(runs) != c.Runs || !s.KnowsEveryRun(c.Job) {
+func (s *listTable) release(c *Release) Outcome {
+	mayHaveMore := func(slice Job) bool { return len(s.Runs(slice.Order.ID)) != c.Runs || !s.KnowsEveryRun(slice.Order.ID) }
+	if all := s.Slices(c.Job); len(all) == 0 || slices.ContainsFunc(all, mayHaveMore) {
 		return refuse(ErrConflict, "the documents of job %s may have had another run", c.Job)
 	}
 	s.markReleased(s.ensureList(s.job(c.Job).Customer, c.Job), c.Runs)
 	return Outcome{Version: s.Latest}
 }
 
-func (s *State) markReleased(l *List, runs int) {
+func (s *listTable) markReleased(l *List, runs int) {
 	if s.Begun {
 		l.Runs = max(l.Runs, runs)
 	}
@@ -170,7 +173,7 @@ func (s *State) markReleased(l *List, runs int) {
 
 // dropUnsavedReleases forgets those of a backup's releases that a later life may not have heard of. Any that the register
 // did get come back from it, and no job that rests on one starts before that.
-func (s *State) dropUnsavedReleases() {
+func (s *listTable) dropUnsavedReleases() {
 	for i := range s.Lists {
 		l := &s.Lists[i]
 		l.Released = l.Released && l.Noted <= s.Registered
@@ -178,7 +181,7 @@ func (s *State) dropUnsavedReleases() {
 }
 
 // voidOutrunReleases takes back the release of each upload that another life ran again, or that a rollback has put in doubt.
-func (s *State) voidOutrunReleases() {
+func (s *listTable) voidOutrunReleases() {
 	for i := range s.Lists {
 		l := &s.Lists[i]
 		runs := s.Runs(l.Job)
@@ -186,13 +189,13 @@ func (s *State) voidOutrunReleases() {
 	}
 }
 
-// Released reports whether an upload's documents may be sent again.
-func (s *State) Released(job ident.Job) bool {
-	l := s.list(job)
+// Released reports whether the documents of an upload, or of the one that it is a slice of, may be sent again.
+func (s *listTable) Released(job ident.Job) bool {
+	l := s.list(s.WholeID(job))
 	return l != nil && l.Released
 }
 
-func (s *State) listFacts(since uint64) (facts []Fact) {
+func (s *listTable) listFacts(since uint64) (facts []Fact) {
 	for i := range s.recent.lists.after(since, len(s.Lists)) {
 		if l := &s.Lists[i]; l.Noted > since {
 			facts = append(facts, Fact{List: &ListFact{s.CustomerHash(l.Customer), l.Job, l.Released, l.Runs, l.KeptNothing}})
@@ -201,13 +204,14 @@ func (s *State) listFacts(since uint64) (facts []Fact) {
 	return facts
 }
 
-func (s *State) inheritList(fact *ListFact) {
+func (s *listTable) inheritList(fact *ListFact) {
 	customer := s.byHash[fact.Customer]
 	if customer.role != Customer || customer.id == 0 {
 		return // as in enrollmentOf
 	}
 	l := s.ensureList(customer.id, fact.Job)
-	if s.noteKept(l, fact.KeptNothing); fact.Released {
+	s.noteKept(l, fact.KeptNothing)
+	if fact.Released {
 		s.markReleased(l, fact.Runs)
 	}
 }

@@ -36,6 +36,7 @@ func TestAnUploadOpensOnlyIfItWasComparedWithEveryList(t *testing.T) {
 
 func TestAReleasedUploadNeverRunsAgainEvenAfterARestore(t *testing.T) {
 	s := founded(t, 0)
+	do(t, s, Command{Begin: &Begin{Life: 1}})
 	do(t, s, listing(1, nil))
 	ending(t, s, 1)
 	backup := snapshotOf(t, s)
@@ -44,18 +45,9 @@ func TestAReleasedUploadNeverRunsAgainEvenAfterARestore(t *testing.T) {
 	ending(t, s, 2)
 	do(t, s, Command{Release: &Release{Job: input, Runs: 2}})
 	refused(t, s, ErrRefused, rerunning(3, 2, ident.Job{}))
-	refused(t, restored(t, backup, s.Facts(0)), ErrRefused, rerunning(3, 2, ident.Job{}))
-}
-
-func TestARestoreDropsOnlyTheListsThatItIsToldAreUnlisted(t *testing.T) {
-	s := founded(t, 0)
-	do(t, s, listing(1, nil))
-	do(t, s, listing(2, nil))
-	s.Restart(s.Layout(), map[ident.Shard]Copy{1: {Version: s.Version()}})
-	do(t, s, Command{Inherit: &Inherit{Last: true, Unlisted: []ident.Job{{1}}}})
-	if len(s.Lists) != 1 || s.Lists[0].Job != (ident.Job{2}) {
-		t.Errorf("the lists are %v", s.Lists)
-	}
+	life := &saga{State: s, t: t, life: 1, pieces: [][]Fact{s.Facts(0)}}
+	life.restore(backup)
+	refused(t, life.State, ErrRefused, rerunning(3, 2, ident.Job{}))
 }
 
 func TestTheRegisterSaysThatAJobKeptNothingOnlyOnItsCustomersWord(t *testing.T) {

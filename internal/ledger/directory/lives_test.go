@@ -41,7 +41,7 @@ func (s *saga) beginLife() {
 
 func (s *saga) save() {
 	s.pieces[0] = s.Facts(0)
-	s.do(Command{Saved: &Saved{s.Version()}})
+	s.do(Command{Saved: &Saved{Version: s.Version()}})
 }
 
 func (s *saga) backUp() []byte { return snapshotOf(s.t, s.State) }
@@ -366,7 +366,7 @@ func TestAJobWhoseEndIsInDoubtNeverRunsAgainUnlessItsArchiveIsFound(t *testing.T
 		s.do(listing(1, nil))
 		s.save()
 		running := s.backUp()
-		s.DoubtEnd(input)
+		s.job(input).EndInDoubt = true // as in an earlier release's salvage
 		salvaged := s.backUp()
 		if archived {
 			ending(t, s.State, 1)
@@ -392,4 +392,18 @@ func TestAnInvitationThatAMachineHasUsedIsNotReissuedAfterARestore(t *testing.T)
 	again := reissuing(s.State, Owner, "owner-1", "another")
 	again.Reissue.Unused = true
 	refused(t, s.State, ErrConflict, again)
+}
+
+func TestOwnersCountsOfOutvotedResultsOutlastRestores(t *testing.T) {
+	s := newSaga(t, 2)
+	backup := s.backUp()
+	s.do(registeredBinding(1))
+	s.save()
+	s.do(Command{Archive: &Archive{Job: ident.Job{1}, Key: "key", Tally: TallyOf([]uint64{0, 5, 7}), Outvoted: TallyOf([]uint64{0, 0, 3})}})
+	s.save()
+	for range 2 {
+		if s.restore(backup); s.OutvotedOf(1) != 0 || s.OutvotedOf(2) != 3 {
+			t.Errorf("the counts are %v", s.Outvoted)
+		}
+	}
 }

@@ -5,6 +5,20 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// A machineTable has the enrolled machines, and records their owners' presence.
+type machineTable struct {
+	machineTableUses
+
+	// machines are numbered from 1, by their place in this table.
+	machines []Machine
+	byKey    map[machineKey]ident.Machine
+	// MachinesGiven is a number up to which a lost history may have given them.
+	MachinesGiven uint32
+	// AttendedMs is when presence was last recorded, and ExcusedMs how long before that its time had been excused without a break.
+	AttendedMs uint64
+	ExcusedMs  uint64
+}
+
 // MaxMachinesPerEnrollment keeps one invitation from using up the machine numbers.
 const MaxMachinesPerEnrollment = 100_000
 
@@ -26,7 +40,7 @@ type machineKey struct {
 func (m *Machine) Vacant() bool { return m.Enrollment == 0 }
 
 // Machines returns every machine, the one numbered 1 first. Some may be Vacant. They are valid until the next change, and read-only.
-func (s *State) Machines() []Machine { return s.machines }
+func (s *machineTable) Machines() []Machine { return s.machines }
 
 // Enroll gives a key its machine number, the same one each time.
 type Enroll struct {
@@ -35,7 +49,7 @@ type Enroll struct {
 	Gaps       Gaps             `json:"gaps,omitempty"`
 }
 
-func (s *State) enroll(c *Enroll) Outcome {
+func (s *machineTable) enroll(c *Enroll) Outcome {
 	if err := s.Admit(Owner, uint32(c.Enrollment)); err != nil {
 		return Outcome{Err: err}
 	}
@@ -66,7 +80,7 @@ func (s *State) enroll(c *Enroll) Outcome {
 	return Outcome{Machine: id, New: true}
 }
 
-func (s *State) addMachine(key machineKey) ident.Machine {
+func (s *machineTable) addMachine(key machineKey) ident.Machine {
 	for len(s.machines) < int(s.MachinesGiven) {
 		s.machines = append(s.machines, Machine{Standing: Left})
 	}
@@ -80,7 +94,7 @@ func (s *State) addMachine(key machineKey) ident.Machine {
 // Leave retires a machine at its own wish.
 type Leave Enroll
 
-func (s *State) leave(c *Leave) Outcome {
+func (s *machineTable) leave(c *Leave) Outcome {
 	id := s.byKey[machineKey{c.Enrollment, c.Key}]
 	if id == 0 {
 		return refuse(ErrNotFound, "this machine is not enrolled")
@@ -106,7 +120,7 @@ type SetPresence struct {
 }
 
 // excuse moves on the time since when each owner has been away, by as much as has passed since presence was last recorded.
-func (s *State) excuse(nowMs uint64) {
+func (s *machineTable) excuse(nowMs uint64) {
 	if s.AttendedMs > 0 {
 		s.ExcusedMs += nowMs - min(nowMs, s.AttendedMs)
 	}
@@ -118,9 +132,9 @@ func (s *State) excuse(nowMs uint64) {
 }
 
 // Attendance returns when presence was last recorded, and for how long its time had then been excused, in milliseconds.
-func (s *State) Attendance() (atMs, excusedMs uint64) { return s.AttendedMs, s.ExcusedMs }
+func (s *machineTable) Attendance() (atMs, excusedMs uint64) { return s.AttendedMs, s.ExcusedMs }
 
-func (s *State) setPresence(c *SetPresence) Outcome {
+func (s *machineTable) setPresence(c *SetPresence) Outcome {
 	if c.Excused {
 		s.excuse(c.NowMs)
 	} else {
@@ -137,7 +151,7 @@ func (s *State) setPresence(c *SetPresence) Outcome {
 	return Outcome{}
 }
 
-func (s *State) attend(e ident.Enrollment, presence roster.Presence, nowMs uint64) {
+func (s *machineTable) attend(e ident.Enrollment, presence roster.Presence, nowMs uint64) {
 	if owner := s.account(Owner, uint32(e)); owner != nil && owner.Presence != presence {
 		s.Attending = s.nextVersion()
 		if s.Begun && !s.Inheriting && owner.used() && min(owner.Presence, presence) == roster.Absent {
@@ -149,30 +163,10 @@ func (s *State) attend(e ident.Enrollment, presence roster.Presence, nowMs uint6
 }
 
 // renewAttendance makes this life's word on who is absent outrank that of every other branch.
-func (s *State) renewAttendance(version uint64) {
+func (s *machineTable) renewAttendance(version uint64) {
 	for i := range s.accounts[Owner] {
 		if a := &s.accounts[Owner][i]; a.used() {
 			a.Joined = version
 		}
 	}
-}
-
-// Census counts the owners, after merges, that may get keys and were seen in the last day, or are reachable now.
-func (s *State) Census() (owners, seen, reachable int) {
-	best := make([]roster.Presence, len(s.accounts[Owner])+1)
-	for i := range s.accounts[Owner] {
-		account, e := &s.accounts[Owner][i], ident.Enrollment(i+1)
-		owner := s.owners.Owner(e)
-		if owner == e && !account.Vacant() {
-			owners++
-		}
-		if account.Standing == Active {
-			best[owner] = max(best[owner], account.Presence)
-		}
-	}
-	var counts [roster.Reachable + 1]int
-	for _, presence := range best {
-		counts[presence]++
-	}
-	return owners, counts[roster.Seen] + counts[roster.Reachable], counts[roster.Reachable]
 }

@@ -8,10 +8,10 @@ type SetMemory struct {
 	Bytes map[layout.NodeID]int64 `json:"bytes"`
 }
 
-func (s *State) setMemory(c *SetMemory) Outcome {
+func (s *settings) setMemory(c *SetMemory) Outcome {
 	s.Memory = c.Bytes
 	return Outcome{}
 }
 
 // LedgersMemory returns what SetMemory last recorded, which is never changed in place.
-func (s *State) LedgersMemory() map[layout.NodeID]int64 { return s.Memory }
+func (s *settings) LedgersMemory() map[layout.NodeID]int64 { return s.Memory }

@@ -27,13 +27,14 @@ func (a *Account) invitedAs() string {
 }
 
 // joinNamesakes ends an inheritance, during which accounts may share a name.
-func (s *State) joinNamesakes(withTags bool) {
+func (s *restorer) joinNamesakes(withTags bool) {
 	for role := range roleCount {
 		alike, shared := map[string][]uint32{}, []string(nil)
 		for i := range s.accounts[role] {
 			if a := &s.accounts[role][i]; !a.Vacant() {
 				name := words.Fold(a.invitedAs())
-				if alike[name] = append(alike[name], uint32(i+1)); len(alike[name]) == 2 {
+				alike[name] = append(alike[name], uint32(i+1))
+				if len(alike[name]) == 2 {
 					shared = append(shared, name)
 				}
 			}
@@ -45,7 +46,7 @@ func (s *State) joinNamesakes(withTags bool) {
 	s.indexAccounts()
 }
 
-func (s *State) settleName(role Role, ids []uint32, withTags bool) {
+func (s *restorer) settleName(role Role, ids []uint32, withTags bool) {
 	claimants := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return s.account(role, id).marked() })
 	if len(claimants) < 2 {
 		return
@@ -63,7 +64,7 @@ func (s *State) settleName(role Role, ids []uint32, withTags bool) {
 	}
 }
 
-func (s *State) yieldName(ref accountRef, holder uint32, withTags bool) {
+func (s *restorer) yieldName(ref accountRef, holder uint32, withTags bool) {
 	a, held := s.account(ref.role, ref.id), s.account(ref.role, holder)
 	if !a.marked() {
 		a.Name, a.Invited, a.Named = markedName(a.Name, a.first()), a.invitedAs(), s.nextVersion()

@@ -8,8 +8,7 @@ import (
 )
 
 // Archives, charges and customers' checkpoints know an owner only by its number, and outlast the directory. So a number
-// is never given twice. Each incarnation invites within Numbers that the blob store has set aside for it, and
-// the row of a number that went to somebody whom a restore has lost stays vacant.
+// is not given twice: the row of one that went to somebody whom a restore has lost stays vacant.
 
 // Numbers are the owners' numbers above After, up to UpTo.
 type Numbers struct {
@@ -38,7 +37,7 @@ func (gaps Gaps) dueAfter(last uint64) (size uint32) {
 }
 
 // OwnersGiven returns the highest number that an owner may have had.
-func (s *State) OwnersGiven(gaps Gaps) uint32 {
+func (s *accountTable) OwnersGiven(gaps Gaps) uint32 {
 	var last uint64
 	owners := s.accounts[Owner]
 	if len(owners) > 0 {
@@ -47,7 +46,7 @@ func (s *State) OwnersGiven(gaps Gaps) uint32 {
 	return uint32(len(owners)) + gaps.dueAfter(last)
 }
 
-func (s *State) machinesGiven(gaps Gaps) uint32 {
+func (s *machineTable) machinesGiven(gaps Gaps) uint32 {
 	var last uint64
 	if len(s.machines) > 0 {
 		last = s.machines[len(s.machines)-1].Made
@@ -62,47 +61,28 @@ var ErrOutOfNumbers = errors.New("out of numbers")
 func (a *Account) Vacant() bool { return a.Name == "" }
 
 // skipNumbers adds vacant rows, until the table of owners has so many.
-func (s *State) skipNumbers(upTo uint32) {
+func (s *accountTable) skipNumbers(upTo uint32) {
 	if missing := int(upTo) - len(s.accounts[Owner]); missing > 0 {
 		s.accounts[Owner] = append(s.accounts[Owner], make([]Account, missing)...)
 	}
 }
 
 // addOwnerAt gives an owner the number that it had before a restore, unless that is somebody else's.
-func (s *State) addOwnerAt(number uint32, account Account) (added bool) {
-	if s.skipNumbers(number); !s.accounts[Owner][number-1].Vacant() {
+func (s *accountTable) addOwnerAt(number uint32, account Account) (added bool) {
+	s.skipNumbers(number)
+	if !s.accounts[Owner][number-1].Vacant() {
 		return false
 	}
 	s.putAccount(accountRef{Owner, number}, account)
 	return true
 }
 
-// UnsavedOwners returns the accounts, up to a number, that the register lacks. It shares no memory with the state.
-func (s *State) UnsavedOwners(upTo ident.Enrollment) (facts []Fact) {
-	owners := s.accounts[Owner]
-	for i := range s.AccountsAfter(Owner, s.Registered) {
-		if a := &owners[i]; i < int(upTo) && a.Made > s.Registered {
-			facts = append(facts, a.fact(Owner, uint32(i+1)))
-		}
-	}
-	return facts
-}
-
-// AccountFacts returns some accounts that exist, and the version that made the last of them.
-func (s *State) AccountFacts(role Role, ids []uint32) (facts []Fact, made uint64) {
-	for _, id := range ids {
-		a := s.account(role, id)
-		facts, made = append(facts, a.fact(role, id)), max(made, a.Made, a.Reissued)
-	}
-	return facts, made
-}
-
 // Enrollments counts the owners' accounts.
-func (s *State) Enrollments() int { return len(s.byName[Owner]) }
+func (s *accountTable) Enrollments() int { return len(s.byName[Owner]) }
 
 // ownersKnownTo returns the highest number that was given when the first restore after a job opened, and zero if there
 // has been none. Release 59ac79b gave the numbers above that again, though the job's archive may have had them.
-func (s *State) ownersKnownTo(j *Job) uint32 {
+func (s *accountTable) ownersKnownTo(j *Job) uint32 {
 	if j.Owners > 0 || j.Bound > s.Inherited || j.Bound == 0 {
 		return j.Owners
 	}
@@ -111,14 +91,35 @@ func (s *State) ownersKnownTo(j *Job) uint32 {
 }
 
 // PredatesRestore reports whether a job is from an earlier incarnation.
-func (s *State) PredatesRestore(j *Job) bool { return s.ownersKnownTo(j) > 0 }
+func (s *accountTable) PredatesRestore(j *Job) bool { return s.ownersKnownTo(j) > 0 }
 
 // KnowsReaders returns a test of whether a number in the record of a job that PredatesRestore still means the same owner.
 // The test shares no memory with the state.
-func (s *State) KnowsReaders(j *Job) func(ident.Enrollment) bool {
+func (s *accountTable) KnowsReaders(j *Job) func(ident.Enrollment) bool {
 	known := make([]bool, 1+s.ownersKnownTo(j))
 	for number := range known {
 		known[number] = s.account(Owner, uint32(number)) != nil
 	}
 	return func(e ident.Enrollment) bool { return int(e) < len(known) && known[e] }
+}
+
+// NumbersBeforeGaps counts the owners and the machines that come before their table's first vacant row.
+func (s *machineTable) NumbersBeforeGaps() (owners, machines uint32) {
+	for int(owners) < len(s.accounts[Owner]) && !s.accounts[Owner][owners].Vacant() {
+		owners++
+	}
+	for int(machines) < len(s.machines) && !s.machines[machines].Vacant() {
+		machines++
+	}
+	return owners, machines
+}
+
+// OwnerHash returns the hash of an owner's first token, which no other history has given to anybody else.
+func (s *accountTable) OwnerHash(e ident.Enrollment) ident.Hash {
+	return s.account(Owner, uint32(e)).first()
+}
+
+// NumbersGiven returns the highest numbers that the directory has given to an owner and to a machine, or passed over.
+func (s *machineTable) NumbersGiven() (owners, machines uint32) {
+	return s.OwnersGiven(nil), s.machinesGiven(nil)
 }

@@ -16,7 +16,7 @@ type HoldPart struct {
 	Part
 }
 
-func (s *State) holdPart(c *HoldPart) Outcome {
+func (s *listTable) holdPart(c *HoldPart) Outcome {
 	held, taken := s.Parts[c.Customer]
 	parts := map[uint32]Part{}
 	maps.Copy(parts, s.Parts)
@@ -34,4 +34,4 @@ func (s *State) holdPart(c *HoldPart) Outcome {
 }
 
 // HeldPart is zero unless the customer has a part that the store may lack.
-func (s *State) HeldPart(customer uint32) Part { return s.Parts[customer] }
+func (s *listTable) HeldPart(customer uint32) Part { return s.Parts[customer] }

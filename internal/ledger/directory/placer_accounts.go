@@ -7,10 +7,9 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// FoundPlacers gives a new cluster's directory, or a rehearsal's, its placers' accounts in place of any others.
-func (s *State) FoundPlacers(placers []Invitee) {
-	s.accounts[Placer], s.PlacersKnown = nil, true
-	s.indexAccounts()
+// FoundPlacers gives a new cluster's directory its placers' accounts.
+func (s *issuer) FoundPlacers(placers []Invitee) {
+	s.PlacersKnown = true
 	s.forgetTouches()
 	for _, placer := range placers {
 		s.addAccount(Placer, Account{Name: placer.Name, Hash: placer.Hash})
@@ -25,9 +24,9 @@ type AdoptPlacers struct {
 }
 
 // KnowsPlacers reports whether the directory has no need of AdoptPlacers.
-func (s *State) KnowsPlacers() bool { return s.PlacersKnown }
+func (s *issuer) KnowsPlacers() bool { return s.PlacersKnown }
 
-func (s *State) adoptPlacers(c *AdoptPlacers) Outcome {
+func (s *issuer) adoptPlacers(c *AdoptPlacers) Outcome {
 	if s.PlacersKnown || s.Inheriting {
 		return Outcome{}
 	}
@@ -48,25 +47,16 @@ func (s *State) adoptPlacers(c *AdoptPlacers) Outcome {
 
 // PlacerTokens returns the hashes of the active placers' tokens, and a version that rises with each change to them and each restore.
 // That is zero until it KnowsPlacers. A directory that is Closed may have only the backup's.
-func (s *State) PlacerTokens() (version uint64, tokens []ident.Hash) {
+func (s *issuer) PlacerTokens() (version uint64, tokens []ident.Hash) {
 	if !s.PlacersKnown {
 		return 0, nil
 	}
 	version = s.Inherited
 	for _, a := range s.accounts[Placer] {
 		version = max(version, a.Made, a.Changed, a.Reissued)
-		if a.Standing == Active {
+		if a.Standing == Active && s.hasPresentToken(Placer, &a) {
 			tokens = append(tokens, a.Hash)
 		}
 	}
 	return version + 1, tokens
-}
-
-// checkAPlacerStays keeps an operator from cutting the only way to invite another.
-func (s *State) checkAPlacerStays(c *SetStanding) error {
-	stays := func(a Account) bool { return a.Standing == Active && !slices.Contains(c.Names, a.Name) }
-	if c.Role != Placer || c.Standing == Active || slices.ContainsFunc(s.accounts[Placer], stays) {
-		return nil
-	}
-	return errorf(ErrConflict, "that would leave no placer to reach the cluster by: first invite and start another, or replace this one's token with `capline placers reissue`")
 }

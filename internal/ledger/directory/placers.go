@@ -9,15 +9,15 @@ type PlacersFact struct {
 }
 
 // LastPlacing returns the last version that set the added placers.
-func (s *State) LastPlacing() uint64 { return s.PlacersChanged }
+func (s *settings) LastPlacing() uint64 { return s.PlacersChanged }
 
-func (s *State) notePlacers() {
+func (s *settings) notePlacers() {
 	s.Noting = s.nextVersion()
 	s.PlacersChanged = s.Noting
 }
 
-func (s *State) inheritPlacers(fact *PlacersFact) {
-	if s.Rehearsal || fact.Changed <= s.PlacersChanged {
+func (s *settings) inheritPlacers(fact *PlacersFact) {
+	if fact.Changed <= s.PlacersChanged {
 		return
 	}
 	s.Latest, s.PlacersChanged = max(s.Latest, fact.Changed), fact.Changed

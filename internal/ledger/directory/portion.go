@@ -14,7 +14,7 @@ const mergedBytes, openedBytes, droppedBytes = 10, 2048, 40
 
 // Portion cuts an Update back to an earlier version if its merges and jobs would take over so many bytes.
 // The shard asks for the rest when it has applied that. Standings are states and not changes, so they may all go ahead.
-func (s *State) Portion(update *feed.Update, bytes int) {
+func (s *feeder) Portion(update *feed.Update, bytes int) {
 	type change struct {
 		version uint64
 		bytes   int

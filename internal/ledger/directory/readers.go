@@ -47,7 +47,7 @@ func (r Readers) Among(enrollments []ident.Enrollment) (most int) {
 
 // mostJoined returns the most readers of an archived job that are now one owner, by the merges from a number on.
 // Another incarnation counted its merges in another list, and may have had some that are lost, so its archives give no bound.
-func (s *State) mostJoined(j *Job, from int) (most int) {
+func (s *tagTable) mostJoined(j *Job, from int) (most int) {
 	if j.Dropped <= s.Inherited && from < len(s.MergeLog) {
 		return int(ident.MaxEnrollment)
 	}
@@ -58,22 +58,17 @@ func (s *State) mostJoined(j *Job, from int) (most int) {
 }
 
 // KeptStatusStands reports whether no merge has changed the status that was kept with a job's archive.
-func (s *State) KeptStatusStands(j *Job) bool {
+func (s *tagTable) KeptStatusStands(j *Job) bool {
 	return j.Archive != nil && j.Archive.Status != nil && s.mostJoined(j, 0) < 2 && !s.mayBeForbidden(j, 0)
 }
 
-func (s *State) mayBeForbidden(j *Job, fromMerge int) bool {
+func (s *tagTable) mayBeForbidden(j *Job, fromMerge int) bool {
 	return !j.Order.Terms.Readers.IsZero() && s.mostJoined(j, fromMerge) > 0
-}
-
-// MayHaveRead is false if none of the enrollments of some whole owners has read an archived job.
-func (s *State) MayHaveRead(j *Job, enrollments []ident.Enrollment) bool {
-	return j.Archive == nil || j.Dropped <= s.Inherited || j.Archive.Readers.Among(enrollments) > 0
 }
 
 // PerhapsOverCap lists the jobs that have left the ledgers, and in which an owner may have passed the cap by what
 // happened after a version. It leaves out those whose merged readers, each with the largest exposure, stay within the cap.
-func (s *State) PerhapsOverCap(after uint64) (jobs []ident.Job) {
+func (s *tagTable) PerhapsOverCap(after uint64) (jobs []ident.Job) {
 	judge := func(j *Job, fromMerge int) {
 		switch a := j.Archive; {
 		case j.Place == Live:

@@ -31,7 +31,7 @@ type recent struct {
 	machines, jobs, lists, results touchLog
 }
 
-func (s *State) touch(log *touchLog, row int) {
+func (s *versions) touch(log *touchLog, row int) {
 	if len(log.touches) >= 2*recentRows {
 		log.from = log.touches[recentRows-1].version
 		log.touches = slices.Delete(log.touches, 0, recentRows)
@@ -39,10 +39,10 @@ func (s *State) touch(log *touchLog, row int) {
 	log.touches = append(log.touches, touch{s.Latest, row})
 }
 
-func (s *State) touchAccount(role Role, id uint32) { s.touch(&s.recent.accounts[role], int(id)-1) }
+func (s *versions) touchAccount(role Role, id uint32) { s.touch(&s.recent.accounts[role], int(id)-1) }
 
 // forgetTouches follows any change that does not name the rows that it touched.
-func (s *State) forgetTouches() {
+func (s *versions) forgetTouches() {
 	empty := touchLog{from: s.Latest}
 	s.recent = recent{machines: empty, jobs: empty, lists: empty, results: empty}
 	for role := range roleCount {
@@ -75,16 +75,16 @@ func (l *touchLog) after(version uint64, rows int) iter.Seq[int] {
 }
 
 // AccountsAfter yields the place among Accounts of each that may have changed after a version.
-func (s *State) AccountsAfter(role Role, version uint64) iter.Seq[int] {
+func (s *accountTable) AccountsAfter(role Role, version uint64) iter.Seq[int] {
 	return s.recent.accounts[role].after(version, len(s.accounts[role]))
 }
 
 // MachinesAfter yields the place among Machines of each whose standing may have changed after a version.
-func (s *State) MachinesAfter(version uint64) iter.Seq[int] {
+func (s *machineTable) MachinesAfter(version uint64) iter.Seq[int] {
 	return s.recent.machines.after(version, len(s.machines))
 }
 
 // JobsAfter yields, oldest first, the jobs that may have changed after a version, and those that wait for the register.
-func (s *State) JobsAfter(version uint64) iter.Seq[*Job] {
+func (s *jobTable) JobsAfter(version uint64) iter.Seq[*Job] {
 	return s.withUnsaved(s.jobsAt(s.recent.jobs.after(version, len(s.Bindings))))
 }

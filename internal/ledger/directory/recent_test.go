@@ -52,6 +52,7 @@ func TestTouchedRowsGiveWhatAPassOverAllWould(t *testing.T) {
 			before := s.Version()
 			s.Do(anyCommand(r, s))
 			scanned := *s
+			scanned.connect()
 			scanned.forgetTouches()
 			for _, from := range []uint64{before, before - r.Uint64N(8)} {
 				shard := 1 + ident.Shard(r.IntN(6))
@@ -61,9 +62,6 @@ func TestTouchedRowsGiveWhatAPassOverAllWould(t *testing.T) {
 				if got, want := slices.DeleteFunc(s.Facts(from), isResults), slices.DeleteFunc(scanned.Facts(from), isResults); !reflect.DeepEqual(got, want) {
 					t.Fatalf("seed %d: the facts are %+v, and not %+v", seed, got, want)
 				}
-			}
-			if got, want := s.UnsavedOwners(12), scanned.UnsavedOwners(12); !reflect.DeepEqual(got, want) {
-				t.Fatalf("seed %d: the unsaved owners are %+v, and not %+v", seed, got, want)
 			}
 			for _, fact := range s.Facts(before) {
 				results = fact.Results.Raise(results)

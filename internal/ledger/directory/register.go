@@ -6,8 +6,13 @@ import (
 	"capline/internal/proto/job"
 )
 
-// A Fact is one line of the register: the part of the directory that is also kept outside the ledgers, so that a
-// restore forgets none of it. Exactly one field is set, apart from those that go with Merge or Job.
+// A chronicler tells what has changed as the facts that a later incarnation inherits.
+type chronicler struct {
+	chroniclerUses
+}
+
+// A Fact is a part of the directory that a restore must not forget. It comes from an earlier incarnation's stored log,
+// or from an earlier release's register. Exactly one field is set, apart from those that go with Merge, Job or Results.
 //
 // A restore may give a lost name or a customer's number out again, so facts know an account only by the hash of its first token.
 type Fact struct {
@@ -20,9 +25,11 @@ type Fact struct {
 	Placers *PlacersFact `json:"placers,omitempty"`
 	// Results has the count so far, by number, of each owner for whom that has changed.
 	Results Tally `json:"results,omitempty"`
-	// History is taken out by whoever reads the register: see HistoryFact.
+	// Outvoted goes with Results.
+	Outvoted Tally `json:"outvoted,omitempty"`
+	// History is taken out by whoever reads the facts: see HistoryFact.
 	History *History `json:"history,omitempty"`
-	// Written goes with Job. It is the last version of the fact's piece, which whoever reads the register adds.
+	// Written goes with Job. It is the last version of the fact's piece, which whoever reads the facts adds.
 	Written uint64 `json:"written,omitempty"`
 	// MergeTags and Cleared go with Merge: see job.MergeTags and State.Cleared.
 	MergeTags job.Tags    `json:"merge_tags,omitempty"`
@@ -60,6 +67,8 @@ type AccountFact struct {
 	// Token is the hash that took the place of First, at version Reissued.
 	Token    ident.Hash `json:"token,omitzero"`
 	Reissued uint64     `json:"reissued,omitempty"`
+	// Rotations is that of its present token.
+	Rotations uint32 `json:"rotations,omitempty"`
 	// Named and Invited are the account's. Earlier releases' facts lack them.
 	Named   uint64 `json:"named,omitempty"`
 	Invited string `json:"invited,omitempty"`
@@ -87,9 +96,9 @@ type Ruling struct {
 	Changed  uint64   `json:"changed,omitempty"`
 }
 
-// Facts returns what the register gained after a version, or all of it for zero. Accounts come before what refers to them.
+// Facts returns the facts that changed after a version, or all of it for zero. Accounts come before what refers to them.
 // It shares no memory that later commands change.
-func (s *State) Facts(since uint64) (facts []Fact) {
+func (s *chronicler) Facts(since uint64) (facts []Fact) {
 	for role := range roleCount {
 		for i := range s.AccountsAfter(role, since) {
 			a := &s.accounts[role][i]
@@ -131,13 +140,13 @@ func (s *State) Facts(since uint64) (facts []Fact) {
 		facts = append(facts, Fact{Placers: &PlacersFact{s.Placement.AddedPlacers, s.PlacersChanged}})
 	}
 	if totals := s.resultsAfter(since); len(totals) > 0 {
-		facts = append(facts, Fact{Results: totals})
+		facts = append(facts, Fact{Results: totals, Outvoted: TallyOf(s.Outvoted)})
 	}
 	return append(facts, s.listFacts(since)...)
 }
 
 func (a *Account) fact(role Role, id uint32) Fact {
-	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited, Used: a.used()}
+	fact := &AccountFact{Role: role, Name: a.Name, First: a.first(), Ruling: Ruling{a.Standing, a.Changed}, Named: a.Named, Invited: a.Invited, Used: a.used(), Rotations: a.Rotations}
 	if role == Owner {
 		fact.Number, fact.Absent, fact.Joined = id, fact.Used && a.Presence == roster.Absent, a.Joined
 		fact.Tags, fact.Tagged, fact.Former = a.Tags, a.Tagged, a.Former
@@ -148,8 +157,8 @@ func (a *Account) fact(role Role, id uint32) Fact {
 	return Fact{Account: fact}
 }
 
-// LastFact returns the last version that gave the register something to keep.
-func (s *State) LastFact() uint64 {
+// LastFact returns the last version that changed something that a restore must keep.
+func (s *chronicler) LastFact() uint64 {
 	last := max(s.Barring, s.Reissuing, s.Noting)
 	for _, accounts := range s.accounts {
 		if len(accounts) > 0 {
@@ -158,20 +167,3 @@ func (s *State) LastFact() uint64 {
 	}
 	return max(last, s.LastMerging())
 }
-
-// Saved tells that the blob store has confirmed every fact up to a version.
-type Saved struct {
-	Version uint64 `json:"version"`
-}
-
-func (s *State) saved(c *Saved) Outcome {
-	s.Registered = max(s.Registered, min(c.Version, s.Latest))
-	for len(s.Unsaved) > 0 && s.Unsaved[0].Noted <= s.Registered {
-		s.open(s.Unsaved[0])
-		s.Unsaved = s.Unsaved[1:]
-	}
-	return Outcome{}
-}
-
-// LastSaved returns the version up to which a restore can forget no fact.
-func (s *State) LastSaved() uint64 { return s.Registered }

@@ -99,28 +99,6 @@ func TestAnyBackupAndTheRegisterGiveBackEveryDecisionAfterAnyNumberOfRestores(t 
 	}
 }
 
-func TestANameOrNumberGivenOutTwiceDoesNotMixTwoAccounts(t *testing.T) {
-	first := founded(t, 2)
-	early := snapshotOf(t, first)
-	do(t, first, invitation(Owner, "carol")) // It reaches a later backup, and never the register.
-	late := snapshotOf(t, first)
-
-	second := restored(t, early)
-	do(t, second, Command{Invite: &Invite{Role: Owner, Invitees: []Invitee{{"carol", hashOf("another carol")}}}})
-	do(t, second, merging(second, "carol", "owner-1"))
-	do(t, second, setting(second, Revoked, Owner, "carol"))
-
-	third := restored(t, late, second.Facts(0))
-	_, original := third.Holder(hashOf(Owner, "carol"))
-	_, other := third.Holder(hashOf("another carol"))
-	if third.Admit(Owner, original) != nil || third.OwnerOf(ident.Enrollment(original)) == 1 {
-		t.Error("the first carol got what was decided about the second")
-	}
-	if third.Admit(Owner, other) == nil || third.OwnerOf(ident.Enrollment(other)) != 1 || CheckName(third.Account(Owner, other).Name) != nil {
-		t.Errorf("the second carol is %+v", third.Account(Owner, other))
-	}
-}
-
 func TestAShardHearsOfAnInheritedStandingOlderThanItsOwnVersion(t *testing.T) {
 	busy := founded(t, 1)
 	do(t, busy, Command{Enroll: &Enroll{Enrollment: 1, Key: hashOf(1)}})

@@ -18,7 +18,7 @@ type Reissue struct {
 	Unused bool `json:"unused,omitempty"`
 }
 
-func (s *State) reissue(c *Reissue) Outcome {
+func (s *issuer) reissue(c *Reissue) Outcome {
 	if c.Role >= roleCount || c.Role == Owner && !c.Unused {
 		return refuse(ErrInvalid, "only a customer's or an operator's token can be reissued: for an owner, invite a new name and merge the two")
 	}
@@ -47,17 +47,6 @@ func (s *State) reissue(c *Reissue) Outcome {
 		s.setToken(accountRef{c.Role, ids[0]}, c.Hash, s.nextVersion())
 	}
 	return Outcome{Version: account.Reissued}
-}
-
-func (s *State) setToken(ref accountRef, hash ident.Hash, version uint64) {
-	account := s.account(ref.role, ref.id)
-	if account.Reissued == 0 {
-		account.First = account.Hash
-	} else if account.Hash != account.First {
-		delete(s.byHash, account.Hash)
-	}
-	account.Hash, account.Reissued, s.byHash[hash] = hash, version, ref
-	s.Reissuing = max(s.Reissuing, version)
 }
 
 // first returns the hash of the token that the account was made with.

@@ -12,7 +12,7 @@ import (
 // one, or invites the name again, which claims the account.
 
 // RemadeCustomers returns a fact for each of the names that no customer has, or was invited under.
-func (s *State) RemadeCustomers(names []string) (facts []Fact) {
+func (s *issuer) RemadeCustomers(names []string) (facts []Fact) {
 	known := map[string]bool{}
 	for i := range s.accounts[Customer] {
 		known[words.Fold(s.accounts[Customer][i].invitedAs())] = true
@@ -32,7 +32,7 @@ func unclaimedToken(name string) ident.Hash { return nobodysToken(sha256.Sum256(
 func (a *Account) Unclaimed() bool { return a.Hash == unclaimedToken(a.invitedAs()) }
 
 // claimable numbers the accounts that an invitation would claim, by their folded names.
-func (s *State) claimable(role Role) map[string]uint32 {
+func (s *issuer) claimable(role Role) map[string]uint32 {
 	if role != Customer {
 		return nil
 	}
@@ -46,7 +46,7 @@ func (s *State) claimable(role Role) map[string]uint32 {
 }
 
 // claim gives an unclaimed account a token, and the spelling that it is now invited under.
-func (s *State) claim(id uint32, invitee Invitee) {
+func (s *issuer) claim(id uint32, invitee Invitee) {
 	a := s.account(Customer, id)
 	delete(s.byName[Customer], a.Name)
 	a.Name, a.Invited, a.Named = invitee.Name, a.invitedAs(), s.nextVersion()

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"capline/internal/lab/knownbugs"
-
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
@@ -31,7 +29,7 @@ func (s *saga) tag(name string, tags job.Tags) {
 // A new field must be given a value here, and so a rule in inheritAccount and in yieldName, or be listed with its reason.
 func TestEveryFieldOfAnAccountFollowsTheRulesOfARestore(t *testing.T) {
 	perLife := []string{"Made", "Joined", "Attended", "SinceMs", "Machines"} // Machines enroll again, and show that they are there.
-	ownOfANamesake := []string{"Name", "Named", "Invited", "Hash", "First", "Presence", "Tagged", "Former"}
+	ownOfANamesake := []string{"Name", "Named", "Invited", "Hash", "First", "Rotations", "Presence", "Tagged", "Former"}
 	s := newSaga(t, 0)
 	empty := s.backUp()
 	s.do(invitation(Owner, "carol"))
@@ -39,6 +37,7 @@ func TestEveryFieldOfAnAccountFollowsTheRulesOfARestore(t *testing.T) {
 	lost := s.pieces
 	s.pieces = nil
 	s.restoreWith(empty, Inherit{})
+	s.do(Command{Rotate: &Rotate{Rotations: 1, Tokens: []NewToken{{s.Account(Operator, admin).Hash, hashOf(5)}}}})
 	s.do(Command{Invite: &Invite{Invitees: []Invitee{{"carol", hashOf(2)}}, Numbers: &Numbers{After: 1, UpTo: 9}, FiledAs: map[string]string{"carol": "Carol"}}})
 	s.do(Command{Reissue: &Reissue{By: admin, Seen: s.Version(), Name: "carol", Hash: hashOf(3), Unused: true}})
 	s.do(Command{Enroll: &Enroll{Enrollment: 2, Key: hashOf(4)}})
@@ -67,14 +66,14 @@ func TestEveryFieldOfAnAccountFollowsTheRulesOfARestore(t *testing.T) {
 }
 
 func TestTagsAndListsAreNotTrustedWhereTheirRecordIsLost(t *testing.T) {
-	for _, oldStore := range []bool{false, true} {
+	for _, foundLater := range []bool{false, true} {
 		s := newSaga(t, 2)
 		s.tag("owner-1", "nda")
-		s.restoreWith(s.backUp(), Inherit{Untag: !oldStore})
+		s.restoreWith(s.backUp(), Inherit{Lost: !foundLater})
 		s.tag("owner-1", "eu")
-		s.do(Command{Finding: &Finding{Old: oldStore}})
-		if s.Account(Owner, 1).Tags.Has("nda") || s.MustWarn(acme) != oldStore {
-			t.Errorf("old store: %t; the owners are %+v, and the customer is stopped: %t", oldStore, s.Accounts(Owner), s.MustWarn(acme))
+		s.do(Command{Finding: &Finding{Old: foundLater}})
+		if s.Account(Owner, 1).Tags.Has("nda") || !s.MustWarn(acme) {
+			t.Errorf("found later: %t; the owners are %+v, and the customer is stopped: %t", foundLater, s.Accounts(Owner), s.MustWarn(acme))
 		}
 		if s.do(Command{Warn: acme}); s.MustWarn(acme) {
 			t.Error("the customer is stopped twice")
@@ -124,13 +123,4 @@ func TestNewNumbersPassThoseThatALostHistoryMayHaveGiven(t *testing.T) {
 			t.Errorf("an owner gets number %d, and not %d", got, want)
 		}
 	}
-}
-
-func TestALostHistoryThatGaveMoreNumbersThanTheGap(t *testing.T) {
-	s := newSaga(t, 1)
-	backup := s.backUp()
-	lost := s.do(invitation(Owner, "ann", "bob", "cy")).IDs
-	s.restoreWith(backup, Inherit{})
-	given := s.OwnersGiven(Gaps{{Since: s.Version(), Size: 2}})
-	knownbugs.Expect(t, "lost-history-outruns-the-gap", slices.Contains(lost, given+1), "the next owner gets a lost one's number")
 }

@@ -10,6 +10,18 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// tallies count each enrollment's results in the jobs that have ended.
+type tallies struct {
+	talliesUses
+
+	// Results is by enrollment: see ResultsOf.
+	Results []uint64
+	// Outvoted is too: see OutvotedOf.
+	Outvoted []uint64
+	// Tallied is the last version that added to the Results.
+	Tallied uint64
+}
+
 // A Tally says how many results each enrollment reported for one job.
 type Tally []byte
 
@@ -31,7 +43,8 @@ func PackTally[E ~int | ~uint32, C uint32 | uint64](counts iter.Seq2[E, C]) (tal
 func (t Tally) All(yield func(e uint32, count uint64) bool) {
 	r := codec.NewReader(t)
 	for e := uint32(0); r.More(); {
-		if e += codec.Uint[uint32](&r); !yield(e, codec.Uint[uint64](&r)) {
+		e += codec.Uint[uint32](&r)
+		if !yield(e, codec.Uint[uint64](&r)) {
 			return
 		}
 	}
@@ -66,7 +79,7 @@ func (t Tally) Raise(counts []uint64) []uint64 {
 }
 
 // addResults counts what a copy of a job has beyond the job's credit.
-func (s *State) addResults(j *Job, tally Tally) {
+func (s *tallies) addResults(j *Job, tally Tally) {
 	var credited []uint64
 	if j.Credited != nil {
 		if j.Credited.Whole {
@@ -83,13 +96,13 @@ func (s *State) addResults(j *Job, tally Tally) {
 }
 
 // inheritResults takes the greater counts, since each life began with all that those before it had saved.
-func (s *State) inheritResults(totals Tally) {
+func (s *tallies) inheritResults(totals Tally) {
 	for e, total := range totals.All {
 		s.raiseResults(e, total)
 	}
 }
 
-func (s *State) raiseResults(e uint32, total uint64) {
+func (s *tallies) raiseResults(e uint32, total uint64) {
 	if s.account(Owner, e) != nil && total > s.ResultsOf(ident.Enrollment(e)) {
 		s.Results = roster.Grow(s.Results, e)
 		s.Results[e] = total
@@ -98,7 +111,7 @@ func (s *State) raiseResults(e uint32, total uint64) {
 }
 
 // resultsAfter has at least the totals that changed after a version.
-func (s *State) resultsAfter(version uint64) Tally {
+func (s *tallies) resultsAfter(version uint64) Tally {
 	if version > 0 && s.Tallied <= version {
 		return nil
 	}
@@ -108,7 +121,7 @@ func (s *State) resultsAfter(version uint64) Tally {
 }
 
 // ResultsOf is how many results an enrollment reported in the jobs that have been archived, even those since deleted.
-func (s *State) ResultsOf(e ident.Enrollment) uint64 {
+func (s *tallies) ResultsOf(e ident.Enrollment) uint64 {
 	if int(e) < len(s.Results) {
 		return s.Results[e]
 	}

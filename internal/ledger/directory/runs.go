@@ -5,12 +5,11 @@ import (
 	"slices"
 
 	"capline/internal/proto/ident"
-	"capline/internal/proto/job"
 )
 
 // Runs returns the job that uploaded an input and then its reruns, in order. Deleted ones are among them,
 // and so is one that waits for the register.
-func (s *State) Runs(input ident.Job) (runs []Job) {
+func (s *jobTable) Runs(input ident.Job) (runs []Job) {
 	if j := s.job(input); j != nil {
 		runs = append(runs, *j)
 	}
@@ -28,7 +27,7 @@ func (s *State) Runs(input ident.Job) (runs []Job) {
 
 // KnowsEveryRun reports whether Runs is the whole of an input's history. It is not after a restore from a register that
 // had been lost, nor if two incarnations of the cluster ran side by side and each followed the same run.
-func (s *State) KnowsEveryRun(input ident.Job) bool {
+func (s *jobTable) KnowsEveryRun(input ident.Job) bool {
 	runs := s.Runs(input)
 	for i := range runs {
 		if runs[i].Order.EarlierRuns() != uint32(i) || s.provenance(&runs[i]).RunsForgotten {
@@ -53,40 +52,15 @@ type Provenance struct {
 }
 
 // provenance adds what the last restore implies to what a job has from those before.
-func (s *State) provenance(j *Job) Provenance {
+func (s *jobTable) provenance(j *Job) Provenance {
 	return Provenance{j.RunsForgotten || j.Bound > 0 && j.Bound <= s.LastWaived, j.EndUnconfirmed, s.ownersKnownTo(j), j.ReadsForgotten, j.Credited}
 }
 
-// checkRerun keeps an input's runs in one line, so that each inherits all that was given out before it.
-func (s *State) checkRerun(customer uint32, order *job.Order) error {
-	rerun := order.Rerun
-	if rerun == nil {
-		return nil
-	}
-	runs := s.Runs(rerun.Input)
-	isAtHand := func(id ident.Job) bool {
-		return slices.ContainsFunc(runs, func(j Job) bool { return j.Order.ID == id && j.Customer == customer && j.Place == Archived })
-	}
-	switch {
-	case !isAtHand(rerun.Input) || !isAtHand(cmp.Or(rerun.Completes, rerun.Input)):
-		return errorf(ErrConflict, "the job to run again has been deleted, or its results were lost in a restore")
-	case s.Released(rerun.Input):
-		return errorf(ErrRefused, "nobody read job %s, and its documents have since been given to another submit, so it cannot be run again: submit them instead", rerun.Input)
-	case !s.KnowsEveryRun(rerun.Input) || rerun.Earlier != uint32(len(runs)) || runs[len(runs)-1].Place == Live:
-		return errorf(ErrRefused, "documents have one run at a time, and another has just begun: try again when it has ended")
-	case order.Terms.Cap != runs[0].Order.Terms.Cap:
-		return errorf(ErrInvalid, "every run of these documents has their cap of %d groups", runs[0].Order.Terms.Cap)
-	case !order.Terms.Readers.Within(runs[len(runs)-1].Order.Terms.Readers):
-		return errorf(ErrRefused, "a rerun must require every tag and exclude every owner that the run before it did, which is job %s: repeat the command with this release", runs[len(runs)-1].Order.ID)
-	}
-	return nil
-}
-
 // CheckUnneeded reports why a job cannot be deleted yet: a rerun has its documents, or some of its results, from it.
-func (s *State) CheckUnneeded(j *Job) error {
+func (s *jobTable) CheckUnneeded(j *Job) error {
 	for _, run := range s.Runs(j.Order.Input()) {
 		if rerun := run.Order.Rerun; rerun != nil && !run.Place.Gone() && (rerun.Input == j.Order.ID || rerun.Completes == j.Order.ID) {
-			return errorf(ErrConflict, "the rerun %s needs job %s: delete the reruns first, or add --with-reruns", run.Order.ID, j.Order.ID)
+			return errorf(ErrConflict, "the rerun %s needs job %s: delete the reruns first, or add --with-reruns", run.Order.WholeID(), j.Order.WholeID())
 		}
 	}
 	return nil

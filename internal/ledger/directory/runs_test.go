@@ -17,7 +17,7 @@ func rerunning(id byte, earlier uint32, completes ident.Job) Command {
 }
 
 func ending(t *testing.T, s *State, id byte) {
-	do(t, s, Command{Saved: &Saved{s.Version()}})
+	do(t, s, Command{Saved: &Saved{Version: s.Version()}})
 	do(t, s, Command{Archive: &Archive{Job: ident.Job{id}, Key: "key", Work: 1}})
 }
 

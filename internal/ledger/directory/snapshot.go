@@ -20,12 +20,20 @@ const snapshotMagic = "CLDIRECT"
 
 var errSnapshot = errors.New("the directory's snapshot is malformed")
 
+// A snapshot is the stored part of a State, at one moment.
+type snapshot struct {
+	header
+	accounts [roleCount][]Account
+	machines []Machine
+}
+
 // Snapshot captures the state, and returns a function that writes it while later commands are applied.
 func (s *State) Snapshot() func(io.Writer) error {
-	frozen := State{header: s.header, machines: slices.Clone(s.machines)}
+	frozen := snapshot{header: s.header(), machines: slices.Clone(s.machines)}
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
 	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
 	frozen.Lists, frozen.Results = slices.Clone(s.Lists), slices.Clone(s.Results)
+	frozen.Outvoted = slices.Clone(s.Outvoted)
 	frozen.MergeTags, frozen.MergeCleared = maps.Clone(s.MergeTags), maps.Clone(s.MergeCleared)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])
@@ -34,7 +42,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 }
 
 // appendHeader puts the tables that grow with every job after the rest. Before version 6 they were part of it.
-func (s *State) appendHeader(data []byte) ([]byte, error) {
+func (s *snapshot) appendHeader(data []byte) ([]byte, error) {
 	rest := s.header
 	rest.Bindings, rest.Lists = nil, nil
 	text, err := json.Marshal(rest)
@@ -47,7 +55,7 @@ func (s *State) appendHeader(data []byte) ([]byte, error) {
 	return jsonrows.Append(data, s.Lists)
 }
 
-func (s *State) write(w io.Writer) error {
+func (s *snapshot) write(w io.Writer) error {
 	data, err := s.appendHeader(append([]byte(snapshotMagic), newestVersion))
 	if err != nil {
 		return err
@@ -68,6 +76,7 @@ func (s *State) write(w io.Writer) error {
 			for _, former := range a.Former {
 				data = codec.AppendUint(codec.AppendUint(codec.AppendBytes(data, []byte(former.Tags)), former.From), former.Until)
 			}
+			data = codec.AppendUint(data, a.Rotations)
 		}
 	}
 	data = codec.AppendLen(data, len(s.machines))
@@ -96,13 +105,16 @@ func (s *State) Restore(from io.Reader) error {
 	if version < 1 || version > newestVersion {
 		return fmt.Errorf("the directory's snapshot has version %d, and this program reads up to version %d", version, newestVersion)
 	}
-	var read State
-	if err := json.Unmarshal(r.Bytes(len(data)), &read.header); err != nil {
+	var h header
+	if err := json.Unmarshal(r.Bytes(len(data)), &h); err != nil {
 		return errSnapshot
 	}
 	if version >= 6 {
-		read.Bindings, read.Lists = jsonrows.Read[Job](&r), jsonrows.Read[List](&r)
+		h.Bindings, h.Lists = jsonrows.Read[Job](&r), jsonrows.Read[List](&r)
 	}
+	var read State
+	read.connect()
+	read.setHeader(h)
 	for role := range roleCount {
 		if role == Placer && version < 6 {
 			continue
@@ -115,6 +127,7 @@ func (s *State) Restore(from io.Reader) error {
 	}
 	read.index()
 	*s = read
+	s.connect()
 	return nil
 }
 
@@ -132,7 +145,8 @@ func readAccount(r *codec.Reader, version uint8) Account {
 	a.Standing, a.Made, a.Changed = codec.Uint[Standing](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
 	a.Presence, a.SinceMs, a.Attended = codec.Uint[roster.Presence](r), codec.Uint[uint64](r), codec.Uint[uint64](r)
 	if version >= 2 {
-		if a.Reissued = codec.Uint[uint64](r); a.Reissued > 0 {
+		a.Reissued = codec.Uint[uint64](r)
+		if a.Reissued > 0 {
 			r.Fill(a.First[:])
 		}
 	}
@@ -146,6 +160,9 @@ func readAccount(r *codec.Reader, version uint8) Account {
 		a.Former = readTable(r, func(r *codec.Reader) FormerTags {
 			return FormerTags{job.Tags(r.Bytes(job.MaxTags * MaxName)), codec.Uint[uint64](r), codec.Uint[uint64](r)}
 		})
+	}
+	if version >= 10 {
+		a.Rotations = codec.Uint[uint32](r)
 	}
 	if a.Standing > Revoked || a.Presence > roster.Reachable {
 		r.Fail()
@@ -177,18 +194,6 @@ func (s *State) consistent() bool {
 		!slices.ContainsFunc(slices.Concat(s.Bindings, s.Unsaved), func(j Job) bool {
 			return s.account(Customer, j.Customer) == nil || j.Place > Deleted || (j.Place == Archived) != (j.Archive != nil)
 		})
-}
-
-func (s *State) indexAccounts() {
-	s.byHash = make(map[ident.Hash]accountRef, len(s.accounts[Owner]))
-	for role := range roleCount {
-		s.byName[role], s.folded[role] = make(map[string]uint32, len(s.accounts[role])), nil
-		for i, account := range s.accounts[role] {
-			if ref := (accountRef{role, uint32(i + 1)}); !account.Vacant() {
-				s.byName[role][account.Name], s.byHash[account.Hash], s.byHash[account.first()] = ref.id, ref, ref
-			}
-		}
-	}
 }
 
 // index builds the derived part of the state.

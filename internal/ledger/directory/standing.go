@@ -7,6 +7,11 @@ import (
 	"capline/internal/proto/ident"
 )
 
+// standings suspends, reinstates and revokes accounts and machines.
+type standings struct {
+	standingsUses
+}
+
 // A Standing says whether an account or a machine may take part.
 type Standing uint8
 
@@ -49,7 +54,7 @@ type subject struct {
 	newlyMerged bool
 }
 
-func (s *State) setStanding(c *SetStanding) Outcome {
+func (s *standings) setStanding(c *SetStanding) Outcome {
 	if c.Standing > Revoked || c.Role >= roleCount {
 		return refuse(ErrInvalid, "there is no such standing or role")
 	}
@@ -92,7 +97,7 @@ func (s *State) setStanding(c *SetStanding) Outcome {
 	return Outcome{Version: version}
 }
 
-func (s *State) subjects(c *SetStanding) ([]subject, error) {
+func (s *standings) subjects(c *SetStanding) ([]subject, error) {
 	ids, err := s.Find(c.Role, c.Names, c.Seen)
 	if err != nil {
 		return nil, err
@@ -126,7 +131,7 @@ func (s *State) subjects(c *SetStanding) ([]subject, error) {
 
 // withMerged adds to the named enrollments the others of their owners. It leaves out a revoked one when
 // they are to be reinstated, or an owner who was invited again after a revocation could never be.
-func (s *State) withMerged(named []uint32, to Standing) []uint32 {
+func (s *standings) withMerged(named []uint32, to Standing) []uint32 {
 	slices.Sort(named)
 	return slices.DeleteFunc(convert[uint32](s.owners.Union(convert[ident.Enrollment](named))), func(id uint32) bool {
 		_, isNamed := slices.BinarySearch(named, id)
@@ -135,7 +140,7 @@ func (s *State) withMerged(named []uint32, to Standing) []uint32 {
 }
 
 // AlsoSet names the owners whom a command that has been carried out has reached only through a merge.
-func (s *State) AlsoSet(c *SetStanding) []string {
+func (s *standings) AlsoSet(c *SetStanding) []string {
 	named, err := s.Find(c.Role, c.Names, c.Seen)
 	if err != nil || c.Role != Owner {
 		return nil
@@ -147,7 +152,7 @@ func (s *State) AlsoSet(c *SetStanding) []string {
 }
 
 // Unmoved is for a command that has been carried out. It returns the named accounts and machines that keep another standing.
-func (s *State) Unmoved(c *SetStanding) map[string]Standing {
+func (s *standings) Unmoved(c *SetStanding) map[string]Standing {
 	standings := map[string]Standing{}
 	for _, name := range c.Names {
 		if a := s.account(c.Role, s.byName[c.Role][name]); a != nil && a.Standing != c.Standing && a.Standing.final() {
@@ -162,13 +167,19 @@ func (s *State) Unmoved(c *SetStanding) map[string]Standing {
 	return standings
 }
 
-// LastBarring returns the last version that changed a standing.
-func (s *State) LastBarring() uint64 { return s.Barring }
-
 func convert[To, From ~uint32](list []From) []To {
 	converted := make([]To, len(list))
 	for i, v := range list {
 		converted[i] = To(v)
 	}
 	return converted
+}
+
+// checkAPlacerStays keeps an operator from cutting the only way to invite another.
+func (s *standings) checkAPlacerStays(c *SetStanding) error {
+	stays := func(a Account) bool { return a.Standing == Active && !slices.Contains(c.Names, a.Name) }
+	if c.Role != Placer || c.Standing == Active || slices.ContainsFunc(s.accounts[Placer], stays) {
+		return nil
+	}
+	return errorf(ErrConflict, "that would leave no placer to reach the cluster by: first invite and start another, or replace this one's token with `capline placers reissue`")
 }

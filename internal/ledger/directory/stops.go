@@ -9,21 +9,21 @@ import (
 
 // Lists of sent documents go back with the store, so each customer is stopped once after each such loss.
 
-func (s *State) noteListsLost(version uint64) {
+func (s *inquests) noteListsLost(version uint64) {
 	if version > s.ListsLost {
 		s.ListsLost, s.Warned = version, nil
 	}
 }
 
-// LastLoss returns the version at which the store was last found to have gone back, or zero.
-func (s *State) LastLoss() uint64 { return s.ListsLost }
+// LastLoss returns the version at which the store was last found, or suspected, to have gone back, or zero.
+func (s *inquests) LastLoss() uint64 { return s.ListsLost }
 
 // MustWarn reports whether a customer has yet to be told that the store may have lost lists of its uploads.
-func (s *State) MustWarn(customer uint32) bool {
+func (s *inquests) MustWarn(customer uint32) bool {
 	return s.ListsLost > 0 && !slices.Contains(s.Warned, customer)
 }
 
-func (s *State) warn(customer uint32) Outcome {
+func (s *inquests) warn(customer uint32) Outcome {
 	if s.MustWarn(customer) && s.account(Customer, customer) != nil {
 		s.Noting = s.nextVersion()
 		s.Warned, s.Warning = append(slices.Clip(s.Warned), customer), s.Noting
@@ -42,8 +42,9 @@ func (h *History) addStops(other History) {
 	}
 }
 
-func (s *State) inheritStops(history History) {
-	if s.noteListsLost(history.ListsLost); s.ListsLost != history.ListsLost {
+func (s *inquests) inheritStops(history History) {
+	s.noteListsLost(history.ListsLost)
+	if s.ListsLost != history.ListsLost {
 		return
 	}
 	for _, first := range history.Warned {
@@ -51,4 +52,19 @@ func (s *State) inheritStops(history History) {
 			s.warn(ref.id)
 		}
 	}
+}
+
+// SuspectsLists reports whether a restore has neither a witness's word for its store, nor the operator's, nor machines',
+// and customers have yet to be stopped for that.
+func (s *inquests) SuspectsLists() bool {
+	return s.Inquiry.AwaitsMachines() && s.ListsLost <= s.Inherited
+}
+
+// suspectLists assumes the worst for a customer who has come before any such word.
+func (s *inquests) suspectLists() Outcome {
+	if s.SuspectsLists() {
+		s.Noting = s.nextVersion()
+		s.noteListsLost(s.Noting)
+	}
+	return Outcome{}
 }

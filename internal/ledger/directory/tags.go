@@ -13,6 +13,13 @@ import (
 	"capline/internal/proto/job"
 )
 
+// A tagTable gives and takes tags, and so knows who may read a job. A merge changes that, and is applied here.
+type tagTable struct {
+	tagTableUses
+
+	byTag map[string]*holders
+}
+
 // SetTags gives tags to the named enrollments, and takes others away.
 //
 // A name stands for its own enrollment alone. An owner has a tag only if all of its enrollments do, so to take one from
@@ -30,7 +37,7 @@ type SetTags struct {
 	Ended []ident.Job `json:"ended,omitempty"`
 }
 
-func (s *State) setTags(c *SetTags) Outcome {
+func (s *tagTable) setTags(c *SetTags) Outcome {
 	if err := s.Admit(Operator, c.By); err != nil {
 		return Outcome{Err: err}
 	}
@@ -76,7 +83,7 @@ type holders struct {
 	count int
 }
 
-func (s *State) putTags(id uint32, tags job.Tags, version uint64) {
+func (s *tagTable) putTags(id uint32, tags job.Tags, version uint64) {
 	a, e := s.account(Owner, id), ident.Enrollment(id)
 	for _, tag := range a.Tags.List() {
 		h := s.byTag[tag]
@@ -91,7 +98,7 @@ func (s *State) putTags(id uint32, tags job.Tags, version uint64) {
 	s.touchAccount(Owner, id)
 }
 
-func (s *State) indexTags(e ident.Enrollment, tags job.Tags) {
+func (s *tagTable) indexTags(e ident.Enrollment, tags job.Tags) {
 	for _, tag := range tags.List() {
 		if s.byTag[tag] == nil {
 			s.byTag[tag] = new(holders)
@@ -104,7 +111,7 @@ func (s *State) indexTags(e ident.Enrollment, tags job.Tags) {
 }
 
 // inheritTags keeps the later of two rulings, with its own version.
-func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
+func (s *tagTable) inheritTags(ref accountRef, fact *AccountFact) {
 	if ref.role == Owner && fact.Tagged > s.account(Owner, ref.id).Tagged {
 		s.Latest = max(s.Latest, fact.Tagged)
 		s.account(Owner, ref.id).Former = fact.Former
@@ -113,10 +120,10 @@ func (s *State) inheritTags(ref accountRef, fact *AccountFact) {
 }
 
 // dropTags takes them all, since a ruling that took one may be lost. An enrollment's version does not say which were given since.
-func (s *State) dropTags() { s.dropTagsOfLives(math.MaxUint32) }
+func (s *tagTable) dropTags() { s.dropTagsOfLives(math.MaxUint32) }
 
 // dropTagsOfLives takes those that were last set in a life up to the given one.
-func (s *State) dropTagsOfLives(upTo uint32) {
+func (s *tagTable) dropTagsOfLives(upTo uint32) {
 	s.Barring = s.nextPressingVersion()
 	void, lastEnd := s.Barring, sync.OnceValue(s.lastEndWithTags)
 	if uint64(upTo)+1 < uint64(LifeOf(void)) { // The lives between ran without them.
@@ -130,22 +137,11 @@ func (s *State) dropTagsOfLives(upTo uint32) {
 	}
 }
 
-// CommonTags returns those that each of some enrollments has, which are their owner's if they are all of it.
-func (s *State) CommonTags(enrollments []ident.Enrollment) job.Tags {
-	common := s.accounts[Owner][enrollments[0]-1].Tags
-	for _, e := range enrollments[1:] {
-		if tags := s.accounts[Owner][e-1].Tags; tags != common {
-			common = common.Common(tags)
-		}
-	}
-	return common
-}
-
 // mostAlike keeps a feed.Tagged under 3 KB, so that a thousand fit in a log entry.
 const mostAlike = 200
 
 // byTags groups enrollments for the feed.
-func (s *State) byTags(enrollments []ident.Enrollment) (groups []feed.Tagged) {
+func (s *tagTable) byTags(enrollments []ident.Enrollment) (groups []feed.Tagged) {
 	latest := map[job.Tags]int{}
 	for _, e := range enrollments {
 		tags := s.accounts[Owner][e-1].Tags
@@ -159,22 +155,17 @@ func (s *State) byTags(enrollments []ident.Enrollment) (groups []feed.Tagged) {
 }
 
 // Tags lists, in order, those that some enrollment has.
-func (s *State) Tags() []string { return slices.Sorted(maps.Keys(s.byTag)) }
-
-// Admits reports whether the owner that has just these enrollments is among a job's readers. It is for plans: the kernel decides.
-func (s *State) Admits(readers job.Readers, enrollments []ident.Enrollment) bool {
-	return readers.IsZero() || !slices.ContainsFunc(enrollments, readers.Exclude.Has) && s.CommonTags(enrollments).HasAll(readers.Require)
-}
+func (s *tagTable) Tags() []string { return slices.Sorted(maps.Keys(s.byTag)) }
 
 // MayRead is Admits for an enrollment's owner as it is known now.
-func (s *State) MayRead(readers job.Readers, e ident.Enrollment) bool {
+func (s *tagTable) MayRead(readers job.Readers, e ident.Enrollment) bool {
 	return readers.IsZero() || s.Admits(readers, s.owners.Members(e))
 }
 
 // ShutOutSince returns the owners whom a merge has left none of some readers, since a run began that is not Live.
 // The register does not keep the order of merges and jobs, so for a job that a restore took from there, and that was never Live,
 // any merge counts if its owner is shut out still. lostReads asks about those that a restore has cut from the run's record.
-func (s *State) ShutOutSince(run *Job, readers job.Readers, lostReads bool) map[ident.Enrollment]bool {
+func (s *tagTable) ShutOutSince(run *Job, readers job.Readers, lostReads bool) map[ident.Enrollment]bool {
 	owners := map[ident.Enrollment]bool{}
 	for _, record := range s.MergeLog {
 		members := s.owners.Members(record.Enrollments[0])
@@ -192,7 +183,7 @@ func (s *State) ShutOutSince(run *Job, readers job.Readers, lostReads bool) map[
 }
 
 // HasSuspended reports whether an owner has a suspended enrollment that was seen in the last day.
-func (s *State) HasSuspended(owner ident.Enrollment) bool {
+func (s *tagTable) HasSuspended(owner ident.Enrollment) bool {
 	return slices.ContainsFunc(s.owners.Members(owner), func(e ident.Enrollment) bool {
 		a := s.account(Owner, uint32(e))
 		return a.Standing == Suspended && a.Presence >= roster.Seen
@@ -200,7 +191,7 @@ func (s *State) HasSuspended(owner ident.Enrollment) bool {
 }
 
 // CheckTags refuses a tag that no enrollment has, which may be a misspelling.
-func (s *State) CheckTags(tags job.Tags) error {
+func (s *tagTable) CheckTags(tags job.Tags) error {
 	for _, tag := range tags.List() {
 		if s.byTag[tag] == nil {
 			return errorf(ErrInvalid, "no owner has the tag %q: `capline readers` lists the tags, which the operator gives", tag)
@@ -210,7 +201,7 @@ func (s *State) CheckTags(tags job.Tags) error {
 }
 
 // CheckReaders refuses an unknown tag or owner.
-func (s *State) CheckReaders(readers job.Readers) error {
+func (s *tagTable) CheckReaders(readers job.Readers) error {
 	for _, e := range readers.Exclude.List() {
 		if s.account(Owner, uint32(e)) == nil {
 			return errorf(ErrInvalid, "the job excludes owner %d, whom this cluster does not have", e)
@@ -220,7 +211,7 @@ func (s *State) CheckReaders(readers job.Readers) error {
 }
 
 // Holders yields, in order, each owner that has all of some tags. It goes through the enrollments with the rarest of them.
-func (s *State) Holders(tags job.Tags, yield func(owner ident.Enrollment)) {
+func (s *tagTable) Holders(tags job.Tags, yield func(owner ident.Enrollment)) {
 	if s.CheckTags(tags) != nil { // A tag's last holder may have gone since the caller checked.
 		return
 	}

@@ -25,7 +25,7 @@ func (d *Log) AwaitShard(ctx context.Context, id ident.Shard, version uint64) er
 type Lag struct {
 	// Shards have not applied it.
 	Shards []ident.Shard
-	// Unsaved is set while the register lacks it.
+	// Unsaved is set while the blob store lacks it.
 	Unsaved bool
 }
 
@@ -41,9 +41,10 @@ func (d *Log) AwaitAcknowledged(ctx context.Context, version uint64) (behind *La
 	if err := d.Await(ctx, func(v *View) bool { return min(v.Followers.Acknowledged, v.Saved) >= version }); lead.Deposed(err) {
 		return nil, err
 	}
+	whole := d.group.AwaitWholeChain(ctx)
 	d.Inspect(func(state *directory.State) {
-		if !Acknowledged(state, version) {
-			behind = &Lag{state.Following().Pending(state.Layout().ReadyShards(), version), state.LastSaved() < version}
+		if !whole || !Acknowledged(state, version) {
+			behind = &Lag{state.Following().Pending(state.Layout().ReadyShards(), version), !whole || state.LastSaved() < version}
 		}
 	})
 	return behind, nil

@@ -196,7 +196,8 @@ func (d *Log) settle(batch []*proposal, outcomes []directory.Outcome, err error)
 		d.publish()
 	}
 	for _, p := range batch {
-		if p.err = err; err == nil && p.entry != nil {
+		p.err = err
+		if err == nil && p.entry != nil {
 			p.outcome, outcomes = outcomes[1], outcomes[1:] // The first is the epoch's.
 			p.err = p.outcome.Err
 		}

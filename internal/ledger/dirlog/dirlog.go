@@ -10,7 +10,11 @@ import (
 )
 
 // A Host has this node's replica of the directory, while there is one.
-type Host struct{ log atomic.Pointer[Log] }
+type Host struct {
+	// Covered, if set, reports whether the replica may act as the leader: see witness.Keeper.Covered.
+	Covered func() bool
+	log     atomic.Pointer[Log]
+}
 
 // Host makes a replica this node's until leave is called.
 func (h *Host) Host(d *Log) (leave func()) {
@@ -24,11 +28,17 @@ func (h *Host) Local() *Log { return h.log.Load() }
 // Leading returns the replica if it leads, or an error that sends the mesh elsewhere.
 func (h *Host) Leading() (*Log, error) {
 	d := h.Local()
-	if d == nil {
+	if d == nil || h.Covered != nil && !h.Covered() {
 		return nil, mesh.ErrNotHere
 	}
 	return d, lead.Check(d.group)
 }
+
+// Replica returns the directory's log, as far as its proofs go.
+func (d *Log) Replica() lead.Provable { return d.group }
+
+// Witnessed reports whether the witness has been in the path of the directory's commits since it was chosen.
+func (d *Log) Witnessed() bool { return d.group.Status().Witnessed }
 
 // LeaderChanged closes when the directory next has another leader, or none.
 func (d *Log) LeaderChanged() <-chan struct{} {

@@ -22,5 +22,5 @@ func (d *Log) RolledBack() (rolledBack bool) {
 // ErrRolledBack is the answer to every call after that verdict.
 func ErrRolledBack() error {
 	return api.Errorf(api.RolledBack, "the cluster has stopped, to be safe, until its operator acts: it was rolled back, "+
-		"and a machine has proved that it lacks what it once confirmed, or one of its logs has. `capline cluster status` tells the operator what to do")
+		"and a machine has proved that it lacks what it once confirmed, or a former witness or one of its logs has. `capline cluster status` tells the operator what to do")
 }

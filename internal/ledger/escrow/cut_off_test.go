@@ -3,14 +3,15 @@ package escrow
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
-	"capline/internal/lab/knownbugs"
 )
 
 // unanswered is a store that takes a new blob, and whose answer never arrives.
@@ -113,22 +114,84 @@ func TestAWriteThatEndsLeavesNoIntentThoughItsDiskIsFull(t *testing.T) {
 	}
 }
 
-func TestKnownAListThatWasCutOffIsWrittenAgain(t *testing.T) {
-	var missing bool
+// A lastRequest is a store that takes one blob, or does not, and whose ledger then hears nothing more from it.
+type lastRequest struct{ blob.Store }
+
+func (lastRequest) Stat(context.Context, string) (blob.Info, error) { return blob.Info{}, errCutOff }
+
+// cutOffList has the first ledger fail in the write of a list, and stop.
+func (s *site) cutOffList(store blob.Store, list string) {
+	writer := s.ledgers[0]
+	config := writer.running.Load().config
+	config.Store = store
+	writer.stop()
+	if err := must.Get(Open(config)).Ensure(s.Context(), key, []byte(list)); !errors.Is(err, errCutOff) {
+		s.Fatalf("a job could be bound on a list whose write gave %v", err)
+	}
+}
+
+func TestAListThatWasCutOffIsWrittenAgain(t *testing.T) {
+	for name, cutOff := range map[string]func(*site){
+		"the answer is lost": func(s *site) { s.cutOffList(unanswered{s.store}, text) },
+		"the store is gone":  func(s *site) { s.cutOffList(lastRequest{unanswered{s.store}}, text) },
+		"a second try is refused": func(s *site) {
+			s.cutOffList(unanswered{s.store}, text)
+			s.lose()
+			s.ledgers[0].start()
+			s.cutOffList(unreached{s.store}, text)
+		},
+		"a second try has other bytes": func(s *site) {
+			s.put(s.store, key, text)
+			s.cutOffList(lastRequest{unreached{s.store}}, "sealed anew")
+			time.Sleep(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newSite(t, 3)
+				cutOff(s)
+				s.lose()
+				s.ledgers[0].start()
+				time.Sleep(2 * Hold)
+				s.expect(s.store, text)
+				s.expectNoIntent()
+			})
+		})
+	}
+}
+
+func TestAListThatTheStoreRefusedLeavesNoIntent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 3)
-		writer := s.ledgers[0]
-		config := writer.running.Load().config
-		config.Store = unanswered{s.store}
-		writer.stop()
-		if err := must.Get(Open(config)).Ensure(t.Context(), key, []byte(text)); !errors.Is(err, errCutOff) {
-			t.Fatalf("a job could be bound on a list whose write gave %v", err)
-		}
-		s.lose()
-		writer.start()
-		time.Sleep(2 * Hold)
-		_, err := s.store.Stat(t.Context(), key)
-		missing = errors.Is(err, blob.ErrNotFound)
+		s.cutOffList(unreached{s.store}, text)
+		s.ledgers[0].start()
+		s.expectNoIntent()
 	})
-	knownbugs.Expect(t, "cut-off-list-is-not-written-again", missing, "the list was looked for after the last read")
+}
+
+// A meter counts the copies that a ledger sends.
+type meter struct {
+	http.RoundTripper
+	copies atomic.Int32
+}
+
+func (m *meter) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPut {
+		m.copies.Add(1)
+	}
+	return m.RoundTripper.RoundTrip(r)
+}
+
+func TestAListCrossesToItsKeeperOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 3)
+		writer, sent := s.ledgers[0].running.Load(), &meter{RoundTripper: s}
+		writer.config.Client.Transport = sent
+		s.check(writer.Ensure(t.Context(), key, []byte(text)))
+		s.holders(2)
+		s.expectNoIntent()
+		if n := sent.copies.Load(); n != 1 {
+			t.Errorf("it was sent %d times", n)
+		}
+	})
 }

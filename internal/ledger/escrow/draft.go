@@ -45,7 +45,8 @@ func (s *shelf) spool(ctx context.Context, key string, r io.Reader) (*draft, err
 	d := &draft{label: label{Key: key}, shelf: s, sum: sha256.New()}
 	defer func() { s.noteRefusal(d.refusal) }()
 	d.offset, d.rest = int64(len(d.line())), io.TeeReader(headway.Reader(ctx, io.NopCloser(r)), d.sum)
-	if d.refusal = safefile.MkdirAll(s.dir); d.refusal == nil {
+	d.refusal = safefile.MkdirAll(s.dir)
+	if d.refusal == nil {
 		s.creating.Lock()
 		d.file, d.refusal = os.CreateTemp(s.dir, draftPrefix)
 		s.creating.Unlock()

@@ -44,6 +44,8 @@ type Config struct {
 	Bulk string
 	// Dir is for this ledger's copies alone.
 	Dir string
+	// ReleasesDir is for its notes of copies that have gone. It may be empty.
+	ReleasesDir string
 
 	Node    layout.NodeID
 	Ledgers func() []layout.Node
@@ -72,7 +74,9 @@ type Store struct {
 	hurried atomic.Bool
 	counted atomic.Pointer[count]
 	// renewed tells Run that some holder of one of these copies has found its blob lost.
-	renewed atomic.Bool
+	renewed  atomic.Bool
+	landings landings
+	releases releases
 	// open ends with Run, and with it the questions that nobody waits for.
 	open  context.Context
 	close context.CancelFunc
@@ -86,6 +90,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{Store: config.Store, config: config, shelf: shelf, wake: make(chan struct{}, 1)}
 	s.counted.Store(new(count))
+	s.landings.flights, s.landings.ended = map[*flight]string{}, map[scope]bool{}
+	s.releases.dir, s.releases.bulk = config.ReleasesDir, scope(config.Bulk)
 	shelf.onLoss = s.distrustDisk
 	s.open, s.close = context.WithCancel(context.Background())
 	return s, nil
@@ -114,7 +120,7 @@ func (s *Store) Put(ctx context.Context, key string, r io.Reader, size int64) er
 			return err
 		}
 	}
-	if err := s.Store.Put(ctx, key, d.reader(), size); err != nil {
+	if err := s.putInStore(ctx, key, d.reader(), size); err != nil {
 		return err
 	}
 	return s.keep(ctx, d, s.stored(ctx, key))
@@ -122,6 +128,11 @@ func (s *Store) Put(ctx context.Context, key string, r io.Reader, size int64) er
 
 // Create asks the ledgers first, since a store that has lost the first blob would take a second.
 func (s *Store) Create(ctx context.Context, key string, data []byte) error {
+	return s.create(ctx, key, data, "")
+}
+
+// create makes the copies from the intent that is named, if any is.
+func (s *Store) create(ctx context.Context, key string, data []byte, intent string) error {
 	if !s.covers(scope(key)) {
 		return s.Store.Create(ctx, key, data)
 	}
@@ -141,13 +152,16 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	} else if verdict != nil {
 		return verdict
 	}
+	if intent != "" && s.confirm(ctx, intent, data) {
+		return verdict
+	}
 	return cmp.Or(s.keepFrom(ctx, key, bytes.NewReader(data)), verdict)
 }
 
-// Ensure is Create for a caller to whom an earlier value is as good as its own. The write of that may have been cut off
+// ensure is create for a caller to whom an earlier value is as good as its own. The write of that may have been cut off
 // before its copies, and the store may since have lost its bytes.
-func (s *Store) Ensure(ctx context.Context, key string, data []byte) error {
-	if err := s.Create(ctx, key, data); !errors.Is(err, blob.ErrExists) {
+func (s *Store) ensure(ctx context.Context, key string, data []byte, intent string) error {
+	if err := s.create(ctx, key, data, intent); !errors.Is(err, blob.ErrExists) {
 		return err
 	}
 	found := s.poll(ctx, look, scope(key))
@@ -217,6 +231,9 @@ func (s *Store) keepWith(ctx context.Context, key string, r io.Reader, again ope
 
 // keep syncs a draft here and on other ledgers, side by side. The blob has been read to its end, so again gives what this disk refused.
 func (s *Store) keep(ctx context.Context, d *draft, again opener) error {
+	if !s.releases.isBulk(d.Key) && !d.isIntent() {
+		s.reopen(ctx, d.Key)
+	}
 	if d.refusal != nil {
 		return s.keepElsewhere(ctx, label{Key: d.Key, Digest: ident.Hash(d.sum.Sum(nil))}, again, d.refusal)
 	}
@@ -311,7 +328,7 @@ func (s *Store) ifLost(ctx context.Context, key string, read error) ([]holding, 
 		return nil, read
 	}
 	found := s.poll(ctx, doubt, scope(key))
-	if errors.Is(read, blob.ErrNotFound) && s.mayHide(found) {
+	if errors.Is(read, blob.ErrNotFound) && s.mayHide(found) && !s.poll(ctx, recall, scope(key)).released {
 		read = fmt.Errorf("%w, and %w", read, errHoldersAway)
 	}
 	return found.held, read

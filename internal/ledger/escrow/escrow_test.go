@@ -120,7 +120,7 @@ func play(t *testing.T, ledgers int, story func(s *site, writer *Store)) {
 func (l *ledger) start() {
 	s := l.site
 	store := must.Get(Open(Config{
-		Store: counted{s.store, l}, Folders: []string{"kept/"}, Bulk: "kept/bulk/", Dir: l.dir, Node: l.node.ID, Client: &http.Client{Transport: s},
+		Store: counted{s.store, l}, Folders: []string{"kept/"}, Bulk: "kept/bulk/", Dir: l.dir, ReleasesDir: l.dir + "-released", Node: l.node.ID, Client: &http.Client{Transport: s},
 		Ledgers: func() []layout.Node { return *s.nodes.Load() }, Replicas: func() int { return max(3, int(s.replicas.Load())) }, Unwanted: s.unwanted, Logger: slog.New(slog.DiscardHandler),
 	}))
 	ctx, cancel := context.WithCancel(s.Context())
@@ -188,7 +188,10 @@ func (s *site) put(store blob.Store, key, text string) {
 	s.check(store.Put(s.Context(), key, strings.NewReader(text), blob.UnknownSize))
 }
 
-func (s *site) lose() { s.check(s.store.DeletePrefix(s.Context(), "kept")) }
+func (s *site) lose() {
+	synctest.Wait() // A ledger that woke at the same instant may be writing into the folder.
+	s.check(s.store.DeletePrefix(s.Context(), "kept"))
+}
 
 // expect takes a blob that is missing for an empty one.
 func (s *site) expect(store blob.Store, want string) {
@@ -513,7 +516,7 @@ func TestABlobThatCannotBeWrittenBackHasTheOthersCheckedOnlyNowAndThen(t *testin
 		}
 		before := s.requests.Load()
 		for range span / sampleEvery {
-			writer.answer(question{renew, key}) // As another holder does at each try.
+			writer.answer(question{Verb: renew, Scope: key}) // As another holder does at each try.
 			time.Sleep(sampleEvery)
 		}
 		if took := s.requests.Load() - before; took > int64(2*(others+1)*(span/settleEvery+1)+3*span/sampleEvery) {

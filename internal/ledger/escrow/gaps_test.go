@@ -4,8 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"capline/internal/lab/knownbugs"
 )
 
 func TestABlobWhoseRepeatHasOtherBytesIsCopied(t *testing.T) {
@@ -22,16 +20,4 @@ func TestABlobWhoseRepeatHasOtherBytesIsCopied(t *testing.T) {
 			s.expect(s.store, want)
 		})
 	}
-}
-
-func TestALostBlobIsCalledLostThoughTwoLedgersStayDead(t *testing.T) {
-	var read error
-	play(t, 5, func(s *site, writer *Store) {
-		time.Sleep(2 * Hold)
-		s.ledgers[3].stop()
-		s.ledgers[4].stop()
-		s.lose()
-		_, read = writer.Get(s.Context(), key)
-	})
-	knownbugs.Expect(t, "lost-blob-waits-for-dead-ledgers", !IsLost(read), "its copies had gone before those ledgers died")
 }

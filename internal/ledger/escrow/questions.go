@@ -10,13 +10,14 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
 const (
 	// A ledger that has not answered a question within answerWithin is silent.
 	answerWithin = 3 * time.Second
-	// stragglerWait is all that a question waits for ledgers whose answer it can do without.
+	// stragglerWait is all that a question waits for ledgers whose answer it can do without, unless those are silent.
 	stragglerWait = 100 * time.Millisecond
 )
 
@@ -36,11 +37,14 @@ const (
 	// release removes those whose time is up.
 	release verb = "release"
 	drop    verb = "drop"
+	// confirm has a copy made from an intent that has the question's digest, and describes only that copy.
+	confirm verb = "confirm"
 )
 
 type question struct {
-	Verb  verb  `json:"verb"`
-	Scope scope `json:"scope"`
+	Verb   verb       `json:"verb"`
+	Scope  scope      `json:"scope"`
+	Digest ident.Hash `json:"digest,omitzero"`
 }
 
 // A holding is one ledger's copy.
@@ -61,12 +65,15 @@ func holders(held []holding) (nodes []layout.Node) {
 type answer struct {
 	Held   []holding `json:"held"`
 	Unsure bool      `json:"unsure"`
+	// Released answers a recall.
+	Released bool `json:"released,omitempty"`
 }
 
 // answers are all that a question found.
 type answers struct {
 	held            []holding
 	unheard, unsure []layout.Node
+	released        bool
 }
 
 // mayHide reports whether there could be a blob whose only copies are with the ledgers that gave no answer.
@@ -77,10 +84,14 @@ func (s *Store) mayHide(found answers) bool {
 func (it *item) holding() holding { return holding{label: it.label, Age: time.Since(it.written)} }
 
 func (s *Store) answer(q question) (a answer) {
-	if q.Verb == refill {
+	switch q.Verb {
+	case refill:
 		s.hurry()
 		return a
+	case confirm:
+		return s.copyIntent(string(q.Scope), q.Digest)
 	}
+	a.Released = s.heed(q)
 	s.shelf.each(q.Scope, func(it *item) {
 		if _, err := os.Stat(s.shelf.path(it.Key)); errors.Is(err, os.ErrNotExist) { // Nobody must count on a file that was removed by hand.
 			s.shelf.lose(it)
@@ -134,8 +145,12 @@ func (s *Store) ask(ctx context.Context, v verb, about scope) []holding {
 }
 
 // poll is ask, and also tells whose word is missing.
-func (s *Store) poll(ctx context.Context, v verb, about scope) (found answers) {
-	if !s.covers(about) {
+func (s *Store) poll(ctx context.Context, v verb, about scope) answers {
+	return s.pose(ctx, question{Verb: v, Scope: about})
+}
+
+func (s *Store) pose(ctx context.Context, q question) (found answers) {
+	if !s.covers(q.Scope) {
 		return found
 	}
 	type reply struct {
@@ -144,7 +159,7 @@ func (s *Store) poll(ctx context.Context, v verb, about scope) (found answers) {
 		answered bool
 	}
 	self, awaited := s.ledgers()
-	q, replies := question{v, about}, make(chan reply, len(awaited))
+	replies := make(chan reply, len(awaited))
 	for _, node := range awaited {
 		go func() {
 			theirs, answered := s.askOne(context.WithoutCancel(ctx), node, q)
@@ -156,6 +171,7 @@ func (s *Store) poll(ctx context.Context, v verb, about scope) (found answers) {
 		if r.answered {
 			found.unheard = slices.DeleteFunc(found.unheard, func(node layout.Node) bool { return node == r.from })
 		}
+		found.released = found.released || r.Released
 		if r.Unsure {
 			found.unsure = append(found.unsure, r.from)
 		}
@@ -167,6 +183,9 @@ func (s *Store) poll(ctx context.Context, v verb, about scope) (found answers) {
 	}
 	hear(reply{self, s.answer(q), true})
 	for straggling := time.After(stragglerWait); len(awaited) > 0 && ctx.Err() == nil; {
+		if !slices.ContainsFunc(awaited, s.answers) && s.isSettled(q.Verb, found) {
+			break // With a zone gone, each write of a list's part would otherwise wait four times.
+		}
 		select {
 		case r := <-replies:
 			hear(r)
@@ -174,11 +193,19 @@ func (s *Store) poll(ctx context.Context, v verb, about scope) (found answers) {
 			straggling = nil
 		case <-ctx.Done():
 		}
-		if straggling == nil && (!s.mayHide(found) && v != census || !slices.ContainsFunc(awaited, s.answers)) {
+		if straggling == nil && (s.isSettled(q.Verb, found) || !slices.ContainsFunc(awaited, s.answers)) {
 			break
 		}
 	}
 	return found
+}
+
+// isSettled reports whether a question can do without the answers that are missing.
+func (s *Store) isSettled(v verb, found answers) bool {
+	if v == confirm {
+		return s.suffice(holders(found.held))
+	}
+	return v != census && !s.mayHide(found)
 }
 
 func (s *Store) answers(node layout.Node) bool {

@@ -65,7 +65,8 @@ func (s *Store) recount(found answers) (again bool) {
 	possible := s.suffice(s.config.Ledgers())
 	for key, holders := range byKey {
 		if possible && !s.suffice(holders) {
-			if next.short[key] = true; last.short == nil || last.short[key] {
+			next.short[key] = true
+			if last.short == nil || last.short[key] {
 				next.lasting++
 			}
 		}

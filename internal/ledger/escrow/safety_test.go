@@ -16,7 +16,7 @@ import (
 
 func (l *ledger) replaceDisk() {
 	l.stop()
-	l.site.check(os.RemoveAll(l.dir))
+	l.site.check(errors.Join(os.RemoveAll(l.dir), os.RemoveAll(l.dir+"-released")))
 	l.start()
 }
 

@@ -82,7 +82,8 @@ func openShelf(dir string, bulk scope, log *slog.Logger) (*shelf, error) {
 	s := &shelf{dir: dir, bulk: bulk, freeBytes: safefile.FreeBytes, items: map[string]*item{}}
 	s.folder = newFolderSync(func() error { return safefile.SyncDir(dir) })
 	files, err := os.ReadDir(dir)
-	if s.wasMissing = errors.Is(err, os.ErrNotExist); err != nil && !s.wasMissing {
+	s.wasMissing = errors.Is(err, os.ErrNotExist)
+	if err != nil && !s.wasMissing {
 		return nil, err
 	}
 	for _, file := range files {

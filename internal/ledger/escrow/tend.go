@@ -211,7 +211,8 @@ func (t *tender) settle(ctx context.Context) {
 			t.ask(ctx, refill, everything)
 		}
 	}
-	switch t.settled = time.Now(); {
+	t.settled = time.Now()
+	switch {
 	case !again:
 		t.gap = settleEvery
 	case t.gap == 0 || t.gap == settleEvery:
@@ -224,6 +225,13 @@ func (t *tender) settle(ctx context.Context) {
 // tendEach gives the copies whose time is up their last check, and passes on those that have too few holders.
 // It carries out the intents that have outlasted a call.
 func (t *tender) tendEach(ctx context.Context, own []holding, elsewhere map[string][]holding) {
+	var young []string
+	for _, h := range own {
+		if h.Age < Hold {
+			young = append(young, h.Key)
+		}
+	}
+	t.reopen(ctx, young...)
 	for _, h := range own {
 		others := elsewhere[h.Key]
 		t.shelf.each(scope(h.Key), func(it *item) {
@@ -251,7 +259,7 @@ func (s *Store) removeUnwanted(ctx context.Context) ([]holding, error) {
 	}
 	unwanted, err := s.unwanted(ctx, keys...)
 	for key := range unwanted {
-		s.answer(question{drop, scope(key)})
+		s.answer(question{Verb: drop, Scope: scope(key)})
 	}
 	return slices.DeleteFunc(own, func(h holding) bool { return unwanted[h.Key] }), err
 }
@@ -322,7 +330,7 @@ func (s *Store) handOver(ctx context.Context, own []holding) error {
 		}
 	}
 	for _, h := range own {
-		s.answer(question{drop, scope(h.Key)})
+		s.answer(question{Verb: drop, Scope: scope(h.Key)})
 	}
 	return nil
 }
@@ -354,7 +362,8 @@ func (s *Store) mend(ctx context.Context, l label, how check) (found bool) {
 		err = failure
 	}
 	s.shelf.each(scope(l.Key), func(it *item) {
-		if it.failure = failure; err != nil {
+		it.failure = failure
+		if err != nil {
 			it.due = max(it.due, how)
 		}
 	})
@@ -420,7 +429,8 @@ func (s *Store) writeBack(ctx context.Context, l label) error {
 		defer func() { _ = body.Close() }()
 		return s.Store.Put(ctx, l.Key, body, l.Size)
 	})
-	if renewAll(); err != nil {
+	renewAll()
+	if err != nil {
 		return err
 	}
 	s.config.Logger.Warn("the blob store had lost a blob that it confirmed, which has been written again from a ledger's copy", "blob", l.Key)

@@ -38,8 +38,13 @@ func (s *Store) Handler() http.Handler {
 	mux.HandleFunc("GET "+copyPath, s.serveCopy)
 	mux.HandleFunc("PUT "+copyPath, func(w http.ResponseWriter, r *http.Request) {
 		body, done := reportWaits(w, r)
-		err := s.takeCopy(r, body)
-		if done(); err != nil {
+		l := label{Key: r.URL.Query().Get("key")}
+		err := l.Digest.UnmarshalText([]byte(r.URL.Query().Get("digest")))
+		if err == nil {
+			err = s.takeCopy(r.Context(), l, body)
+		}
+		done()
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 		}
 	})
@@ -58,13 +63,13 @@ func (s *Store) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Store) takeCopy(r *http.Request, body io.Reader) error {
-	d, err := s.shelf.draft(r.Context(), r.URL.Query().Get("key"), body)
+func (s *Store) takeCopy(ctx context.Context, l label, body io.Reader) error {
+	d, err := s.shelf.draft(ctx, l.Key, body)
 	if err != nil {
 		return err
 	}
 	defer d.close()
-	if d.Digest.String() != r.URL.Query().Get("digest") {
+	if d.Digest != l.Digest {
 		return errDamagedCopy
 	}
 	return d.commit()

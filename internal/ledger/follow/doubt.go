@@ -2,8 +2,6 @@ package follow
 
 import (
 	"context"
-	"math"
-	"slices"
 	"sync"
 
 	"capline/internal/ledger/directory"
@@ -20,8 +18,13 @@ type mustering struct {
 	Overdue bool   `json:",omitempty"`
 	// Since is what a leader of the directory has told this ledger of the same start, or zero.
 	Since uint64 `json:",omitempty"`
-	// Heard counts those who have answered since a doubt was raised.
+	// Heard has those who have answered since a doubt was raised.
 	Heard directory.Heard `json:",omitzero"`
+	// Witnessed tells that the witness vouches for the shard's log. Unproven is its report, if it has one.
+	Witnessed bool               `json:",omitempty"`
+	Unproven  directory.Unproven `json:",omitzero"`
+	// Done names the proof for which the shard has held its muster, if any.
+	Done uint64 `json:",omitempty"`
 }
 
 // musters is what the directory's leader remembers of shards' polls. A new leader has none of it, and takes every upload
@@ -29,8 +32,8 @@ type mustering struct {
 type musters struct {
 	warmAt sync.Map // ident.Shard → the directory's version when the shard last polled while it was warm
 	cold   sync.Map // ident.Shard → whether it held a muster at its last poll
-	heard  sync.Map // ident.Shard → directory.Heard
 	told   sync.Map // ident.Shard → the Since of its last poll
+	done   sync.Map // ident.Shard → the Done of its last poll
 }
 
 // starts is what a ledger remembers of the directory's answers. Each holds only while its call lasts, which no rollback lets it.
@@ -65,12 +68,12 @@ func (m *musters) coldSince(d *dirlog.Log, state *directory.State, shard ident.S
 
 // allCold reports whether no shard is known to have ended its muster, and the last version before they began.
 func (m *musters) allCold(d *dirlog.Log, state *directory.State) (since uint64, all bool) {
-	all = len(state.Machines()) > 0 // With none, nobody could answer.
+	all = len(state.Machines()) > 0 && !isWitnessed(d, state) // With no machine, nobody could answer.
 	for _, shard := range state.Layout().ReadyShards() {
 		cold, polled := m.cold.Load(shard)
 		since, all = max(since, m.coldSince(d, state, shard)), all && (!polled || cold.(bool))
 	}
-	return since, all && state.LastVouching() <= since
+	return since, all && state.LastVouching() <= since || state.Proof().Owed()
 }
 
 // Unsure is for the directory's leader. It reports whether owners have yet to show that nothing was lost after a version.
@@ -81,7 +84,7 @@ func (f *Feed) Unsure(d *dirlog.Log, state *directory.State) (since uint64, unsu
 	return since, unsure
 }
 
-// LogColdStart comes before an owner can become known, so that no later leader takes it for a witness of a muster under way.
+// LogColdStart comes before an owner can become known, so that no later leader takes it for a respondent of a muster under way.
 func (f *Feed) LogColdStart(ctx context.Context, d *dirlog.Log) (err error) {
 	var start directory.Start
 	d.Inspect(func(state *directory.State) {
@@ -95,26 +98,9 @@ func (f *Feed) LogColdStart(ctx context.Context, d *dirlog.Log) (err error) {
 	return err
 }
 
-// heardByAll is the least that any shard has heard, since each can prove only its own loss.
-func (m *musters) heardByAll(state *directory.State) directory.Heard {
-	least := directory.Heard{Raised: state.Doubt().Raised, Owners: slices.Repeat([]int{math.MaxInt}, len(state.Doubt().All()))}
-	for _, shard := range state.Layout().ReadyShards() {
-		last, _ := m.heard.Load(shard)
-		heard, _ := last.(directory.Heard)
-		if heard.Raised != least.Raised || len(heard.Owners) != len(least.Owners) {
-			return directory.Heard{}
-		}
-		for i, owners := range heard.Owners {
-			least.Owners[i] = min(least.Owners[i], owners)
-		}
-	}
-	return least
-}
-
 // noteMuster puts in the directory's log what a poll shows of a muster.
 func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err error) {
 	f.musters.cold.Store(poll.Shard, poll.Muster.Call != 0)
-	f.musters.heard.Store(poll.Shard, poll.Muster.Heard)
 	if poll.Muster.Since == 0 {
 		f.musters.told.Delete(poll.Shard)
 	} else {
@@ -132,11 +118,8 @@ func (f *Feed) noteMuster(ctx context.Context, d *dirlog.Log, poll poll) (err er
 			c.Start = new(directory.Start)
 		} else if poll.Muster.Overdue && max(doubt.Raised, state.LastVouching()) <= since {
 			c.Doubt = &directory.RaiseDoubt{Since: since}
-		} else if doubt.Open() {
-			heard := f.musters.heardByAll(state)
-			if _, isNews := doubt.With(heard); isNews {
-				c.Heard = &heard
-			}
+		} else if state.IsNews(poll.Muster.Heard) {
+			c.Heard = &poll.Muster.Heard
 		}
 	})
 	if c.Doubt != nil {
@@ -155,12 +138,16 @@ func (m *musters) answer(d *dirlog.Log, state *directory.State, poll poll, updat
 		m.warmAt.Store(poll.Shard, state.Version())
 	} else {
 		update.Muster.Since, update.Muster.Newcomers = since, state.Newcomers(since)
-		update.Muster.Excused = state.LastVouching() > since || poll.Muster.Overdue && doubt.Raised > since
+		// The operator's word does not cut short the muster for a proof.
+		vouched := state.LastVouching() > since && (!state.Proof().Owed() || poll.Muster.Overdue)
+		update.Muster.Excused = vouched || poll.Muster.Overdue && doubt.Raised > since
 	}
+	orders := ordersFor(d, state, poll)
+	update.Muster.Proof, update.Muster.Waived = orders.Proof, orders.Waived
 	if doubt.Open() {
 		if update.Muster.Doubt = doubt.Raised; poll.Muster.Heard.Raised != doubt.Raised {
 			for _, each := range doubt.All() {
-				update.Muster.Witnesses = append(update.Muster.Witnesses, each.Witnesses)
+				update.Muster.Respondents = append(update.Muster.Respondents, each.Respondents)
 			}
 		}
 	}

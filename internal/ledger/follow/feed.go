@@ -12,6 +12,8 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
+	"capline/internal/ledger/muster"
+	"capline/internal/ledger/replica"
 	"capline/internal/ledger/rpc"
 	"capline/internal/ledger/scribe"
 	"capline/internal/policy"
@@ -37,6 +39,8 @@ type poll struct {
 	directory.Progress
 	// Leader is the node that asks. An earlier release does not say.
 	Leader layout.NodeID `json:",omitempty"`
+	// Lag is how long the shard took over the last update.
+	Lag time.Duration `json:",omitempty"`
 	// Whole asks for every enrollment's presence, which a shard keeps outside its log.
 	Whole bool
 	// RolledBack is the kernel's verdict.
@@ -61,6 +65,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 	if err != nil {
 		return update, err
 	}
+	f.stopped.Store(poll.Shard, poll.RolledBack)
 	if strayed, err := f.judge(ctx, d, poll); err != nil {
 		return update, err
 	} else if strayed {
@@ -72,10 +77,14 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 	if err := f.judgePolled(ctx, d, poll.Watermarks); err != nil {
 		return update, err
 	}
+	if err := f.noteProof(ctx, d, poll); err != nil {
+		return update, err
+	}
 	if err := f.noteMuster(ctx, d, poll); err != nil {
 		return update, err
 	}
 	f.Room.NotePoll(poll.Shard, poll.Leader, time.Now())
+	f.Room.NoteLag(poll.Leader, poll.Lag, time.Now())
 	f.backlogs.post(poll.Shard, poll.Backlog, time.Now())
 	progress := directory.Command{Progress: &poll.Progress}
 	if v := d.View(); !v.Followers.Has(poll.Shard, min(poll.Version, v.Pressing)) {
@@ -95,7 +104,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 			state.MakeWhole(&update)
 		}
 		if poll.Whole || state.LastPressing() > poll.Version {
-			update.Shares = state.Shares(poll.Shard)
+			update.Shares, update.CustomerShares = state.Shares(poll.Shard), directory.CustomerShares(state)
 			update.Revoked, update.Suspended = state.JobsOf(directory.Revoked, poll.Shard), state.JobsOf(directory.Suspended, poll.Shard)
 		}
 		state.Portion(&update, portionBytes)
@@ -118,6 +127,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 	if len(poll.Overgrown) > 0 {
 		update.Crowding = f.Room.Crowding(d, poll.Shard, poll.Overgrown)
 	}
+	update.Waiting = f.Waiting(poll.Shard)
 	update.Backlogs, update.Unsure = f.backlogs.current(time.Now()), f.Presence.IsYoung()
 	return update, err
 }
@@ -126,13 +136,15 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 // or a rerun that waits for its charges.
 func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- struct{}) {
 	progress := poll{Progress: directory.Progress{Shard: sh.ID()}, Leader: f.Node}
+	progress.Muster.Heard.Shard = sh.ID()
 	last := followed{at: time.Now()}
 	f.followed.Store(sh.ID(), last)
 	defer f.followed.Delete(sh.ID())
+	defer sh.Muster().Obey(muster.Orders{})
 	read := func(state *kernel.Kernel, p *policy.Policy) {
 		progress.Version, progress.Whole, progress.Backlog = state.Version(), !p.Informed(), p.Backlog()
 		progress.Overgrown, progress.RolledBack, progress.Epoch = capacity.OvergrownOf(state, p), state.RolledBack(), state.Epoch()
-		progress.Muster.Heard.Raised, progress.Muster.Heard.Owners = sh.Muster().Roll.Count(state.Owner)
+		progress.Muster.Heard.Raised, progress.Muster.Heard.Answered = sh.Muster().Roll.Answers(state.Owner)
 		signalIf(slices.ContainsFunc(state.Jobs(), (*kernel.Job).Ended), ended)
 		signalIf(slices.ContainsFunc(state.Jobs(), awaitsCharges), waiting)
 	}
@@ -142,7 +154,7 @@ func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- 
 		}
 	}
 	for failing := false; ctx.Err() == nil; {
-		err := f.sync(ctx, sh, progress, read)
+		err := f.sync(ctx, sh, progress, &progress.Lag, read)
 		if err != nil && !failing && ctx.Err() == nil && !lead.Deposed(err) {
 			f.Logger.Warn("shard cannot follow the directory", "shard", sh.ID(), "error", err)
 		} else if err == nil && failing {
@@ -167,10 +179,12 @@ func signalIf(due bool, to chan<- struct{}) {
 	}
 }
 
-func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func(*kernel.Kernel, *policy.Policy)) error {
+func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, lag *time.Duration, read func(*kernel.Kernel, *policy.Policy)) error {
 	polling, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	progress.Muster.Call, progress.Muster.Overdue = sh.Muster().Overdue()
+	log := sh.Replica().Status()
+	progress.Muster.Witnessed, progress.Muster.Unproven, progress.Muster.Done = log.Witnessed, unprovenOf(sh.ID(), log.Doubt), sh.Muster().Done()
 	progress.Muster.Since, progress.Watermarks = f.starts.since(), f.Vault.Unjudged()
 	answer, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
 	if err != nil {
@@ -185,20 +199,25 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 		if update.Muster.Since != 0 {
 			f.starts.told.Store(sh.Muster(), start{progress.Muster.Call, update.Muster.Since})
 		}
+		sh.Muster().Obey(muster.Orders{Proof: update.Muster.Proof, Waived: update.Muster.Waived})
 		sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
-		sh.Muster().Roll.Follow(update.Muster.Doubt, update.Muster.Witnesses...)
+		sh.Muster().FollowDoubt(update.Muster.Doubt, update.Muster.Respondents...)
 		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
+	}
+	if err == nil {
+		err = f.Archives.Usage.BeforeDrop(ctx, sh, update.Drop)
 	}
 	// Each part's news is worked out from the kernel as it then is, and goes into the next entry.
 	var news kernel.Entry
 	for _, part := range splitUpdate(update) {
-		if err == nil {
+		if began := time.Now(); err == nil {
 			err = sh.Do(ctx, news, func(k *kernel.Kernel, p *policy.Policy) {
-				part.Doubted = update.Doubted
+				part.Doubted, part.Waiting = update.Doubted, update.Waiting
 				p.Follow(part)
 				news = scribe.News(k, part)
 				read(k, p)
 			})
+			*lag = time.Since(began)
 		}
 	}
 	if err == nil && news != nil {
@@ -206,6 +225,9 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, read func
 	}
 	if err == nil && update.Muster.Excused && update.To >= update.Muster.Doubt {
 		sh.Muster().Excuse(progress.Muster.Call)
+	}
+	if err == nil && log.Doubt != (replica.Doubt{}) && !update.RolledBack {
+		err = sh.Replica().Prove(ctx, log.Doubt)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/ledger/archive"
@@ -17,6 +18,7 @@ import (
 	"capline/internal/ledger/lead"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/presence"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
@@ -33,6 +35,8 @@ type Config struct {
 	Presence  *presence.Tracker
 	Room      *capacity.Room
 	Archives  *archive.Store
+	// Waiting lists a shard's slices that wait while another of their job is held.
+	Waiting func(ident.Shard) []ident.Job
 }
 
 // A Feed is one ledger's part in the feed.
@@ -43,6 +47,9 @@ type Feed struct {
 	starts   starts
 	footing  atomic.Value // Footing
 	followed sync.Map     // ident.Shard → followed, for those that this node leads
+	stopped  sync.Map     // ident.Shard → whether its last poll of this node had the verdict on a rollback
+	// stoppingSince is when this node first asked whether the shards have that.
+	stoppingSince atomic.Pointer[time.Time]
 }
 
 // New returns a Feed that no shard follows yet.
@@ -53,6 +60,7 @@ func (f *Feed) Mount(mux *http.ServeMux) {
 	pollRPC.Mount(mux, f.servePoll)
 	secondHistoryRPC.Mount(mux, f.serveSecondHistory)
 	watermarksRPC.Mount(mux, f.serveWatermarks)
+	coldStartRPC.Mount(mux, f.serveColdStart)
 	musteredRPC.Mount(mux, f.serveMustered)
 }
 

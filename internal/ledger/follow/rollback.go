@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,8 @@ import (
 func (f *Feed) judge(ctx context.Context, d *dirlog.Log, poll poll) (strayed bool, err error) {
 	var stopped bool
 	look := func(state *directory.State) { strayed, stopped = state.Lacks(poll.Progress), state.IsRolledBack() }
-	if d.Inspect(look); stopped || !strayed && !poll.RolledBack {
+	d.Inspect(look)
+	if stopped || !strayed && !poll.RolledBack {
 		return strayed, nil
 	}
 	command := directory.Command{Confront: &poll.Progress}
@@ -36,6 +38,21 @@ func (f *Feed) judge(ctx context.Context, d *dirlog.Log, poll poll) (strayed boo
 		f.Logger.Error("the cluster has stopped, since a shard has applied what the directory has lost: see `capline cluster status`", "shard", poll.Shard, "version", poll.Version)
 	}
 	return strayed, err
+}
+
+// stopsWithin is longer than a shard goes on dealing without news from the directory, and all news has the verdict.
+const stopsWithin = 15 * time.Second
+
+// Unstopped is for the leader of a directory that has the verdict on a rollback. It lists the shards that may still be dealing.
+func (f *Feed) Unstopped() []ident.Shard {
+	f.stoppingSince.CompareAndSwap(nil, new(time.Now()))
+	if time.Since(*f.stoppingSince.Load()) >= stopsWithin {
+		return nil
+	}
+	return slices.DeleteFunc(f.Mesh.Layout().ReadyShards(), func(shard ident.Shard) bool {
+		stopped, _ := f.stopped.Load(shard)
+		return stopped == true
+	})
 }
 
 var secondHistoryRPC = rpc.Path[layout.Node, struct{}]("/v1/control/second-history")
@@ -70,7 +87,7 @@ type musterQuery struct {
 
 const afterColdStart, whileWarm = true, false
 
-// musteredRPC answers with the version that raised a doubt for which earlier uploads still wait, or zero.
+// musteredRPC answers with the version that raised a doubt or a proof for which uploads still wait, or zero.
 var musteredRPC = rpc.Path[musterQuery, uint64]("/v1/control/mustered")
 
 // endMusters ends each muster of a shard that this node leads, once every shard's has heard enough.
@@ -95,6 +112,9 @@ func (f *Feed) endMusters(ctx context.Context, sh lead.Shard) {
 // A muster speaks only for its own shard's history, while the runs of one upload go to any shard.
 // If one was only excused, the shard that asks must have heard which jobs are still to wait.
 func (f *Feed) awaitMusters(ctx context.Context, sh lead.Shard, cold bool) error {
+	if sh.Muster().Orders().Waived { // The witness vouches for the directory, which knows of every run.
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	var asking errgroup.Group
@@ -134,5 +154,5 @@ func (f *Feed) serveMustered(ctx context.Context, query musterQuery) (doubt uint
 	} else if err == nil {
 		err = f.submitWatermarks(ctx)
 	}
-	return sh.Muster().Roll.Doubt(), err
+	return max(sh.Muster().Roll.Doubt(), sh.Muster().Orders().Proof), err
 }

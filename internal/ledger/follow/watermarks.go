@@ -85,5 +85,5 @@ func (f *Feed) Footing() Footing {
 
 func (f *Feed) noteFooting(d *dirlog.Log, state *directory.State) {
 	_, cold := f.musters.allCold(d, state)
-	f.footing.Store(Footing{!cold && !state.IsRolledBack() && !state.Closed(), state.Inquest().Needed > 0, state.Doubt()})
+	f.footing.Store(Footing{!cold && !state.IsRolledBack() && !state.Closed(), state.Inquest().AwaitsMachines(), state.Doubt()})
 }

@@ -34,7 +34,8 @@ func hasChunks(q *exchange.Request) bool {
 func (s *Shard) detain(out *wire.Sender, staged *turn) bool {
 	size, chunks := int64(leastDetained), int64(0)
 	for _, report := range staged.Request.Reports {
-		if size += int64(len(report.Sealed)); report.Chunk != nil {
+		size += int64(len(report.Sealed))
+		if report.Chunk != nil {
 			chunks += int64(len(report.Chunk.Bytes))
 		}
 	}
@@ -49,13 +50,15 @@ func (s *Shard) detain(out *wire.Sender, staged *turn) bool {
 	for i := range t.Request.Reports {
 		report := &t.Request.Reports[i]
 		b.plaintext = append(b.plaintext, report.Sealed...)
-		if report.Sealed = slices.Clip(b.plaintext[len(b.plaintext)-len(report.Sealed):]); report.Chunk != nil {
+		report.Sealed = slices.Clip(b.plaintext[len(b.plaintext)-len(report.Sealed):])
+		if report.Chunk != nil {
 			report.Chunk.Bytes = bytes.Clone(report.Chunk.Bytes)
 		}
 	}
 	go func() {
 		t.Unfinished = depot.Receive(t.Machine, t.Enrollment, &t.Request, s.tenure.intakeOf, func() { s.gate.detained.Release(chunks) })
-		if s.gate.detained.Release(size); !s.enqueue(func() bool { return s.queue.addBatch(b) }) {
+		s.gate.detained.Release(size)
+		if !s.enqueue(func() bool { return s.queue.addBatch(b) }) {
 			s.gate.metrics.retries.Inc()
 			out.Send((&wire.Verdict{ID: t.id, Status: wire.Retry}).Append(nil))
 		}

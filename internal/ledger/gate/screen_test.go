@@ -32,12 +32,12 @@ func askOf(seq uint64, reports ...exchange.Report) exchange.Request {
 	return exchange.Request{Seq: seq, Want: 1, Idle: 1, Cores: 1, MemoryMiB: 4096, Reports: reports}
 }
 
-// reportOn returns a report that has a group's true witness and the right length.
+// reportOn returns a report that has a group's true echo and the right length.
 func (r *rig) reportOn(task ident.Task) exchange.Report {
 	schedule := secret.Keys()
 	_, seen, err := schedule.Group(task.Index()).Open(nil, schedule.SealGroup(nil, task.Index(), bulkyDocuments, []byte("text")))
 	check(r.t, err)
-	return exchange.Report{Job: secret.ID(), Task: task, Sealed: bytes.Repeat([]byte{1}, bulkyResult), Witness: seen}
+	return exchange.Report{Job: secret.ID(), Task: task, Sealed: bytes.Repeat([]byte{1}, bulkyResult), InputEcho: seen}
 }
 
 // fullRequest fills a request up with reports on combines that do not exist.

@@ -52,7 +52,8 @@ func (s *Shard) judgeStamps(f *flight) (sound bool) {
 			return false
 		}
 		s.gate.config.Vault.ShowWatermark(a.Watermark)
-		if s.muster.Roll.NoteJudged(a.Call, a.Machine, a.Enrollment); !a.Unsure {
+		s.muster.Roll.NoteJudged(a.Call, a.Machine, a.Enrollment)
+		if !a.Unsure {
 			s.muster.Hear(a.Call, a.Enrollment)
 		}
 	}

@@ -54,12 +54,12 @@ func TestAColdShardHearsNoRequestUntilHalfOfTheOwnersHaveAnsweredItsCall(t *test
 }
 
 // The stamp is from a history that the shard has lost. A placer shows the machine's later request first, and an old answer.
-func TestAPlacerCannotVoidTheStampOfAWitnessWhoIsStillCalled(t *testing.T) {
+func TestAPlacerCannotVoidTheStampOfARespondentWhoIsStillCalled(t *testing.T) {
 	lost, r := newRig(t), newRig(t)
 	_, reply := lost.send(lost.forward(1, firstAsk))
-	var witnesses feed.Enrollments
-	witnesses.Add(1)
-	witnesses.Add(2)
+	var respondents feed.Enrollments
+	respondents.Add(1)
+	respondents.Add(2)
 	roll, later := &r.shard.muster.Roll, firstAsk
 	later.Seq = reply.Seq + 1
 	isAnswered := func(machine ident.Machine) bool {
@@ -69,7 +69,7 @@ func TestAPlacerCannotVoidTheStampOfAWitnessWhoIsStillCalled(t *testing.T) {
 	if roll.Suspect(); isAnswered(1) {
 		t.Fatal("a new leader does not wait to hear whom it must call")
 	}
-	roll.Follow(7, witnesses)
+	roll.Follow(7, respondents)
 	r.present(2, exchange.Present{Call: roll.Call(), Unsure: true})
 	if r.answerCall(roll.Call()+2, 1); isAnswered(1) || !isAnswered(2) || !isAnswered(3) {
 		t.Fatal("only a witness that has not answered should wait")

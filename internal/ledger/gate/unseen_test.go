@@ -6,10 +6,14 @@ import (
 	"capline/internal/lab/knownbugs"
 )
 
-func TestARunningHostThatResumesFromASnapshotWithItsPlacer(t *testing.T) {
-	r := newRig(t)
-	r.send(r.forward(1, firstAsk))
-	resumed := newRig(t) // It is as the first was at the snapshot: warm, and with its link open.
+// A host that resumes from a snapshot, with its store and its placer, is just as it was then: warm, and with its link open.
+// It must deal the first time and not the second. Only a witness tells them apart, which the simulator's tests show.
+func TestWithNoWitnessAHostThatResumesLooksAsItDidAtItsSnapshot(t *testing.T) {
+	original := newRig(t)
+	if verdict, _ := original.send(original.forward(1, firstAsk)); verdict.Grants == 0 {
+		t.Error("a sound host deals nothing")
+	}
+	resumed := newRig(t)
 	verdict, _ := resumed.send(resumed.forward(1, firstAsk))
-	knownbugs.Expect(t, "running-hosts-snapshot", verdict.Grants > 0, "a machine that drops its stamp is dealt under the same number again")
+	knownbugs.Expect(t, "rollback-with-no-witness", verdict.Grants > 0, "a machine that drops its stamp is dealt under the same number again")
 }

@@ -8,6 +8,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/muster"
+	"capline/internal/ledger/replica"
 	"capline/internal/policy"
 	"capline/internal/proto/ident"
 )
@@ -39,10 +40,17 @@ func (s *Shards) Leading(id ident.Shard) (Shard, error) {
 	return sh, Check(sh)
 }
 
+// A Provable is a replica whose log may be unproven, or vouched for by a witness.
+type Provable interface {
+	Status() replica.Status
+	Prove(context.Context, replica.Doubt) error
+}
+
 // A Shard is this node's replica of a shard, as gate.Shard offers it.
 type Shard interface {
 	ID() ident.Shard
 	Group
+	Replica() Provable
 	Muster() *muster.Muster
 	ConfirmMuster(ctx context.Context) bool
 	AwaitMuster(ctx context.Context) (rolledBack bool, err error)

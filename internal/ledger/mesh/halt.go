@@ -29,10 +29,15 @@ func (m *Mesh) whyLeaderless(group ident.Shard) error {
 		}()
 	}
 	r, halted := m.surveyed.Halted(group)
+	for _, shard := range m.surveyed.Layout.ReadyShards() { // With a witness, the directory does not open beside a shard that has gone back.
+		if other, _ := m.surveyed.Halted(shard); group == layout.Directory && !halted && other.Halt == layout.RolledBack && m.surveyed.Witness().Location != "" {
+			group, r, halted = shard, other, true
+		}
+	}
 	if !halted || age > surveyLasts {
 		return nil
 	}
-	if r.Halt == layout.RolledBack || r.Halt == layout.MarkLost {
+	if r.Halt.Stops() {
 		return api.Errorf(api.RolledBack, "the cluster has stopped, to be safe, until its operator acts: %s %s", layout.GroupName(group), r.Waiting)
 	}
 	return api.Errorf(api.Unavailable, "%s %s", layout.GroupName(group), r.Waiting)

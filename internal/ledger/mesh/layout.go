@@ -19,6 +19,9 @@ const (
 	SnapshotPath = "/v1/node/snapshot/"
 )
 
+// StrandedPath is SnapshotPath at any replica that a rollback keeps from serving.
+const StrandedPath = "/v1/node/stranded/"
+
 const writeTimeout = 15 * time.Second
 
 // ErrConflict reports that the layout changed between a read and a write.

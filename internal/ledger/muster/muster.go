@@ -5,6 +5,8 @@
 //
 // A stamp proves only its own shard's loss, while in the lost history any shard may have dealt the same documents.
 // So a muster that has heard enough goes on until every other shard's has too.
+//
+// A cluster with a witness needs none of this, unless a log is unproven.
 package muster
 
 import (
@@ -53,14 +55,54 @@ type Muster struct {
 	// discounted tells that the newcomers are known.
 	discounted bool
 	waited     time.Duration
+	// orders are the directory's last, while this replica leads.
+	orders Orders
 	// heard, if anybody waits on it, is closed when a call has next been heard by enough.
 	heard chan struct{}
 }
 
-// Begin holds the shard back, under a new call.
+// Orders are what the directory asks of a shard's leader. With none, it holds a muster after each cold start.
+type Orders struct {
+	// Proof, unless it is zero, names a report of an unproven log. The shard holds a muster for it, which ends only after the order has.
+	Proof uint64
+	// Waived tells that a witness vouches for the shard and the directory, so no start needs a muster. It never comes with a Proof.
+	Waived bool
+}
+
+// Obey takes the directory's orders. A leader that steps down takes them back, by giving none.
+func (m *Muster) Obey(orders Orders) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.orders
+	m.orders = orders
+	switch {
+	case orders.Waived:
+		m.end()
+	case orders.Proof == last.Proof:
+	case orders.Proof != 0:
+		m.begin()
+	default:
+		m.signal()
+	}
+}
+
+// Orders returns those in force.
+func (m *Muster) Orders() Orders {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.orders
+}
+
+// Begin holds the shard back, under a new call, unless musters are waived.
 func (m *Muster) Begin() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if !m.orders.Waived {
+		m.begin()
+	}
+}
+
+func (m *Muster) begin() {
 	m.present, m.newcomers, m.discounted, m.waited = map[ident.Enrollment]bool{}, nil, false, 0
 	m.short.Store(true) // first, so that nobody sees the new call as heard
 	m.call.Store(newCall())
@@ -86,7 +128,7 @@ func (m *Muster) AwaitHeard(ctx context.Context) uint64 {
 		if m.heard == nil {
 			m.heard = make(chan struct{})
 		}
-		call, enough, heard := m.Call(), m.HeardEnough(), m.heard
+		call, enough, heard := m.Call(), m.HeardEnough() && m.orders.Proof == 0, m.heard
 		m.mu.Unlock()
 		if call != 0 && enough {
 			return call
@@ -113,9 +155,25 @@ func (m *Muster) Hear(call uint64, from ident.Enrollment) {
 func (m *Muster) End(call uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.call.CompareAndSwap(call, 0) {
-		m.short.Store(false)
-		m.present = nil
+	if call == m.Call() && m.orders.Proof == 0 {
+		m.end()
+	}
+}
+
+func (m *Muster) end() {
+	m.call.Store(0)
+	m.short.Store(false)
+	m.present = nil
+}
+
+// FollowDoubt has the Roll follow one. Those who answered the muster need not answer for it again.
+func (m *Muster) FollowDoubt(doubt uint64, respondents ...feed.Enrollments) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if isNews := m.Roll.Follow(doubt, respondents...); isNews {
+		for e := range m.present {
+			m.Roll.hear(m.Roll.Call(), e)
+		}
 	}
 }
 
@@ -133,6 +191,16 @@ func (m *Muster) Overdue() (call uint64, overdue bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.Call(), !m.HeardEnough() && m.waited >= Patience
+}
+
+// Done returns the Proof of the orders, once the muster for it has heard enough or has waited its time.
+func (m *Muster) Done() (proof uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.HeardEnough() || m.waited >= Patience {
+		return m.orders.Proof
+	}
+	return 0
 }
 
 // Discount keeps some enrollments from counting under one call.
@@ -162,6 +230,10 @@ func (m *Muster) Excuse(call uint64) {
 
 func (m *Muster) stopHearing() {
 	m.short.Store(false)
+	m.signal()
+}
+
+func (m *Muster) signal() {
 	if m.heard != nil {
 		close(m.heard)
 		m.heard = nil
@@ -187,7 +259,7 @@ func (m *Muster) Advance(elapsed time.Duration, census Census) Count {
 	if count.Over() {
 		m.stopHearing()
 	}
-	if known == 0 {
+	if known == 0 && m.orders.Proof == 0 {
 		m.call.Store(0) // No other shard waits for a machine either.
 	}
 	return count

@@ -18,10 +18,12 @@ type Roll struct {
 
 	mu    sync.Mutex
 	doubt uint64
-	// witnesses has those of each start that is in doubt.
-	witnesses []feed.Enrollments
-	present   map[ident.Enrollment]bool
-	// judged has the witnesses' machines that have shown their stamps under this call.
+	// respondents has those of each start that is in doubt.
+	respondents []feed.Enrollments
+	// present has those who have answered, in the order in which they did, so that Answers only ever grows.
+	present  []ident.Enrollment
+	hasHeard map[ident.Enrollment]bool
+	// judged has the respondents' machines that have shown their stamps under this call.
 	judged map[machine]bool
 }
 
@@ -32,19 +34,22 @@ type machine struct {
 }
 
 // Follow starts anew for each doubt that the directory raises, and ends the calls if that is zero.
-func (r *Roll) Follow(doubt uint64, witnesses ...feed.Enrollments) {
+// It reports whether the doubt is news.
+func (r *Roll) Follow(doubt uint64, respondents ...feed.Enrollments) (isNews bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	defer r.suspected.Store(false)
 	if doubt == r.doubt {
-		return
+		return false
 	}
-	r.doubt, r.witnesses, r.present, r.judged = doubt, witnesses, map[ident.Enrollment]bool{}, map[machine]bool{}
+	r.doubt, r.respondents, r.present = doubt, respondents, nil
+	r.hasHeard, r.judged = map[ident.Enrollment]bool{}, map[machine]bool{}
 	if doubt == 0 {
 		r.call.Store(0)
 	} else {
 		r.call.Store(newCall())
 	}
+	return true
 }
 
 // Suspect has every machine wait for the next Follow. It is for a replica that takes over without a muster of its own.
@@ -61,14 +66,14 @@ func (r *Roll) Awaits(id ident.Machine, enrollment ident.Enrollment) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.suspected.Load() || r.isWitness(enrollment) && !r.judged[machine{id, enrollment}]
+	return r.suspected.Load() || r.isRespondent(enrollment) && !r.judged[machine{id, enrollment}]
 }
 
 // NoteJudged tells that a machine has answered a call with a stamp that proves no loss.
 func (r *Roll) NoteJudged(call uint64, id ident.Machine, enrollment ident.Enrollment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call == r.Call() && r.isWitness(enrollment) {
+	if call == r.Call() && r.isRespondent(enrollment) {
 		r.judged[machine{id, enrollment}] = true
 	}
 }
@@ -86,30 +91,31 @@ func (r *Roll) Doubt() uint64 {
 func (r *Roll) hear(call uint64, from ident.Enrollment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if call == r.Call() && r.isWitness(from) {
-		r.present[from] = true
+	if call == r.Call() && r.isRespondent(from) && !r.hasHeard[from] {
+		r.present, r.hasHeard[from] = append(r.present, from), true
 	}
 }
 
-func (r *Roll) isWitness(e ident.Enrollment) bool {
-	return slices.ContainsFunc(r.witnesses, func(set feed.Enrollments) bool { return set.Has(e) })
+func (r *Roll) isRespondent(e ident.Enrollment) bool {
+	return slices.ContainsFunc(r.respondents, func(set feed.Enrollments) bool { return set.Has(e) })
 }
 
-// Count returns the doubt, and how many owners of each set of its witnesses have answered.
-func (r *Roll) Count(ownerOf func(ident.Enrollment) ident.Enrollment) (doubt uint64, heard []int) {
+// Answers returns the doubt, and an enrollment of each owner who has answered for a set of its respondents, up to as many as it can need.
+func (r *Roll) Answers(ownerOf func(ident.Enrollment) ident.Enrollment) (doubt uint64, answered []ident.Enrollment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, set := range r.witnesses {
+	for _, set := range r.respondents {
 		owners := map[ident.Enrollment]bool{}
-		for e := range r.present {
-			if set.Has(e) {
-				owners[ownerOf(e)] = true
-			}
+		for _, e := range r.present {
 			if len(owners) == enoughOwners {
 				break
 			}
+			if set.Has(e) && !owners[ownerOf(e)] {
+				owners[ownerOf(e)] = true
+				answered = append(answered, e)
+			}
 		}
-		heard = append(heard, len(owners))
 	}
-	return r.doubt, heard
+	slices.Sort(answered)
+	return r.doubt, slices.Compact(answered)
 }

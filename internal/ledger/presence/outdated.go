@@ -32,7 +32,8 @@ func (p *presence) turnAway(machines []ident.Machine, enrolled int, at time.Time
 		if id == 0 || int(id) > enrolled {
 			continue
 		}
-		if p.machines = roster.Grow(p.machines, id); !p.machines[id].spent.within(policy.LostAfter, now) {
+		p.machines = roster.Grow(p.machines, id)
+		if !p.machines[id].spent.within(policy.LostAfter, now) {
 			p.machines[id].turnedAway, p.turnedAway = now, now
 		}
 	}

@@ -89,6 +89,8 @@ type sighting struct {
 	// memoryMiB and cores are what it last said that it lends, or zero.
 	memoryMiB, cores uint32
 	version          unique.Handle[string]
+	// gpu is zero unless it lends one.
+	gpu unique.Handle[string]
 }
 
 func newPresence(now time.Time) *presence {
@@ -116,8 +118,8 @@ func (t *Tracker) Heartbeat(machine ident.Machine, enrollment ident.Enrollment, 
 			return exchange.BeatReply{}, codec.ErrMalformed
 		}
 		reply := p.beat(machine, enrollment, beat, from, time.Now())
-		if t.Witness != nil {
-			reply.Watermark, reply.Settled = t.Witness(enrollment, beat)
+		if t.HearWatermark != nil {
+			reply.Watermark, reply.Settled = t.HearWatermark(enrollment, beat)
 		}
 		return reply, nil
 	}
@@ -150,6 +152,7 @@ func (p *presence) beat(machine ident.Machine, enrollment ident.Enrollment, beat
 	fresh := uint32(beat.Token>>32) == p.tenure && token > m.spent && token.within(tokenLife, now)
 	if fresh {
 		m.spent, m.turnedAway, m.version = token, 0, version
+		m.noteGPU(beat.GPU)
 		if beat.Instance != m.instances[0] {
 			if beat.Instance == m.instances[1] {
 				m.cloned = now

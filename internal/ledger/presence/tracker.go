@@ -23,13 +23,14 @@ type Tracker struct {
 	Mesh      *mesh.Mesh
 	Directory *dirlog.Host
 	Clock     *clock.Clock
-	// Witness, if set, takes the watermarks that a heartbeat shows, and returns those fields of its reply.
-	Witness func(ident.Enrollment, exchange.Beat) (watermark exchange.Watermark, settled bool)
-	heard   atomic.Pointer[presence]
-	census  atomic.Pointer[Census]
-	tagged  atomic.Pointer[map[job.Tags]Census]
-	unfit   sharedPasses[memoryNeed, Unfit]
-	cores   sharedPasses[callNeed, []float64]
+	// HearWatermark, if set, takes the watermarks that a heartbeat shows, and returns those fields of its reply.
+	HearWatermark func(ident.Enrollment, exchange.Beat) (watermark exchange.Watermark, settled bool)
+	heard         atomic.Pointer[presence]
+	census        atomic.Pointer[Census]
+	tagged        atomic.Pointer[map[job.Tags]Census]
+	unfit         sharedPasses[memoryNeed, Unfit]
+	cores         sharedPasses[callNeed, []float64]
+	gpus          sharedPasses[job.Readers, int]
 
 	mu   sync.Mutex
 	told map[teller]hearsay

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -75,18 +74,4 @@ func InUse(dir string) bool {
 		_ = lock.Close() // nothing was written
 	}
 	return errors.Is(err, errLocked)
-}
-
-// Salvaged says how far a salvaged log went.
-type Salvaged = core.Salvaged
-
-// Salvage loads into machine all that a stopped node's disk holds. It is only for restoring a group that has lost its
-// majority: the state may be old, and may end with commands that were never confirmed, unless only those that are
-// surely committed are asked for. Of a damaged log it takes the sound part, and says what is wrong.
-func Salvage[T any](dir string, group GroupID, machine Machine[T], committed bool) (Salvaged, error) {
-	found, err := core.Salvage(store.ReadOnlyDir{Dir: store.Dir(groupPath(dir, group))}, machine, committed)
-	if err != nil {
-		return found, fmt.Errorf("salvage group %d: %w", group, err)
-	}
-	return found, nil
 }

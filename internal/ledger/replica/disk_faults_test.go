@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
 )
 
@@ -17,12 +18,11 @@ func (c *cluster) confirmOne() {
 	c.await("a command is confirmed", func() bool { return c.propose() == nil })
 }
 
-// commandsOnDisk counts what a stopped node's log holds of group 0.
-func (c *cluster) commandsOnDisk(n *node) uint64 {
-	machine := new(tally)
-	_, err := Salvage(n.dir, 0, machine, false)
+// lastOnDisk returns where a stopped node's log of group 0 ends.
+func (c *cluster) lastOnDisk(n *node) uint64 {
+	disk, err := store.Read(store.Dir(groupPath(n.dir, 0)), core.DefaultLimits.Sizes)
 	c.must(err)
-	return machine.state.Count
+	return disk.Log.Last().Index
 }
 
 // flipLastFrame leaves what looks like a torn write.
@@ -45,9 +45,9 @@ func TestAFlippedBitInTheLastFrameLosesNoConfirmedCommand(t *testing.T) {
 	c.kill(lagging)
 	c.confirmOne()
 	c.kill(flipped, sound)
-	before := c.commandsOnDisk(flipped)
+	before := c.lastOnDisk(flipped)
 	c.flipLastFrame(flipped)
-	dropped := c.commandsOnDisk(flipped) < before // unless an election wrote a later frame
+	dropped := c.lastOnDisk(flipped) < before // unless an election wrote a later frame
 	t.Logf("the flipped bit drops a confirmed command: %t", dropped)
 
 	c.start(lagging, flipped)

@@ -35,6 +35,13 @@ func (d driver[T]) LeaderChanged(leader Member) {
 	close(d.leadership.Swap(&leadership{leader: d.host.locate(leader), changed: make(chan struct{})}).changed)
 }
 
+func (d driver[T]) DoubtChanged(doubt Doubt) { d.doubt.Store(&doubt) }
+
+func (d driver[T]) ChainWhole() {
+	close(d.foundWhole)
+	d.foundWhole = make(chan struct{})
+}
+
 func (d driver[T]) Failed(err error) { d.host.fail(err) }
 
 func (g *Group[T]) run(lane core.Lane, job core.Job) {
@@ -46,12 +53,28 @@ func (g *Group[T]) run(lane core.Lane, job core.Job) {
 		g.writingSince.Store(new(time.Now()))
 		then = job()
 		g.writingSince.Store(nil)
+	case core.SpillLane, core.ChainLane:
+		then = g.runUntilStopped(job)
 	default:
 		then = job()
 	}
 	if then != nil {
 		g.locked(func() { g.replica.Do(then) })
 	}
+}
+
+// runUntilStopped leaves a job behind when the replica stops, since a hung mount ignores contexts.
+func (g *Group[T]) runUntilStopped(job core.Job) (then func()) {
+	done := make(chan func(), 1)
+	g.host.storeCalls.Go(func() { done <- job() })
+	select {
+	case then = <-done:
+	case <-g.ctx.Done():
+	}
+	if g.ctx.Err() != nil {
+		return nil
+	}
+	return then
 }
 
 func (g *Group[T]) writeOverdue() bool {
@@ -82,7 +105,8 @@ func (g *Group[T]) receiveSnapshot(m *wire.Message, stream io.Reader) error {
 	}
 	defer g.receiving.Unlock()
 	var accepted bool
-	if g.locked(func() { accepted = g.replica.Accepts(m) }); !accepted {
+	g.locked(func() { accepted = g.replica.Accepts(m) })
+	if !accepted {
 		return errors.New("the snapshot was not meant for this boot of the replica")
 	}
 	snapshot, err := store.ReadSnapshot(stream)
@@ -107,6 +131,7 @@ func (g *Group[T]) handOver(ctx context.Context) {
 
 func (g *Group[T]) stop() error {
 	g.locked(g.replica.Stop)
+	g.cancel()
 	g.receiving.Lock() // never unlocked: nothing more may arrive in the folder
 	for _, lane := range g.lanes {
 		lane.finish()

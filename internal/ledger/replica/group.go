@@ -19,11 +19,16 @@ type Group[T any] struct {
 	host   *Host
 	id     GroupID
 	folder store.FS
+	// ctx ends when the replica stops, and with it the calls for its stored log.
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// mu guards replica. No goroutine owns it: whoever has a proposal, a message or
 	// a finished job steps it, which saves two handoffs on the path of each entry.
 	mu      sync.Mutex
 	replica *core.Replica[T]
+	// foundWhole is closed and replaced, under mu, when the leader finds all of its log in the store.
+	foundWhole chan struct{}
 
 	lanes [core.Lanes]*lane
 	// machineMu is held while a job of the machine's lane runs.
@@ -32,6 +37,7 @@ type Group[T any] struct {
 	receiving sync.Mutex
 
 	leadership atomic.Pointer[leadership]
+	doubt      atomic.Pointer[Doubt]
 	preferred  atomic.Uint32
 	// writingSince is set while a job of the log's lane runs, unless that is a probe, which sets probingSince.
 	writingSince, probingSince atomic.Pointer[time.Time]
@@ -50,8 +56,10 @@ func Open[T any](host *Host, group GroupID, machine Machine[T], seeds []Member) 
 	if err := host.reserve(group, nil); err != nil {
 		return nil, err
 	}
-	g := &Group[T]{host: host, id: group}
+	g := &Group[T]{host: host, id: group, foundWhole: make(chan struct{})}
+	g.ctx, g.cancel = context.WithCancel(host.ctx)
 	if err := g.load(machine, seeds); err != nil {
+		g.cancel()
 		host.release(group, nil)
 		return nil, fmt.Errorf("open group %d in %s: %w", group, host.config.Dir, err)
 	}
@@ -65,7 +73,8 @@ func Open[T any](host *Host, group GroupID, machine Machine[T], seeds []Member) 
 
 func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 	config := g.host.config
-	if g.folder, err = store.MakeDir(groupPath(config.Dir, g.id)); err != nil {
+	g.folder, err = store.MakeDir(groupPath(config.Dir, g.id))
+	if err != nil {
 		return err
 	}
 	if config.WrapFolder != nil {
@@ -74,8 +83,10 @@ func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	g.leadership.Store(&leadership{changed: make(chan struct{})})
+	g.doubt.Store(new(Doubt))
 	g.replica, err = core.New(core.Config{
-		Group: g.id, Node: config.Node, Seeds: slices.Clone(seeds), FS: g.folder, Marks: g.host.markCell(g.id), Rand: rand.New(rand.NewChaCha8(seed)),
+		Group: g.id, Node: config.Node, Seeds: slices.Clone(seeds), Leavers: config.Leavers, FS: g.folder, Marks: g.host.markCell(g.id), Rand: rand.New(rand.NewChaCha8(seed)),
+		Log: config.Marks.log(g.id), Store: config.Marks.Store, Context: g.ctx, Parallel: parallelRequests, Now: func() int64 { return time.Now().Unix() },
 		Logger: config.Logger.With("group", g.id), Limits: g.host.limits, SnapshotTurn: &g.host.snapshotTurn,
 	}, machine, driver[T]{g})
 	return err
@@ -83,7 +94,7 @@ func (g *Group[T]) load(machine Machine[T], seeds []Member) (err error) {
 
 // Propose appends a copy of command to the log, and calls done exactly once.
 //
-// An entry is committed once a quorum holds it and the mark covers it.
+// An entry is committed once a quorum holds it the blob store has it, and any witness covers it.
 // On success done runs right after the command's Apply and before the next, so it
 // may read the machine. It should be quick, and may propose again.
 // A refusal may call done before Propose returns.
@@ -106,7 +117,8 @@ func (g *Group[T]) propose(command []byte, done func(Applied[T], error)) error {
 // here, before the call. It may have later ones too. The errors are *NotLeaderError and ErrOverloaded.
 func (g *Group[T]) Read(done func(error)) {
 	var err error
-	if g.locked(func() { err = g.replica.Read(done) }); err != nil {
+	g.locked(func() { err = g.replica.Read(done) })
+	if err != nil {
 		done(err)
 	}
 }
@@ -133,6 +145,26 @@ func (g *Group[T]) IsLeader() bool { return g.leadership.Load().leader.Node == g
 func (g *Group[T]) Status() (status Status) {
 	g.locked(func() { status = g.replica.Status() })
 	return status
+}
+
+// AwaitWholeChain is false if ctx ends while the store's copy of the log has a hole. A full store takes commits without their entries.
+// A new leader may have inherited a hole, so this replica must lead and have looked.
+func (g *Group[T]) AwaitWholeChain(ctx context.Context) bool {
+	for {
+		_, changed := g.Leader()
+		var chain ChainStatus
+		var found chan struct{}
+		g.locked(func() { chain, found = g.replica.Status().Chain, g.foundWhole })
+		if chain.Checked && chain.Hole == "" {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-changed:
+		case <-found:
+		}
+	}
 }
 
 // PreferLeader names the node that should lead whenever it is fit to and keeps up, or none if
@@ -174,7 +206,8 @@ func (g *Group[T]) pursue(ctx context.Context, step func() (done bool, err error
 		_, changed := g.Leader()
 		var done bool
 		var err error
-		if g.locked(func() { done, err = step() }); done || err != nil {
+		g.locked(func() { done, err = step() })
+		if done || err != nil {
 			return err
 		}
 		select {

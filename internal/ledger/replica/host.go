@@ -45,6 +45,8 @@ type Config struct {
 	Handicap func() Handicap
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Leavers, if set, lists the nodes that are leaving. A replica asks them too, before it takes its log from the store.
+	Leavers func() []Member
 }
 
 // Host carries a node's groups, and their connections to other nodes.
@@ -69,6 +71,7 @@ type Host struct {
 	diskRefusal atomic.Pointer[error]
 	stalled     atomic.Bool
 	trial       trial
+	witness     atomic.Pointer[witness]
 	// moves has the Move of each node that has had one.
 	moves sync.Map
 
@@ -99,6 +102,7 @@ func NewHost(config Config) (*Host, error) {
 	if config.Node == 0 || config.Dir == "" || config.Dial == nil || config.Marks.Store == nil {
 		return nil, errors.New("a replica host needs a node number from 1 up, a folder, a way to dial and a store for marks")
 	}
+	config.Marks.running = true
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -115,6 +119,7 @@ func NewHost(config Config) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.failed, h.failFor = context.WithCancelCause(context.Background())
+	h.SetWitness(config.Marks.Witness)
 	h.close = sync.OnceValue(h.shutDown)
 	h.workers.Go(h.tickGroups)
 	return h, nil

@@ -3,97 +3,110 @@ package replica
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"capline/internal/base/blob"
-	"capline/internal/base/must"
 	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
-const (
-	markFormat  = 1
-	markTimeout = 3 * time.Second
-)
+const markTimeout = 3 * time.Second
 
 var errStoreHangs = core.ErrMarkSlow
 
-// Marks says where a host's groups keep their marks. All hosts of a group must agree on it.
+// Marks says where a host's groups keep their marks and their logs. All hosts of a group must agree on it.
 type Marks struct {
 	Store blob.Store
 	// Name is a key that no other cluster uses, nor this one after a restore.
 	Name string
-	// Key authenticates the marks.
+	// Key authenticates the marks, and seals the logs.
 	Key [32]byte
+	// Earlier has the keys before it, oldest first. A running group believes nothing that is under those, since they may be known.
+	// Whoever reads a store for a restore does, since a copy may be from their time.
+	Earlier [][32]byte
+	Witness Witness
+
+	// atWitness is set if Store is a witness's.
+	atWitness bool
+	// running is set in a host's own.
+	running bool
+}
+
+// Marks returns where the host's groups keep their marks at present.
+func (h *Host) Marks() Marks {
+	marks := h.config.Marks
+	marks.Witness = h.witness.Load().Witness
+	return marks
+}
+
+func (m Marks) log(group GroupID) stored.Log {
+	return stored.Log{Name: m.Name, Group: group, Key: m.Key, Earlier: m.Earlier, TrustEarlier: !m.running}
+}
+
+func (m Marks) cell(group GroupID) stored.Slot {
+	if m.atWitness {
+		return m.log(group).Witness(m.Store)
+	}
+	return m.log(group).Head(m.Store)
+}
+
+// KeyOf returns where a group's mark is in the store.
+func (m Marks) KeyOf(group GroupID) string { return m.cell(group).Path }
+
+// Point returns the last entry that a group has committed, which is zero if it has no mark.
+func (m Marks) Point(ctx context.Context, group GroupID) (Point, error) {
+	cell, err := m.cell(group).Peek(ctx)
+	return cell.Point(), err
+}
+
+// Doubted reports whether a group's mark has a doubt that stands. A tombstone keeps that too.
+func (m Marks) Doubted(ctx context.Context, group GroupID) (bool, error) {
+	cell, err := m.cell(group).Peek(ctx)
+	return cell.Doubt() != Doubt{}, err
 }
 
 // markCell is one group's core.MarkStore.
 type markCell struct {
-	Marks
 	host *Host
-	// key holds the mark. receipt is a blob that is written once the mark exists. It lies in another folder, so that
-	// a lost mark cannot pass for one that was never made, even with disks that are too old to know.
-	key, receipt string
-	receipted    bool
-	// checked tells that this host's number had not moved after the mark got this fence.
+	head stored.HeadSlot
+	// checked tells that this host's number had not moved after the head got this fence.
 	checked bool
 	fence   uint64
 	// calling is set while a call to the store has not returned.
 	calling atomic.Bool
 }
 
-// Marks returns where the host's groups keep their marks.
-func (h *Host) Marks() Marks { return h.config.Marks }
-
 func (h *Host) markCell(group GroupID) *markCell {
-	cell := h.config.Marks.cell(group)
-	cell.host = h
-	return cell
+	return &markCell{host: h, head: stored.HeadSlot{Slot: h.config.Marks.cell(group)}}
 }
 
-const receiptFolder, receiptName = "clusters/", "/marked-"
-
-func (m Marks) cell(group GroupID) *markCell {
-	return &markCell{Marks: m, key: fmt.Sprintf("marks/%s/%d", m.Name, group), receipt: fmt.Sprint(receiptFolder, m.Name, receiptName, group)}
-}
-
-// KeyOf returns where a group's mark is in the store.
-func (m Marks) KeyOf(group GroupID) string { return m.cell(group).key }
-
-type storedMark struct {
-	mark    wire.Mark
-	version blob.Version
-	err     error
-}
-
-// call bounds the wait for the store. A hung mount ignores contexts, so the work is left behind, and none is added to it.
-func (c *markCell) call(work func(context.Context) storedMark) storedMark {
-	if c.calling.Swap(true) {
-		return storedMark{err: errStoreHangs}
+// call bounds the wait for a store. A hung mount ignores contexts, so the work is left behind, and none is added to it.
+func call[T any](h *Host, calling *atomic.Bool, timeout time.Duration, work func(context.Context) (T, error)) (none T, _ error) {
+	if calling.Swap(true) {
+		return none, errStoreHangs
 	}
-	ctx, cancel := context.WithTimeout(c.host.ctx, markTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
-	done := make(chan storedMark, 1)
-	c.host.storeCalls.Go(func() {
-		stored := work(ctx)
-		c.calling.Store(false)
-		done <- stored
+	var answer T
+	done := make(chan error, 1)
+	h.storeCalls.Go(func() {
+		var err error
+		answer, err = work(ctx)
+		calling.Store(false)
+		done <- err
 	})
 	select {
-	case stored := <-done:
-		if stored.err == nil || ctx.Err() == nil {
-			return stored
+	case err := <-done:
+		if err == nil || ctx.Err() == nil {
+			return answer, err
 		}
 	case <-ctx.Done():
 	}
-	return storedMark{err: errStoreHangs}
+	return none, errStoreHangs
 }
 
 // awaitStoreCalls lets the writes that were left behind end before the host does. A hung mount must not keep it from closing.
@@ -109,111 +122,45 @@ func (h *Host) awaitStoreCalls() {
 	}
 }
 
-func (c *markCell) Load() (wire.Mark, string, error) {
-	stored := c.call(func(ctx context.Context) (s storedMark) {
-		if s.mark, s.version, s.err = c.load(ctx); s.err == nil {
-			s.err = c.host.storeSuits(ctx)
+func (c *markCell) Load(hadHead bool) (stored.Reading, error) {
+	w := c.host.witness.Load()
+	var seen stored.Cell
+	var witnessErr error
+	var atWitness sync.WaitGroup
+	if w.Store != nil {
+		atWitness.Go(func() { seen, witnessErr = c.loadWitness(w) })
+	}
+	reading, err := call(c.host, &c.calling, markTimeout, func(ctx context.Context) (stored.Reading, error) {
+		r, err := c.head.Read(ctx, hadHead)
+		if err != nil {
+			return r, err
 		}
-		return s
+		return r, c.host.suits(ctx, c.head.Store, &c.host.trial)
 	})
-	if stored.err == nil {
-		stored.err = c.checkUnmoved(stored.mark.Fence)
+	atWitness.Wait()
+	reading.Witness, reading.Setting = seen, w.setting()
+	if errors.Is(err, ErrRetired) || errors.Is(witnessErr, ErrRetired) {
+		c.host.failFor(ErrRetired)
+		return reading, ErrRetired
 	}
-	return stored.mark, string(stored.version), stored.err
-}
-
-// Point returns the last entry that a group has committed, which is zero if it has no mark.
-func (m Marks) Point(ctx context.Context, group GroupID) (Point, error) {
-	mark, _, err := m.cell(group).peek(ctx)
-	return Point{Position: mark.Position, Digest: mark.Digest}, err
-}
-
-// peek reads a mark for a caller that is no replica. Its version is zero if there is none.
-func (c *markCell) peek(ctx context.Context) (wire.Mark, blob.Version, error) {
-	value, version, err := c.Store.Load(ctx, c.key)
-	if errors.Is(err, blob.ErrNotFound) {
-		return wire.Mark{}, "", nil
+	if err = cmp.Or(err, reading.Check(), witnessErr); err != nil {
+		return reading, err
 	}
-	mark, unusable := c.decode(value)
-	return mark, version, cmp.Or(err, unusable)
+	return reading, c.checkUnmoved(reading.Head.Fence)
 }
 
-func (c *markCell) load(ctx context.Context) (mark wire.Mark, version blob.Version, err error) {
-	value, version, err := c.Store.Load(ctx, c.key)
-	if errors.Is(err, blob.ErrNotFound) {
-		if _, err := c.Store.Stat(ctx, c.receipt); errors.Is(err, blob.ErrNotFound) {
-			return mark, "", nil
-		} else if err != nil {
-			return mark, "", err
-		}
-		// Both may have been written since the first look.
-		if value, version, err = c.Store.Load(ctx, c.key); errors.Is(err, blob.ErrNotFound) {
-			return mark, "", core.ErrMarkLost
-		}
+func (c *markCell) SwapHead(version blob.Version, next wire.Mark, tail stored.Run) (stored.Cell, error) {
+	if next.Witness != c.host.witness.Load().Number {
+		return stored.Cell{}, errSettingChanged
+	}
+	cell, err := call(c.host, &c.calling, markTimeout+core.TimeToStore(tail), func(ctx context.Context) (stored.Cell, error) {
+		return c.head.SwapHead(ctx, version, next, tail)
+	})
+	if errors.Is(err, blob.ErrUnsuitable) {
+		c.host.trial.judge(err)
 	}
 	if err != nil {
-		return mark, "", err
+		return cell, err
 	}
-	if mark, err = c.decode(value); errors.Is(err, ErrRetired) {
-		c.host.failFor(err)
-	}
-	if err != nil {
-		return wire.Mark{}, "", err
-	}
-	return mark, version, c.writeReceipt(ctx)
-}
-
-func (c *markCell) decode(value []byte) (mark wire.Mark, err error) {
-	if hmac.Equal(value, c.tombstone()) {
-		return mark, ErrRetired
-	}
-	if len(value) > 0 {
-		_, err = binary.Decode(value[1:], binary.BigEndian, &mark)
-	}
-	if err != nil || !hmac.Equal(value, c.encode(mark)) {
-		return wire.Mark{}, core.ErrMarkLost
-	}
-	return mark, nil
-}
-
-func (c *markCell) Swap(version string, next wire.Mark) (string, error) {
-	stored := c.call(func(ctx context.Context) (s storedMark) {
-		if s.version, s.err = c.Store.Swap(blob.Impatient(ctx), c.key, blob.Version(version), c.encode(next)); s.err == nil {
-			s.err = c.writeReceipt(ctx)
-		} else if errors.Is(s.err, blob.ErrChanged) {
-			s.err = core.ErrMarkMoved
-		} else if errors.Is(s.err, blob.ErrUnsuitable) {
-			c.host.judgeStore(s.err)
-		}
-		return s
-	})
-	if stored.err == nil {
-		stored.err = c.checkUnmoved(next.Fence)
-	}
-	return string(stored.version), stored.err
-}
-
-// encode makes later marks sort after earlier ones.
-func (c *markCell) encode(mark wire.Mark) []byte {
-	return c.sign(must.Get(binary.Append([]byte{markFormat}, binary.BigEndian, mark)))
-}
-
-func (c *markCell) sign(value []byte) []byte {
-	mac := hmac.New(sha256.New, c.Key[:])
-	mac.Write(value)
-	mac.Write([]byte(c.key))
-	return mac.Sum(value)
-}
-
-func (c *markCell) writeReceipt(ctx context.Context) error {
-	if c.receipted {
-		return nil
-	}
-	_, err := c.Store.Stat(ctx, c.receipt)
-	if errors.Is(err, blob.ErrNotFound) {
-		text := "There is a mark at " + c.key + ".\n"
-		err = c.Store.Put(ctx, c.receipt, strings.NewReader(text), int64(len(text)))
-	}
-	c.receipted = err == nil
-	return err
+	return cell, c.checkUnmoved(next.Fence)
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -12,33 +11,42 @@ import (
 
 	"capline/internal/base/blob"
 	"capline/internal/base/must"
-	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
 func TestAMarkThatIsForgedMovedOrGoneIsLost(t *testing.T) {
 	c, ctx := newCluster(t, 1, 0, 0), t.Context()
-	host := &Host{ctx: ctx, config: Config{Node: 1, Marks: c.marks}}
-	cell, mark := host.markCell(1), wire.Mark{Fence: 3, Boot: 5, Position: wire.Position{Term: 3, Index: 9}, Digest: wire.Digest{7}}
-	_, err := cell.Swap("", mark)
-	c.must(err)
-	got, version, err := host.markCell(1).Load()
-	if got != mark {
-		t.Fatalf("loaded %+v, %v", got, err)
+	host := must.Get(NewHost(Config{Node: 1, Dir: t.TempDir(), Dial: c.dial, Marks: c.marks}))
+	t.Cleanup(func() { _ = host.Close() })
+	mark, key := wire.Mark{Fence: 3, Boot: 5, Position: wire.Position{Term: 3, Index: 9}, Digest: wire.Digest{7}}, c.marks.KeyOf(1)
+	load := func() (r stored.Reading) {
+		c.await("the store's trial", func() bool {
+			var err error
+			r, err = host.markCell(1).Load(false)
+			return err == nil
+		})
+		return r
 	}
-	forger := host.markCell(1)
-	forger.Key[0]++
-	for name, value := range map[string][]byte{"forged": forger.encode(mark), "another group's": host.markCell(2).encode(mark), "cut short": {markFormat}} {
-		next, err := c.marks.Store.Swap(ctx, cell.key, blob.Version(version), value)
-		c.must(err)
-		if _, _, err := cell.Load(); !errors.Is(err, core.ErrMarkLost) {
-			t.Errorf("a mark that is %s gave %v", name, err)
+	version := must.Get(host.markCell(1).SwapHead("", mark, stored.Run{})).Version
+	if got := load(); got.Head.Mark != mark || got.HeadLost {
+		t.Fatalf("loaded %+v", got)
+	}
+	valueOf := func(key [32]byte, group GroupID) []byte {
+		elsewhere := Marks{Store: must.Get(blob.Open(t.TempDir())), Name: c.marks.Name, Key: key}
+		must.Get(elsewhere.cell(group).Swap(ctx, "", mark, stored.Run{}))
+		value, _, _ := elsewhere.Store.Load(ctx, elsewhere.KeyOf(group))
+		return value
+	}
+	for name, value := range map[string][]byte{"forged": valueOf([32]byte{1}, 1), "another group's": valueOf(c.marks.Key, 2), "cut short": {2}} {
+		version = must.Get(c.marks.Store.Swap(ctx, key, version, value))
+		if got := load(); !got.HeadLost || got.Head.Mark != (wire.Mark{}) {
+			t.Errorf("a mark that is %s gave %+v", name, got)
 		}
-		version = string(next)
 	}
 	c.must(c.marks.Store.DeletePrefix(ctx, "marks"))
-	if _, _, err := host.markCell(1).Load(); !errors.Is(err, core.ErrMarkLost) {
-		t.Errorf("a mark that is gone gave %v", err)
+	if got := load(); !got.HeadLost {
+		t.Errorf("a mark that is gone gave %+v", got)
 	}
 }
 
@@ -76,8 +84,8 @@ func (s *deafStore) Swap(context.Context, string, blob.Version, []byte) (blob.Ve
 
 func TestCloseWaitsForWritesToTheStoreUnlessTheyHang(t *testing.T) {
 	for name, write := range map[string]func(*markCell){
-		"a mark":  func(c *markCell) { _, _ = c.Swap("", wire.Mark{}) },
-		"a trial": func(c *markCell) { _, _, _ = c.Load() },
+		"a mark":  func(c *markCell) { _, _ = c.SwapHead("", wire.Mark{}, stored.Run{}) },
+		"a trial": func(c *markCell) { _, _ = c.Load(false) },
 	} {
 		for takes, hangs := range map[time.Duration]bool{time.Second: false, time.Hour: true} {
 			synctest.Test(t, func(t *testing.T) {

@@ -58,12 +58,12 @@ func (h *Host) readFrom(r io.Reader, g greeting) (*wire.Message, error) {
 	return m, err
 }
 
-// checkUnmoved follows each read and write of the mark.
+// checkUnmoved follows each read and write of the head.
 func (c *markCell) checkUnmoved(fence uint64) error {
 	if c.host.config.CheckUnmoved == nil || c.checked && fence == c.fence {
 		return nil
 	}
-	err := c.call(func(ctx context.Context) storedMark { return storedMark{err: c.host.config.CheckUnmoved(ctx)} }).err
+	_, err := call(c.host, &c.calling, markTimeout, func(ctx context.Context) (none struct{}, _ error) { return none, c.host.config.CheckUnmoved(ctx) })
 	if errors.Is(err, ErrMoved) {
 		c.host.failFor(err)
 	}
@@ -76,21 +76,15 @@ func (c *markCell) checkUnmoved(fence uint64) error {
 func (m Marks) Unseat(ctx context.Context, group GroupID, spared uint64) (index uint64, _ error) {
 	c := m.cell(group)
 	for tries := 1; ; tries++ {
-		mark, version, err := c.peek(ctx)
-		if err == nil && version != "" && mark.Fence != spared {
-			_, err = c.unseat(ctx, mark, version)
+		cell, err := c.Peek(ctx)
+		if err == nil && cell.Sound && cell.Fence != spared {
+			_, err = c.Unseat(ctx, cell)
 		}
 		if !errors.Is(err, blob.ErrChanged) || tries == unseatTries {
-			return mark.Index, err
+			return cell.Index, err
 		}
 	}
 }
 
 // unseatTries outlasts a few hosts that unseat at once, though not a busy leader.
 const unseatTries = 8
-
-// unseat writes what a candidate leaves that dies as it wins. A group that lives must elect again, which moves the mark.
-func (c *markCell) unseat(ctx context.Context, mark wire.Mark, version blob.Version) (blob.Version, error) {
-	mark.Fence, mark.Boot = mark.Fence+1, 0
-	return c.Store.Swap(ctx, c.key, version, c.encode(mark))
-}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"capline/internal/base/must"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func oldHost(t *testing.T, verdict *error) (*cluster, *Host, *markCell) {
 	old := must.Get(NewHost(Config{Node: 1, Dir: t.TempDir(), Dial: c.dial, Marks: c.marks, CheckUnmoved: func(context.Context) error { return *verdict }}))
 	t.Cleanup(func() { _ = old.Close() })
 	cell := old.markCell(1)
-	c.await("the store's trial", func() bool { _, _, err := cell.Load(); return err == nil })
+	c.await("the store's trial", func() bool { _, err := cell.Load(false); return err == nil })
 	return c, old, cell
 }
 
@@ -23,7 +24,7 @@ func TestAnOldHostCannotTakeTheLeadOfAGroupThatAMoveHasSpared(t *testing.T) {
 	var verdict error
 	_, _, cell := oldHost(t, &verdict)
 	verdict = ErrMoved
-	if _, err := cell.Swap("", wire.Mark{Fence: 2, Boot: 1}); err == nil {
+	if _, err := cell.SwapHead("", wire.Mark{Fence: 2, Boot: 1}, stored.Run{}); err == nil {
 		t.Error("its fence counts")
 	}
 }
@@ -31,15 +32,15 @@ func TestAnOldHostCannotTakeTheLeadOfAGroupThatAMoveHasSpared(t *testing.T) {
 func TestAnOldHostCannotWriteTheMarkOfAGroupThatAMoveHasUnseated(t *testing.T) {
 	var verdict error
 	c, old, cell := oldHost(t, &verdict)
-	version := must.Get(cell.Swap("", wire.Mark{Fence: 2, Boot: 1}))
+	version := must.Get(cell.SwapHead("", wire.Mark{Fence: 2, Boot: 1}, stored.Run{})).Version
 
 	verdict = ErrMoved
 	must.Get(c.marks.Unseat(t.Context(), 1, 0))
-	if _, err := cell.Swap(version, wire.Mark{Fence: 2, Boot: 1, Position: wire.Position{Term: 2, Index: 2}}); err == nil {
+	if _, err := cell.SwapHead(version, wire.Mark{Fence: 2, Boot: 1, Position: wire.Position{Term: 2, Index: 2}}, stored.Run{}); err == nil {
 		t.Error("it commits from the version that it knew")
 	}
 	c.await("the old host to stop", func() bool {
-		if _, _, err := cell.Load(); err == nil {
+		if _, err := cell.Load(false); err == nil {
 			t.Fatal("it learns the new version")
 		}
 		return errors.Is(old.Err(), ErrMoved)

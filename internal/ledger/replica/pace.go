@@ -46,7 +46,8 @@ func (p *pace) tick(b beat) wire.Handicap {
 	defer p.mu.Unlock()
 	elapsed := min(b.at.Sub(p.last.at), b.late+core.TickInterval)
 	lost := max(0, min(b.late, elapsed-(b.used-p.last.used)))
-	switch p.last = b; {
+	p.last = b
+	switch {
 	case b.diskLate:
 		lost = elapsed
 	case lost < core.TickInterval:
@@ -57,7 +58,8 @@ func (p *pace) tick(b beat) wire.Handicap {
 	} else {
 		p.firstFall, p.lost = b.at, 0
 	}
-	if p.owed = max(0, p.owed+lost-elapsed/forgivenOneIn); p.owed > mostOwed {
+	p.owed = max(0, p.owed+lost-elapsed/forgivenOneIn)
+	if p.owed > mostOwed {
 		p.owed, p.lastFall = 0, b.at
 	}
 	return p.handicap(b.at)

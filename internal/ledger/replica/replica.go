@@ -4,9 +4,11 @@
 // A process has one [Host], which carries any number of groups. [Create] makes a
 // group, once. [Open] starts this node's replica of it, on every boot.
 //
-// Each group keeps a mark in the blob store, which covers every committed entry
-// and names the latest leader. Replicas that have all been rolled back fall short
-// of it, and elect nobody.
+// Each group keeps its log in the blob store too, under a mark that covers every
+// committed entry and names the latest leader. Replicas that all fall short of it
+// catch up from the store, and a leader mends what the store has lost. A [Witness]
+// keeps the mark in a second store, for when the first goes back with the replicas.
+// A group that goes on from a history which nothing proves has a [Doubt].
 //
 // A replica cannot tell that its disk is old, so it distrusts every boot. It
 // stays silent until its peers, or the mark, have told it a term and a log position that cover
@@ -19,6 +21,7 @@ package replica
 import (
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
@@ -45,8 +48,14 @@ type (
 	Role = core.Role
 	// Halt is why the mark keeps a replica from leading.
 	Halt = core.Halt
+	// ChainStatus describes the store's copy of a log.
+	ChainStatus = core.ChainStatus
 	// Handicap is how strong a reason a node has not to lead.
 	Handicap = wire.Handicap
+	// A Doubt says that a group's history is unproven: it may be older than what was confirmed. The zero Doubt is none.
+	Doubt = wire.Doubt
+	// A Cause is the set of reasons for a Doubt.
+	Cause = wire.Cause
 	// FS is a replica's folder.
 	FS = store.FS
 	// File is an open file of an FS.
@@ -75,6 +84,25 @@ const (
 	Unfit     = wire.Unfit
 )
 
+// The halts.
+const (
+	StoreDown       = core.StoreDown
+	MarkLost        = core.MarkLost
+	WitnessDown     = core.WitnessDown
+	WitnessOutdated = core.WitnessOutdated
+	LaterMark       = core.LaterMark
+	BehindMark      = core.BehindMark
+	RolledBack      = core.RolledBack
+)
+
+// The causes of a doubt.
+const (
+	CaughtUp      = wire.CaughtUp
+	MarkHealed    = wire.MarkHealed
+	WitnessEmpty  = wire.WitnessEmpty
+	WitnessForced = wire.WitnessForced
+)
+
 // MaxCommand is the size of the largest command, in bytes.
 const MaxCommand = core.MaxCommand
 
@@ -86,4 +114,4 @@ var (
 )
 
 // ErrMarkLost tells that the store has answered, and has no usable mark.
-var ErrMarkLost = core.ErrMarkLost
+var ErrMarkLost = stored.ErrLost

@@ -132,7 +132,7 @@ func TestEmptyDisksNeverStartAGroup(t *testing.T) {
 	}
 }
 
-func TestSalvagedStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
+func TestTheStoredStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
 	c := newCluster(t, 3, 3, 1)
 	c.start(c.nodes...)
 	for range 3 {
@@ -140,11 +140,11 @@ func TestSalvagedStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
 	}
 	survivor := c.leader()
 	c.kill(c.nodes...)
-	var salvaged tally
-	_, unsalvaged := Salvage(survivor.dir, 0, &salvaged, false)
-	c.must(unsalvaged)
-	if sum := c.confirmed[salvaged.state.Count]; salvaged.state.Count < 2 || sum != salvaged.state.Sum {
-		t.Fatalf("salvaged %+v of %v", salvaged.state, c.confirmed)
+	var kept tally
+	_, err := ReadStored(t.Context(), c.marks.Store, c.marks, 0, &kept)
+	c.must(err)
+	if sum := c.confirmed[kept.state.Count]; kept.state.Count < 2 || sum != kept.state.Sum {
+		t.Fatalf("read %+v of %v", kept.state, c.confirmed)
 	}
 	if err := Create(survivor.dir, 0, c.seeds, nil); !errors.Is(err, ErrExists) {
 		t.Fatalf("Create over a group's data returned %v", err)
@@ -152,7 +152,7 @@ func TestSalvagedStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
 
 	c.marks.Name = "restored"
 	var backup bytes.Buffer
-	c.must(salvaged.Snapshot()(&backup))
+	c.must(kept.Snapshot()(&backup))
 	for _, n := range c.nodes[:2] {
 		c.must(os.RemoveAll(n.dir))
 		c.must(Create(n.dir, 0, c.seeds, bytes.NewReader(backup.Bytes())))
@@ -161,8 +161,8 @@ func TestSalvagedStateStartsANewGroupThatRefusesTheOldDisks(t *testing.T) {
 	c.await("the old disk is named", func() bool {
 		return strings.Contains(c.nodes[0].group(0).Status().Waiting, "restored differently from node 3")
 	})
-	if got := c.nodes[0].state(); got != salvaged.state {
-		t.Fatalf("restored %+v, want %+v", got, salvaged.state)
+	if got := c.nodes[0].state(); got != kept.state {
+		t.Fatalf("restored %+v, want %+v", got, kept.state)
 	}
 	c.kill(c.nodes[2])
 	c.must(os.RemoveAll(c.nodes[2].dir))

@@ -3,13 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
-	"math"
-	"strconv"
-	"strings"
 	"time"
 
 	"capline/internal/base/blob"
 	"capline/internal/base/sleep"
+	"capline/internal/ledger/replica/internal/stored"
 )
 
 // A group answers nobody unless its mark is in place. So a tombstone in place of the mark ends the group for good,
@@ -20,36 +18,20 @@ const answerWithin, answerCalls = 10 * time.Second, 10
 
 var (
 	// ErrRetired is why a host fails that finds a tombstone.
-	ErrRetired = errors.New("the cluster has been restored since this ledger last served, so it never serves again: destroy its config and data folder")
+	ErrRetired = stored.ErrRetired
 	// ErrAlive reports a group that still elects leaders.
 	ErrAlive = errors.New("its ledgers are still running")
 )
 
-// tombstone sorts after every mark.
-func (c *markCell) tombstone() []byte { return c.sign([]byte{math.MaxUint8}) }
-
 // MarkedGroups returns, for each Name under a prefix, the groups that have ever had a mark.
 func MarkedGroups(ctx context.Context, store blob.Store, prefix string) (map[string][]GroupID, error) {
-	groups := map[string][]GroupID{}
-	for info, err := range store.List(ctx, receiptFolder+prefix) {
-		if err != nil {
-			return nil, err
-		}
-		name, digits, _ := strings.Cut(strings.TrimPrefix(info.Key, receiptFolder), receiptName)
-		if group, err := strconv.ParseUint(digits, 10, 32); err == nil {
-			groups[name] = append(groups[name], GroupID(group))
-		}
-	}
-	return groups, nil
+	return stored.MarkedGroups(ctx, store, prefix)
 }
 
 // CheckUnretired returns ErrRetired if a group has a tombstone.
 func (m Marks) CheckUnretired(ctx context.Context, group GroupID) error {
-	c := m.cell(group)
-	value, _, err := m.Store.Load(ctx, c.key)
-	if _, verdict := c.decode(value); err == nil && errors.Is(verdict, ErrRetired) {
-		return verdict
-	} else if errors.Is(err, blob.ErrNotFound) {
+	_, err := m.cell(group).Load(ctx)
+	if stored.Unusable(err) {
 		return nil
 	}
 	return err
@@ -85,27 +67,24 @@ func awaitAnswer(ctx context.Context, askedFrom time.Time) error {
 
 func (m Marks) retire(ctx context.Context, group GroupID, askFirst bool) error {
 	c, start := m.cell(group), time.Now()
-	value, version, err := m.Store.Load(ctx, c.key)
-	if err != nil && !errors.Is(err, blob.ErrNotFound) {
+	cell, err := c.Load(ctx)
+	if errors.Is(err, ErrRetired) {
+		return nil
+	} else if err != nil && !stored.Unusable(err) {
 		return err
 	}
-	mark, unusable := c.decode(value)
-	if errors.Is(unusable, ErrRetired) {
-		return nil
-	}
-	asking := askFirst && unusable == nil
+	asking := askFirst && cell.Sound
 	if asking {
-		if version, err = c.unseat(ctx, mark, version); err != nil {
+		if cell, err = c.Unseat(ctx, cell); err != nil {
 			return err
 		}
 		if err := awaitAnswer(ctx, start); err != nil {
 			return err
 		}
 	}
-	if _, err = m.Store.Swap(ctx, c.key, version, c.tombstone()); asking && errors.Is(err, blob.ErrChanged) {
+	if err = c.Retire(ctx, cell); asking && errors.Is(err, blob.ErrChanged) {
 		// It may as well be another asker's doing, or this very swap's.
-		value, _, _ = m.Store.Load(ctx, c.key)
-		if answer, unusable := c.decode(value); unusable == nil && answer.Boot != 0 {
+		if answer, _ := c.Load(ctx); answer.Sound && answer.Boot != 0 {
 			return ErrAlive
 		}
 	}

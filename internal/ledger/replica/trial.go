@@ -29,9 +29,8 @@ type trial struct {
 
 var errTrying = errors.New("it is being tried")
 
-// storeSuits returns the verdict, after a new trial if one is due. On a slow store that goes on after ctx has ended.
-func (h *Host) storeSuits(ctx context.Context) error {
-	t := &h.trial
+// suits returns the verdict on a store, after a new trial if one is due. On a slow store that goes on after ctx has ended.
+func (h *Host) suits(ctx context.Context, store blob.Store, t *trial) error {
 	t.mu.Lock()
 	if t.ended == nil || t.verdict != nil && !errors.Is(t.verdict, errTrying) && !time.Now().Before(t.retryAt) {
 		t.ended, t.verdict = make(chan struct{}), errTrying
@@ -40,7 +39,10 @@ func (h *Host) storeSuits(ctx context.Context) error {
 			races = blob.ManyRaces
 		}
 		ended := t.ended
-		h.storeCalls.Go(func() { h.tryStore(ended, races) })
+		h.storeCalls.Go(func() {
+			defer close(ended)
+			t.judge(h.tryStore(store, races))
+		})
 	}
 	ended := t.ended
 	t.mu.Unlock()
@@ -53,19 +55,17 @@ func (h *Host) storeSuits(ctx context.Context) error {
 	return t.verdict
 }
 
-func (h *Host) tryStore(ended chan<- struct{}, races int) {
-	defer close(ended)
+func (h *Host) tryStore(store blob.Store, races int) error {
 	ctx, cancel := context.WithTimeout(h.ctx, trialTimeout)
 	defer cancel()
-	marks := h.config.Marks
-	h.judgeStore(blob.TryCells(ctx, marks.Store, fmt.Sprintf("marks/%s/trial-%d", marks.Name, h.config.Node), races))
+	return blob.TryCells(ctx, store, fmt.Sprintf("marks/%s/trial-%d", h.config.Marks.Name, h.config.Node), races)
 }
 
-func (h *Host) judgeStore(verdict error) {
-	t := &h.trial
+func (t *trial) judge(verdict error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.verdict = verdict; errors.Is(verdict, blob.ErrUnsuitable) {
+	t.verdict = verdict
+	if errors.Is(verdict, blob.ErrUnsuitable) {
 		t.pause = min(max(2*t.pause, shortestRetrial), longestRetrial)
 		t.retryAt = time.Now().Add(t.pause)
 	} else if verdict == nil {

@@ -30,20 +30,21 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err != nil || !restored {
 		return err
 	}
-	machines, err := k.Register.ReservedMachines(ctx)
+	earlier, err := k.readPast(ctx, expected)
 	if err != nil {
 		return err
 	}
 	h := &heir{Keeper: k, directory: d}
-	if err := h.take(ctx, directory.Inherit{First: true, Machines: machines}); err != nil {
+	if err := h.take(ctx, directory.Inherit{First: true, Machines: earlier.machines}); err != nil {
 		return err
 	}
 	var count int
-	for facts, err := range k.Register.Earlier(ctx, expected) {
+	for facts, err := range earlier.facts {
 		if err == nil {
 			err = h.takeFacts(ctx, facts)
 		}
-		if count += len(facts); err != nil {
+		count += len(facts)
+		if err != nil {
 			return err
 		}
 	}
@@ -61,20 +62,15 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err := h.findArchives(ctx); err != nil {
 		return err
 	}
-	unlisted, err := h.findUnlisted(ctx, expected)
-	if err != nil {
-		return err
-	}
-	reach, err := k.Register.Reach(ctx)
-	if err != nil {
-		return err
-	}
 	superseded, err := k.earlierIncarnations(ctx)
 	if err == nil {
-		err = h.take(ctx, directory.Inherit{Last: true, Superseded: superseded, Unlisted: unlisted, Reach: reach, History: h.history, Untag: expected.Waived})
+		err = h.take(ctx, directory.Inherit{
+			Last: true, Owners: min(earlier.owners, uint32(ident.MaxEnrollment)), Superseded: superseded,
+			Reach: earlier.reach, History: h.history, Lost: expected.Waived, Witnessed: earlier.witnessed,
+		})
 	}
 	if err == nil {
-		k.Logger.Info("the restored cluster has read the register", "facts", count)
+		k.Logger.Info("the restored cluster has read what was decided before it", "facts", count)
 	}
 	return err
 }
@@ -83,9 +79,9 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 type heir struct {
 	*Keeper
 	directory *dirlog.Log
-	// results has the greatest of each owner's counts in the pieces so far. Many pieces have them all.
-	results []uint64
-	history directory.History
+	// results and outvoted have the greatest of each owner's counts in the pieces so far. Many pieces have them all.
+	results, outvoted []uint64
+	history           directory.History
 }
 
 func (h *heir) take(ctx context.Context, c directory.Inherit) error {
@@ -95,7 +91,7 @@ func (h *heir) take(ctx context.Context, c directory.Inherit) error {
 
 func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	facts = slices.DeleteFunc(facts, func(fact directory.Fact) bool {
-		h.results = fact.Results.Raise(h.results)
+		h.results, h.outvoted = fact.Results.Raise(h.results), fact.Outvoted.Raise(h.outvoted)
 		if fact.History != nil {
 			h.history.Add(*fact.History)
 		}
@@ -112,7 +108,8 @@ func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 	for len(facts) > 0 {
 		n := 0
 		for weight := 0; n < len(facts) && weight < weightPerInherit; n++ {
-			if weight += max(1, len(facts[n].Merge)+len(facts[n].Cleared)); facts[n].Job != nil {
+			weight += max(1, len(facts[n].Merge)+len(facts[n].Cleared))
+			if facts[n].Job != nil {
 				weight += weightOfJob
 			} else if account := facts[n].Account; account != nil {
 				weight += len(account.Former)
@@ -127,7 +124,7 @@ func (h *heir) takeFacts(ctx context.Context, facts []directory.Fact) error {
 }
 
 // checkArchive takes out of a fact an archive that cannot be read, if it would take the place of results that can.
-// A copy of a store may have the register's word of an archive, and not the archive.
+// A copy of a store may have a log's word of an archive, and not the archive.
 func (h *heir) checkArchive(ctx context.Context, fact *directory.JobFact) error {
 	var displaces bool
 	if fact != nil && fact.Archive != nil {
@@ -149,10 +146,10 @@ func (h *heir) takeResults(ctx context.Context) error {
 	if len(h.results) == 0 {
 		return nil
 	}
-	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Results: directory.TallyOf(h.results)}}})
+	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Results: directory.TallyOf(h.results), Outvoted: directory.TallyOf(h.outvoted)}}})
 }
 
-// findArchives finds the archives that the register lacks, because the ledgers stopped just after writing them.
+// findArchives finds the archives that the earlier history lacks, because the ledgers stopped just after writing them.
 func (h *heir) findArchives(ctx context.Context) error {
 	var unsure []directory.Job
 	h.directory.Inspect(func(state *directory.State) {
@@ -177,6 +174,7 @@ func (h *heir) takeArchive(ctx context.Context, found *directory.Archive) error 
 		archive.Describe(found, new(jobstatus.Of(j)))
 		archive.DescribeSegments(found, j)
 		highest, found.Tally = archive.HighestOwner(j), archive.TallyResults(j.Transcript())
+		found.Outvoted = archive.TallyOutvoted(j.Transcript())
 	})
 	if api.CodeOf(err) == api.Damaged {
 		h.Logger.Warn("the restored cluster passes over an archive that it cannot use", "error", err)

@@ -23,14 +23,14 @@ type hearing struct {
 	news  chan struct{}
 
 	mu sync.Mutex
-	// witnesses have shown one that the store had, since they were last counted. old is set by one that it lacked.
-	witnesses []ident.Enrollment
-	old       bool
+	// respondents have shown one that the store had, since they were last counted. old is set by one that it lacked.
+	respondents []ident.Enrollment
+	old         bool
 }
 
-// Witness takes the watermark of an authenticated heartbeat.
+// HearWatermark takes the watermark of an authenticated heartbeat.
 // The machine's key is this incarnation's, so the heartbeat is no replay from before the restore.
-func (k *Keeper) Witness(from ident.Enrollment, beat exchange.Beat) {
+func (k *Keeper) HearWatermark(from ident.Enrollment, beat exchange.Beat) {
 	h := k.hearing.Load()
 	if h == nil {
 		return
@@ -47,7 +47,7 @@ func (h *hearing) hear(from ident.Enrollment, shown exchange.Watermark, unsure b
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.old = h.old || lacked; had && !unsure {
-		h.witnesses = append(h.witnesses, from)
+		h.respondents = append(h.respondents, from)
 	}
 	select {
 	case h.news <- struct{}{}:
@@ -55,11 +55,11 @@ func (h *hearing) hear(from ident.Enrollment, shown exchange.Watermark, unsure b
 	}
 }
 
-func (h *hearing) take() (witnesses []ident.Enrollment, old bool) {
+func (h *hearing) take() (respondents []ident.Enrollment, old bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	witnesses, h.witnesses = h.witnesses, nil
-	return witnesses, h.old
+	respondents, h.respondents = h.respondents, nil
+	return respondents, h.old
 }
 
 // holdInquest logs what the watermarks show, for as long as this node leads. A late machine may still prove a loss.
@@ -70,24 +70,24 @@ func (k *Keeper) holdInquest(ctx context.Context, d *dirlog.Log) {
 	}
 	k.hearing.Store(h)
 	defer k.hearing.Store(nil)
-	for owners, needed := map[ident.Enrollment]bool{}, h.Needed; ; {
+	for owners, awaited := map[ident.Enrollment]bool{}, h.AwaitsMachines(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.news:
 		}
-		witnesses, old := h.take()
+		respondents, old := h.take()
 		if old {
 			k.Logger.Error("a machine has shown that the cluster was restored on an old copy of its blob store, so no earlier upload runs again, and all tags are void: " +
 				"give the tags again, and only then repeat the merges, suspensions, revocations and deletions that came after the copy, and tell customers")
 			find(ctx, d, directory.Finding{Old: true})
 			return
 		}
-		if needed > 0 {
-			if d.Inspect(func(state *directory.State) { owners = withOwners(state, owners, witnesses) }); len(owners) >= needed {
-				k.Logger.Info("machines have shown that the cluster was restored on its latest blob store", "owners", len(owners))
-				find(ctx, d, directory.Finding{})
-				needed = 0
+		if awaited {
+			if d.Inspect(func(state *directory.State) { owners = withOwners(state, owners, respondents) }); len(owners) >= h.Needed {
+				k.Logger.Info("machines have shown no sign that the cluster was restored on an old copy of its blob store", "owners", len(owners))
+				find(ctx, d, directory.Finding{Heard: true})
+				awaited = false
 			}
 		}
 	}
@@ -101,7 +101,7 @@ func (k *Keeper) AwaitInquest(ctx context.Context, d *dirlog.Log) error {
 	for h := k.hearing.Load(); h != nil && time.Since(h.began) < returnWithin; {
 		var expected int
 		d.Inspect(func(state *directory.State) {
-			if state.Inquest().Needed > 0 {
+			if state.Inquest().AwaitsMachines() {
 				_, _, expected = state.Census()
 			}
 		})

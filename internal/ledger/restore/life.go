@@ -16,8 +16,9 @@ import (
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
-	"capline/internal/ledger/register"
+	"capline/internal/ledger/life"
 	"capline/internal/ledger/replica"
+	"capline/internal/migrate/register"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
@@ -39,7 +40,8 @@ func Marks(store blob.Store, vault *custody.Vault) replica.Marks {
 }
 
 func marksOf(store blob.Store, vault *custody.Vault, incarnation ident.Hash) replica.Marks {
-	return replica.Marks{Store: store, Name: ident.Hash(vault.Root()).String() + "/" + incarnation.String(), Key: vault.Derive("marks")}
+	const purpose = "marks"
+	return replica.Marks{Store: store, Name: ident.Hash(vault.Root()).String() + "/" + incarnation.String(), Key: vault.Derive(purpose), Earlier: vault.DeriveEarlier(purpose)}
 }
 
 // claimLife returns once the directory has begun its life, or ctx has ended.
@@ -59,8 +61,8 @@ func (k *Keeper) claimLife(ctx context.Context, d *dirlog.Log) {
 }
 
 // Asking again would end a cluster that runs, at its first outage, for a restore that was started by mistake.
-var errRebuffed = errors.New("the earlier ledgers are still running on this blob store, or were when these started, so these never open: " +
-	"stop the earlier ones and run `capline restore` again, or leave them and pass --rehearsal if you only mean to try the backup")
+var errRebuffed = errors.New("the earlier ledgers are still running, on this blob store or on another with the same witness, or were when these started, so these never open: " +
+	"stop the earlier ones and run `capline restore` again, or leave them and run `capline verify` if you only mean to check the backup")
 
 // Lives says what the store knows of the order of the cluster's incarnations, as far as a ledger that starts needs it.
 func (k *Keeper) Lives(ctx context.Context) (register.Lives, error) {
@@ -81,8 +83,7 @@ func (k *Keeper) tryClaim(ctx context.Context, d *dirlog.Log) error {
 	case rebuffed:
 		return errRebuffed
 	case restored:
-		expected.Unended = nil
-		if err := k.Register.Check(ctx, expected); err != nil { // One that cannot open leaves the others as they are.
+		if _, err := k.readPast(ctx, expected); err != nil { // One that cannot open leaves the others as they are.
 			return err
 		}
 	}
@@ -90,21 +91,22 @@ func (k *Keeper) tryClaim(ctx context.Context, d *dirlog.Log) error {
 	if err = cmp.Or(err, lives.Outranked()); err != nil {
 		return err
 	}
-	ended, unended, err := k.retireDirectories(ctx)
+	ended, err := k.retireDirectories(ctx)
+	if err == nil {
+		err = k.retireAtWitness(ctx)
+	}
 	if restored && errors.Is(err, replica.ErrAlive) {
 		_, err = d.Commit(ctx, directory.Command{Rebuff: new(struct{})}, nil)
 		return cmp.Or(err, errRebuffed)
 	} else if err != nil {
 		return err
 	}
-	if known = max(known, lives.Latest); !lives.Claimed { // No life has ended any, so it shows nothing.
-		unended = nil
-	}
+	known = max(known, lives.Latest)
 	// The time orders this life after those of a store that was lost whole, which only their backups remember.
 	now, _ := k.Clock.Now()
-	life, err := k.Register.Claim(ctx, max(known+1, uint32(min(max(0, now.Earliest.Unix()), math.MaxUint32-math.MaxUint16))))
+	claimed, err := life.Of(k.Blobs, k.Vault).Claim(ctx, max(known+1, uint32(min(max(0, now.Earliest.Unix()), math.MaxUint32-math.MaxUint16))))
 	if err == nil {
-		_, err = d.Commit(ctx, directory.Command{Begin: &directory.Begin{Life: life, Ended: ended, Unended: unended}}, nil)
+		_, err = d.Commit(ctx, directory.Command{Begin: &directory.Begin{Life: claimed, Ended: ended}}, nil)
 	}
 	return err
 }
@@ -129,14 +131,13 @@ func (k *Keeper) eachOther(ctx context.Context, visit func(context.Context, repl
 }
 
 // retireDirectories is enough to end the others, since no call is answered, and no shard deals for long, without a directory.
-// It returns them all, and those that had not been ended before.
-func (k *Keeper) retireDirectories(ctx context.Context) (ended []ident.Hash, unended []string, err error) {
+// It returns them all.
+func (k *Keeper) retireDirectories(ctx context.Context) (ended []ident.Hash, err error) {
 	var mu sync.Mutex
 	err = k.eachOther(ctx, func(ctx context.Context, other replica.Marks, _ []replica.GroupID) error {
 		name := path.Base(other.Name)
 		err := other.CheckUnretired(ctx, directoryGroup)
-		before := errors.Is(err, replica.ErrRetired)
-		if before {
+		if errors.Is(err, replica.ErrRetired) {
 			err = nil
 		} else if err == nil {
 			err = other.RetireIfStopped(ctx, directoryGroup)
@@ -149,10 +150,22 @@ func (k *Keeper) retireDirectories(ctx context.Context) (ended []ident.Hash, une
 		if id := (ident.Hash{}); id.UnmarshalText([]byte(name)) == nil {
 			ended = append(ended, id)
 		}
-		if !before {
-			unended = append(unended, name)
-		}
 		return err
 	})
-	return ended, unended, err
+	return ended, err
+}
+
+// retireAtWitness ends the others wherever their store is. So a restore on a copy of the store finds a cluster that runs on.
+func (k *Keeper) retireAtWitness(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, retireTimeout)
+	defer cancel()
+	others, err := atWitness(ctx, k.Blobs, k.CurrentWitness(), k.Vault, Marks(k.Blobs, k.Vault).Name)
+	if err != nil {
+		return err
+	}
+	var retiring errgroup.Group
+	for _, other := range others {
+		retiring.Go(func() error { return other.RetireIfStopped(ctx, directoryGroup) })
+	}
+	return retiring.Wait()
 }

@@ -11,8 +11,8 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
-	"capline/internal/ledger/register"
 	"capline/internal/ledger/replica"
+	"capline/internal/proto/ident"
 )
 
 // A store that loses its last writes also takes cells back, and undoes deletions. No copy can mend those, so the
@@ -21,10 +21,19 @@ import (
 const reaffirmEvery = 30 * time.Second
 
 // keepOthersEnded keeps the earlier incarnations' tombstones in the store, and their keys out of it, for as long as this node leads.
+// It also ends the restores that never opened.
 func (k *Keeper) keepOthersEnded(ctx context.Context, d *dirlog.Log) {
+	var seen strangers
+	visit := func(ctx context.Context, other replica.Marks, groups []replica.GroupID) error {
+		err := k.keepEnded(ctx, other, groups)
+		if seen.hasOutstayed(d, other) {
+			_ = k.deleteIfUnopened(ctx, d, other, groups) // A log that cannot be read is no reason for haste.
+		}
+		return err
+	}
 	for {
 		pause := reaffirmEvery
-		if k.eachOther(ctx, k.keepEnded) != nil { // The probe and the marks report a store that fails.
+		if k.eachOther(ctx, visit) != nil { // The probe and the marks report a store that fails.
 			pause = lead.ChoreRetry
 		}
 		if !sleep.For(ctx, pause) {
@@ -53,18 +62,48 @@ func (k *Keeper) keepEnded(ctx context.Context, other replica.Marks, groups []re
 	return err
 }
 
-// keepCells keeps the register's cells from falling behind what was acknowledged, for as long as this node leads.
-func (k *Keeper) keepCells(ctx context.Context, d *dirlog.Log, own *register.Register) {
-	for sleep.For(ctx, reaffirmEvery) {
-		var saved uint64
-		var owners int
-		err := d.Barrier(ctx, func(state *directory.State) {
-			if state.HasSavedLife() {
-				saved, owners = state.LastSaved(), len(state.Accounts(directory.Owner))
+// settledAfter is how long a store may take to make a write durable.
+const settledAfter = 10 * time.Minute
+
+// deleteEarlierLogs removes the logs of the incarnations that this one has ended, which no `delete` would reach otherwise.
+// It waits until the store has long had all that this one took from them.
+func (k *Keeper) deleteEarlierLogs(ctx context.Context, d *dirlog.Log) {
+	for pause, settled := time.Duration(0), false; sleep.For(ctx, pause); {
+		var ended []ident.Hash
+		var unarchived bool
+		d.Inspect(func(state *directory.State) {
+			ended = state.EndedIncarnations()
+			for j := range state.LiveJobs() {
+				unarchived = unarchived || j.Bound <= state.LastInheriting()
 			}
 		})
-		if err == nil && saved > 0 {
-			_ = own.Reaffirm(ctx, saved, uint32(owners)) // The probe and the marks report a store that fails.
+		switch {
+		case len(ended) == 0:
+			return
+		case unarchived:
+			pause = reaffirmEvery
+		case !settled:
+			pause, settled = settledAfter, true
+		default:
+			err := k.deleteLogsOf(ctx, ended)
+			if err == nil {
+				return
+			}
+			k.Logger.Warn("cannot delete the logs of the ledgers from before the restore, and will keep trying", "error", err)
+			pause = reaffirmEvery
 		}
 	}
+}
+
+func (k *Keeper) deleteLogsOf(ctx context.Context, ended []ident.Hash) error {
+	own, err := readDirectory(ctx, k.Blobs, Marks(k.Blobs, k.Vault))
+	if err == nil && !own.Stored.Whole() {
+		err = errors.New("the blob store lacks a part of this directory's own log")
+	}
+	for _, incarnation := range ended {
+		if err == nil {
+			err = marksOf(k.Blobs, k.Vault, incarnation).DeleteStored(ctx)
+		}
+	}
+	return err
 }

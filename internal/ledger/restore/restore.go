@@ -1,5 +1,5 @@
 // Package restore carries a cluster's decisions from one incarnation to the next. At the directory's leader it ends the
-// earlier incarnations, claims a life, takes in what they saved in the register, and from then on saves each new fact there.
+// earlier incarnations, claims a life, and takes in what their logs in the blob store have.
 package restore
 
 import (
@@ -11,17 +11,21 @@ import (
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/clock"
 	"capline/internal/ledger/custody"
-	"capline/internal/ledger/register"
+	"capline/internal/ledger/replica"
+	"capline/internal/migrate/register"
 )
 
-// A Keeper keeps the register. Its own state lasts for one call of Run, since the directory and the store have the rest.
+// A Keeper does that. Its own state lasts for one call of Run, since the directory and the store have the rest.
 type Keeper struct {
-	Vault    *custody.Vault
-	Blobs    blob.Store
-	Clock    *clock.Clock
-	Logger   *slog.Logger
+	Vault  *custody.Vault
+	Blobs  blob.Store
+	Clock  *clock.Clock
+	Logger *slog.Logger
+	// Register is read only if the cluster last ran a release that stored no logs.
 	Register *register.Register
-	Archives *archive.Store
+	// CurrentWitness returns the cluster's, whose Store is nil if it has none.
+	CurrentWitness func() replica.Witness
+	Archives       *archive.Store
 	// Inherited is called once the directory has all that earlier incarnations saved, their deletions too.
 	Inherited func()
 

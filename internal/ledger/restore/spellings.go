@@ -34,20 +34,23 @@ func (k *Keeper) spellings() string {
 }
 
 func (k *Keeper) spellingKey(name string) string {
-	return path.Join(k.spellings(), api.Secret(k.Vault.Derive("spelling of "+words.Fold(name))).Hash().String())
+	return path.Join(k.spellings(), k.Vault.DeriveName("spelling of "+words.Fold(name)).String())
 }
 
-// firstSpelling makes this one the name's first, unless it has one.
+// firstSpelling makes this one the name's first, unless it has one. Ledgers then have copies of it, also if an earlier write was cut off.
 func (k *Keeper) firstSpelling(ctx context.Context, name string) (first string, _ error) {
 	key := k.spellingKey(name)
 	sealed, err := k.Vault.SealJSON(name, spellingFormat+key)
 	if err == nil {
-		err = k.Blobs.Create(ctx, key, sealed)
+		err = k.Archives.Escrow.Insist(ctx, key, sealed)
 	}
 	if !errors.Is(err, blob.ErrExists) {
 		return name, err
 	}
-	return k.readSpelling(ctx, key)
+	if first, err = k.readSpelling(ctx, key); err != nil {
+		return "", err
+	}
+	return first, k.Archives.Escrow.Adopt(ctx, key)
 }
 
 func (k *Keeper) readSpelling(ctx context.Context, key string) (name string, _ error) {
@@ -93,7 +96,8 @@ func (k *Keeper) Respell(ctx context.Context, d *dirlog.Log, invite *directory.I
 		return nil
 	}
 	var fresh []string
-	if d.Inspect(func(state *directory.State) { fresh, err = state.NewNames(invite) }); err != nil {
+	d.Inspect(func(state *directory.State) { fresh, err = state.NewNames(invite) })
+	if err != nil {
 		return err
 	}
 	firsts := make([]string, len(fresh))

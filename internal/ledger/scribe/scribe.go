@@ -79,7 +79,8 @@ func (s *Scribe) Hear(k *kernel.Kernel, machine ident.Machine, e ident.Enrollmen
 	for i := range request.Reports {
 		report := &request.Reports[i]
 		sealed := report.Sealed
-		if report.Sealed = nil; j == nil || j.Order().ID != report.Job {
+		report.Sealed = nil
+		if j == nil || j.Order().ID != report.Job {
 			if j = k.Job(report.Job); j == nil {
 				continue
 			}
@@ -89,7 +90,8 @@ func (s *Scribe) Hear(k *kernel.Kernel, machine ident.Machine, e ident.Enrollmen
 		if at < 0 || heard[at] {
 			continue
 		}
-		if heard[at] = true; report.Failure == exchange.NoFailure && misshapen(j, report.Task, sealed) {
+		heard[at] = true
+		if report.Failure == exchange.NoFailure && misshapen(j, report.Task, sealed) {
 			report.Failure = exchange.BadOutput
 		}
 		s.reports = append(s.reports, kernel.Report{Held: held, Failure: report.Failure, Faulty: report.Faulty, Sealed: sealed})
@@ -100,7 +102,7 @@ func (s *Scribe) Hear(k *kernel.Kernel, machine ident.Machine, e ident.Enrollmen
 	s.turns = append(s.turns, kernel.Turn{Machine: machine, Enrollment: e, Seq: request.Seq, Reports: s.reports[first:]})
 }
 
-// misshapen reports whether a combine's result lacks the size that was fixed for it. A group's is checked against its stamp.
+// misshapen reports whether a combine's result lacks the size that was fixed for it. A group's is checked against its input MAC.
 func misshapen(j *kernel.Job, task ident.Task, sealed []byte) bool {
 	if !task.IsCombine() {
 		return false

@@ -74,7 +74,8 @@ func (c claims) look(ctx context.Context, at seat) (standing, error) {
 			return s, err
 		}
 		made, decided, err := c.verdict(ctx, s.ID)
-		if s.made = made; made || !decided || err != nil {
+		s.made = made
+		if made || !decided || err != nil {
 			return s, err
 		}
 	}

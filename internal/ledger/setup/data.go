@@ -28,6 +28,9 @@ func (c LedgerConfig) GroupsDir() string { return filepath.Join(c.Data, "groups"
 // CopiesDir is where the ledger keeps its copies of recent blobs.
 func (c LedgerConfig) CopiesDir() string { return filepath.Join(c.Data, "copies") }
 
+// ReleasesDir is where it notes the blobs whose copies have gone.
+func (c LedgerConfig) ReleasesDir() string { return filepath.Join(c.Data, "released-copies") }
+
 // UploadsDir is where the ledger keeps large results while their chunks arrive.
 func (c LedgerConfig) UploadsDir() string { return filepath.Join(c.Data, "arriving-results") }
 
@@ -70,4 +73,14 @@ func Members(l layout.Layout, group ident.Shard) []replica.Member {
 	}
 	slices.SortFunc(members, func(a, b replica.Member) int { return cmp.Compare(a.Node, b.Node) })
 	return members
+}
+
+// Leavers lists the ledgers that are being removed or replaced.
+func Leavers(l layout.Layout) (leavers []replica.Member) {
+	for _, node := range l.Nodes {
+		if node.Leaving {
+			leavers = append(leavers, replica.Member{Node: replica.NodeID(node.ID), Addr: node.Addr})
+		}
+	}
+	return leavers
 }

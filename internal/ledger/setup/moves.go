@@ -17,6 +17,12 @@ func (c LedgerConfig) Generation() uint32 {
 	return node.Generation
 }
 
+// IsMoveMade reports whether the store shows that some host has been given this one's generation.
+func (c LedgerConfig) IsMoveMade(ctx context.Context, s *Store) bool {
+	holder, err := c.claims(s).look(ctx, seat{c.Node, c.Move.Generation})
+	return err == nil && holder.made
+}
+
 // MakeMove raises the number's generation in the store, if verify passes while a claim holds the old host back.
 // It returns the host that has the generation, which is another if that came first, and zero after a Resumption.
 func (c LedgerConfig) MakeMove(ctx context.Context, s *Store, verify func(context.Context) error) (layout.Node, error) {

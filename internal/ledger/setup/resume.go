@@ -3,7 +3,6 @@ package setup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -18,7 +17,8 @@ import (
 	"capline/internal/proto/layout"
 )
 
-// A Resumption gives a cluster new ledgers, from logs that reach their marks. No history is lost, so the incarnation goes on,
+// A Resumption is only in a folder that release 525c1981 or an earlier one restored from a salvage. It gives a cluster new ledgers,
+// from logs that reach their marks. No history is lost, so the incarnation goes on,
 // and with it every job, key and stamp. The marks alone keep that safe. The rest only keeps old and new ledgers from each taking some groups.
 type Resumption struct {
 	ID string `json:"id"`
@@ -29,16 +29,17 @@ type Resumption struct {
 }
 
 // ErrOutrun is why a ledger stops whose Resumption can never happen.
-var ErrOutrun = errors.New("other ledgers of the cluster have run since this folder was restored, so it lacks what they confirmed: keep those, or salvage them and restore again")
+var ErrOutrun = errors.New("other ledgers of the cluster have run since this folder was restored, so it lacks what they confirmed: keep those, or restore again")
 
 // ErrTwin is why a ledger stops whose Resumption has lost to another.
-var ErrTwin = errors.New("the ledgers of another `capline restore` have run since this folder was restored: use the folders that it wrote, or salvage those and restore again")
+var ErrTwin = errors.New("the ledgers of another `capline restore` have run since this folder was restored: use the folders that it wrote, or restore again")
 
 // ReadMarks returns where the marks of a layout's groups stand.
 func ReadMarks(ctx context.Context, marks replica.Marks, l layout.Layout) (points map[ident.Shard]replica.Point, err error) {
 	points = map[ident.Shard]replica.Point{}
 	for _, group := range l.Existing() {
-		if points[group.ID], err = marks.Point(ctx, replica.GroupID(group.ID)); err != nil {
+		points[group.ID], err = marks.Point(ctx, replica.GroupID(group.ID))
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", layout.GroupName(group.ID), err)
 		}
 	}
@@ -47,12 +48,6 @@ func ReadMarks(ctx context.Context, marks replica.Marks, l layout.Layout) (point
 
 func digestOf(points map[ident.Shard]replica.Point) ident.Hash {
 	return sha256.Sum256(must.Get(json.Marshal(points)))
-}
-
-// Resume is Refound for the same incarnation. Each group has a state, which reaches its mark.
-func Resume(dir string, config LedgerConfig, former []layout.Node, l layout.Layout, states map[ident.Shard][]byte, marks map[ident.Shard]replica.Point, extras ...Extra) error {
-	config.Layout, config.Resumes = l, &Resumption{rand.Text(), former, digestOf(marks)}
-	return WriteFolder(dir, func(dir string) error { return writeLedgers(dir, config, states, marks, false, extras...) })
 }
 
 func (c LedgerConfig) resumedPath() string { return filepath.Join(c.Data, "resumed") }
@@ -142,10 +137,4 @@ func (c claims) resumption(ctx context.Context, former []layout.Node) (string, e
 			return holder.ID, nil
 		}
 	}
-}
-
-// IsSucceeded reports whether a resumption has shut these ledgers out already. A further one could not shut that out.
-func (c LedgerConfig) IsSucceeded(ctx context.Context, s *Store, former []layout.Node) (bool, error) {
-	id, err := c.claims(s).resumption(ctx, former)
-	return id != "", err
 }

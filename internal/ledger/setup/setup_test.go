@@ -98,7 +98,7 @@ func TestAnEditedConfigReadsTheSameOrSaysWhyNot(t *testing.T) {
 	for edited, want := range map[string]string{
 		"\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"):       "",
 		strings.Replace(text, `"listen"`, `"listn"`, 1):         `unknown field "listn"`,
-		strings.Replace(text, "ledger/2", "ledger/3", 1):        `format is "capline-ledger/3"`,
+		strings.Replace(text, "ledger/3", "ledger/4", 1):        `format is "capline-ledger/4"`,
 		string(read(t, dir, "placer-1", ConfigName)):            `format is "capline-placer/2"`,
 		strings.Replace(text, `"node": 1`, `"node": 0`, 1):      "needs node",
 		strings.Replace(text, `"replicas": 3`, `"nodes":[]`, 1): "malformed",

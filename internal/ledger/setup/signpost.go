@@ -92,7 +92,12 @@ func (c LedgerConfig) Reach(ctx context.Context) (*mesh.Mesh, error) {
 		return nil, err
 	}
 	// The machine need have no way to the store, and then the command's own calls say who does not answer.
-	if known := ledgers.Survey(ctx); known.Leader(layout.Directory) == 0 {
+	known := ledgers.Survey(ctx)
+	if isLeftBehind(known) {
+		ledgers.Close()
+		return nil, ErrRotated
+	}
+	if known.Leader(layout.Directory) == 0 {
 		if store, err := c.OpenStore(); err == nil {
 			_ = store.FindLedgers(ctx, ledgers, known)
 		}

@@ -57,9 +57,6 @@ func (s *Sweeper) sweepKeysOnce(ctx context.Context, d *dirlog.Log) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.SlowAnswerWithin)
 	defer cancel()
 	keyed, err := s.Vault.KeyedJobs(ctx)
-	if len(keyed) > 0 {
-		err = errors.Join(err, s.Vault.AnswerChallenge(ctx))
-	}
 	var destroying errgroup.Group
 	destroying.SetLimit(keysAtOnce)
 	for id, names := range keyed {
@@ -97,6 +94,7 @@ func (s *Sweeper) destroyUnlessBound(ctx context.Context, d *dirlog.Log, id iden
 // knows nothing of that, so the submit may bind its key only if checkTenure passes after it has stored it.
 func (s *Sweeper) NoteKeying(ctx context.Context, d *dirlog.Log, id ident.Job) (checkTenure func() error, done func()) {
 	changed := d.LeaderChanged()
+	ctx, end := context.WithCancel(ctx) // A submit's slices share its context, and each needs an entry of its own.
 	s.keying.Store(ctx, id)
 	return func() error {
 		select {
@@ -105,7 +103,7 @@ func (s *Sweeper) NoteKeying(ctx context.Context, d *dirlog.Log, id ident.Job) (
 		default:
 			return nil
 		}
-	}, func() { s.keying.Delete(ctx) }
+	}, func() { s.keying.Delete(ctx); end() }
 }
 
 func (s *Sweeper) isKeying(id ident.Job) bool {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"capline/internal/base/blob"
+	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
@@ -30,7 +31,7 @@ func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failur
 			}
 		}
 	})
-	copies, swept := map[pack.Copy]bool{}, map[ident.Job]bool{}
+	copies, swept, dropped := map[pack.Copy]bool{}, map[ident.Job]bool{}, map[string]bool{}
 	for _, folder := range []string{"jobs/", "archives/"} {
 		if len(deleted) == 0 {
 			break
@@ -43,6 +44,10 @@ func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failur
 					failures = errors.Join(failures, s.unlessClaimed(ctx, user, func() error { return shared.Leave(ctx, s.Blobs, user) }))
 				}
 				continue
+			}
+			if prefix, id, found := archive.DepositOfKey(key); found && deleted[id] && !dropped[prefix] {
+				dropped[prefix] = true
+				failures = errors.Join(failures, s.Blobs.DeletePrefix(ctx, prefix))
 			}
 			var id ident.Job
 			for _, prefix := range []string{folder, "charges/", "manifests/", "results/"} {

@@ -96,7 +96,7 @@ func (s *Sweeper) purge(ctx context.Context, d *dirlog.Log, j directory.Job, slo
 			slots.Release(1)
 		}
 		if len(left) == 0 {
-			if err = s.removeLateCharges(ctx, d, &j); err != nil {
+			if err = cmp.Or(s.removeLateCharges(ctx, d, &j), s.DropDeposit(ctx, d, j.Customer, id)); err != nil {
 				left = []api.Remnant{api.Archive}
 			}
 		}
@@ -119,7 +119,8 @@ func (s *Sweeper) purge(ctx context.Context, d *dirlog.Log, j directory.Job, slo
 		if ctx.Err() != nil {
 			return
 		}
-		if s.purges.Store(id, api.Deletion{Pending: left, Problem: err.Error()}); !warned {
+		s.purges.Store(id, api.Deletion{Pending: left, Problem: err.Error()})
+		if !warned {
 			s.Logger.Warn("cannot finish deleting a job, and will keep trying", "job", id, "pending", left, "error", err)
 			warned = true
 		}
@@ -179,7 +180,8 @@ const lastPackAfter = pack.StoreWithin + 5*time.Second
 // removeLateCharges is for a deleted rerun, whose shard may have saved its charges after its documents were removed.
 func (s *Sweeper) removeLateCharges(ctx context.Context, d *dirlog.Log, run *directory.Job) error {
 	var input directory.Job
-	if d.Inspect(func(state *directory.State) { input, _ = state.Job(run.Order.Input()) }); run.Order.Rerun == nil || !input.Place.Gone() {
+	d.Inspect(func(state *directory.State) { input, _ = state.Job(run.Order.Input()) })
+	if run.Order.Rerun == nil || !input.Place.Gone() {
 		return nil
 	}
 	return s.Blobs.DeletePrefix(ctx, archive.ChargesPrefix(input.Order.ID))

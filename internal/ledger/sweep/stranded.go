@@ -51,7 +51,7 @@ func (s *Sweeper) removeStranded(ctx context.Context, id ident.Job, ended []iden
 		return err
 	}
 	s.Logger.Info("removing an upload that a restore interrupted", "job", id)
-	return errors.Join(s.removeUpload(ctx, id), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id)))
+	return errors.Join(s.removeUpload(ctx, id), s.Blobs.DeletePrefix(ctx, archive.SparePrefix(id)), s.removeStrandedDeposit(ctx, id))
 }
 
 func endedIncarnations(d *dirlog.Log) (ended []ident.Hash) {

@@ -34,6 +34,8 @@ type Config struct {
 	LoadManifest func(ctx context.Context, id ident.Job, hash ident.Hash) (*pack.Manifest, error)
 	// DropList removes the list of documents of an upload that can never open.
 	DropList func(ctx context.Context, d *dirlog.Log, customer uint32, id ident.Job) error
+	// DropDeposit removes what a customer has deposited of a job's folder.
+	DropDeposit func(ctx context.Context, d *dirlog.Log, customer uint32, id ident.Job) error
 	// AskShard commits any steps at a live job's shard, and returns the job's status, or nil if it has left.
 	AskShard func(ctx context.Context, j *directory.Job, steps kernel.Entry) (*job.Status, error)
 }

@@ -33,7 +33,8 @@ func hourOf(now time.Time) int64 { return now.Truncate(time.Hour).Unix() }
 // seeHour returns the directory's calendar, once that ends with the present hour.
 func seeHour(ctx context.Context, d *dirlog.Log, now time.Time) (calendar directory.Calendar, err error) {
 	read := func(state *directory.State) { calendar = state.Calendar() }
-	if d.Inspect(read); !calendar.EndsWith(hourOf(now)) {
+	d.Inspect(read)
+	if !calendar.EndsWith(hourOf(now)) {
 		_, err = d.Commit(ctx, directory.Command{Hour: &directory.SeeHour{Hour: hourOf(now)}}, nil)
 		d.Inspect(read)
 	}

@@ -144,7 +144,7 @@ func TestAnOverloadedServerIsKeptBusyAndItsQueueShort(t *testing.T) {
 		if rate := w.rateOver(20 * time.Second); rate < capacity*85/100 || w.mostInFlight > 3*capacity/2 {
 			t.Errorf("at %d times its capacity it served %d tasks a second, with up to %d waiting", load, rate, w.mostInFlight)
 		}
-		if load > 1 && !w.Crowded(w.now) {
+		if load > 1 && !w.Crowded(1, w.now) {
 			t.Errorf("at %d times its capacity it does not say that it is crowded", load)
 		}
 	}
@@ -158,7 +158,7 @@ func TestDistanceIsNotTakenForAQueue(t *testing.T) {
 	w.run(20 * time.Second)
 	w.serveAt(1_000_000, 2*time.Second)
 	w.run(2 * time.Minute)
-	if rate, most := w.rateOver(24*time.Second), 2000*4/12; rate < most*9/10 || w.Crowded(w.now) {
+	if rate, most := w.rateOver(24*time.Second), 2000*4/12; rate < most*9/10 || w.Crowded(1, w.now) {
 		t.Errorf("with a store that has moved 2 s away it deals %d tasks a second of %d", rate, most)
 	}
 }

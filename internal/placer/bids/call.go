@@ -54,7 +54,8 @@ func (k *Book) setCalls(at *table) {
 		(*slot).listed = true
 	}
 	at.calls = slices.DeleteFunc(at.calls, func(c *call) (ended bool) {
-		if ended, c.listed = !c.listed, false; ended {
+		ended, c.listed = !c.listed, false
+		if ended {
 			c.home.calls[at.id] = nil
 		}
 		return ended
@@ -70,10 +71,12 @@ func (k *Book) call(at *table, now Moment) {
 			continue
 		}
 		b := home.toCall(at, c.made == 0)
-		if c.stuck = b == nil; c.stuck {
+		c.stuck = b == nil
+		if c.stuck {
 			continue
 		}
-		if c.made++; c.made >= len(home.members) {
+		c.made++
+		if c.made >= len(home.members) {
 			c.gap = min(max(2*c.gap, shortestCallGap), longestCallGap)
 		}
 		c.out, c.due = b, now+c.gap

@@ -13,8 +13,6 @@ const (
 	// A placer offers bids for overOffer times its share of a shard's cards, since other placers may have none to offer.
 	// Each that is handed back adds as many, so the search for a machine that may take a last card widens with every round.
 	overOffer = 3
-	// sharesWithin is how far shards may be from their shares of the fleet before machines are moved.
-	sharesWithin = 1.05
 	// Bids that a shard keeps handing back come again at about retriesPerSecond, however many they are.
 	retriesPerSecond = 1000
 	// A bid rests at a shard for as long as the shard says, within these. One whose owner is spent there rests for the longest.
@@ -31,6 +29,7 @@ type table struct {
 	line   line
 	rests  rests
 	credit credit
+	pace
 	// asked counts the cards for which bids are on their way, and extra those that may be asked for beyond the placer's share.
 	asked, extra int
 	// seats counts the cores that work for the shard.
@@ -78,8 +77,11 @@ func (k *Book) Vacate(id ident.Shard, now Moment) {
 
 // Serve offers the first bid in line to the shard that has least of its share of the fleet, for as long as any takes one.
 func (k *Book) Serve(now Moment) {
+	k.standAnswered(now)
 	for !k.held && !k.backlogged() {
-		at := k.neediest(func(at *table) bool { return k.wants(at) && at.credit.left() && at.first(now) != nil })
+		at := k.neediest(func(at *table) bool {
+			return k.wants(at) && at.credit.left() && !at.isShut(now) && at.first(now) != nil
+		})
 		if at == nil {
 			return
 		}
@@ -124,6 +126,11 @@ func (k *Book) wants(at *table) bool { return at.offer.Cards > 0 && at.asked < k
 
 // load is the shard's part of this placer's cores, over its weight.
 func (at *table) load() float64 { return (at.seats + float64(1+at.asked) - at.owed) / at.weight() }
+
+// hasJob is false for a shard that has not been heard of.
+func (at *table) hasJob() bool {
+	return at != nil && (at.offer.Round > 0 || at.offer.Cards > 0 || len(at.calls) > 0)
+}
 
 func (at *table) weight() float64 { return max(at.offer.Weight, 1e-6) }
 
@@ -182,7 +189,8 @@ func (at *table) learn(b *Bidder, o *Offer, verdict *wire.Verdict, bidders int, 
 	}
 	p, until := b.place(at.id), now+min(max(verdict.Rest, shortestRest), longestRest)
 	again := p.refused
-	if p.refused = verdict.Grants == 0; !p.refused {
+	p.refused = verdict.Grants == 0
+	if !p.refused {
 		b.last = at.id
 	}
 	if verdict.Grants > 0 || verdict.Dry == wire.Empty {
@@ -222,7 +230,8 @@ func (h *household) nextTurn(at *table, gap time.Duration, now Moment) Moment {
 func (at *table) endRests(by, now Moment) {
 	for len(at.rests) > 0 && at.rests[0].until <= by {
 		b := heap.Pop(&at.rests).(resting).bidder
-		if b.place(at.id).resting = false; b.fresh() > 0 {
+		b.place(at.id).resting = false
+		if b.fresh() > 0 {
 			at.enter(b, now)
 		}
 	}

@@ -110,7 +110,8 @@ func (l *link) read(alive func()) error {
 		case answered || source.count >= trickle:
 			silences = 0
 		default:
-			if silences++; silences == l.spellsToPing() {
+			silences++
+			if silences == l.spellsToPing() {
 				l.ping()
 			}
 		}
@@ -257,7 +258,8 @@ func (l *link) flush() {
 func (l *link) withheld() (loan *loan) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if loan, l.failed = l.failed, nil; loan != nil {
+	loan, l.failed = l.failed, nil
+	if loan != nil {
 		return loan
 	}
 	for _, loan := range l.open {

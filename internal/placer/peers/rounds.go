@@ -26,7 +26,8 @@ func newRounds() *rounds { return &rounds{wanted: make(chan struct{}, 1)} }
 func (r *rounds) enter(l *link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.due = append(r.due, l); len(r.due) == 1 {
+	r.due = append(r.due, l)
+	if len(r.due) == 1 {
 		r.wanted <- struct{}{} // never blocks, since the round that emptied due had taken the last one
 	}
 }

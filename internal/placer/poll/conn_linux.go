@@ -147,7 +147,8 @@ func (c *conn) Write(p []byte) (written int, err error) {
 	defer c.writerWaits.Store(false)
 	for written < len(p) {
 		n, err := c.offer(p[written:])
-		if written += n; err == nil {
+		written += n
+		if err == nil {
 			continue
 		} else if !errors.Is(err, unix.EAGAIN) {
 			return written, err

@@ -175,7 +175,8 @@ func (p *Poller) add(c *conn) error {
 func (p *Poller) remove(fd int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.conns[fd] = nil; !p.stopped {
+	p.conns[fd] = nil
+	if !p.stopped {
 		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, fd, nil) // closing does the same, unless a fork holds a copy
 	}
 }

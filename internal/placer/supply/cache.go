@@ -90,7 +90,8 @@ func (c *cache) hold(f *shelf, data []byte) {
 
 func (c *cache) enterLocked(f *shelf) {
 	f.usedAt.Store(c.tendings.Load())
-	if c.held[f] = struct{}{}; f.input.retired.Load() {
+	c.held[f] = struct{}{}
+	if f.input.retired.Load() {
 		c.dropLocked(f)
 	}
 }
@@ -130,7 +131,8 @@ func (s *Supply) tend() {
 		now := s.cache.tendings.Add(1)
 		for _, f := range s.cache.shelves() {
 			freed, empty, err := f.thin(s.folder == nil && s.cache.bytes.Load() < s.spareBytes())
-			if s.cache.bytes.Add(-int64(freed)); empty || err != nil || now-f.usedAt.Load() > idlePack {
+			s.cache.bytes.Add(-int64(freed))
+			if empty || err != nil || now-f.usedAt.Load() > idlePack {
 				s.cache.drop(f)
 			}
 		}

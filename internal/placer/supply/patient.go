@@ -49,7 +49,8 @@ func (p *Patient) Read(into []byte) (int, error) {
 		p.tell()
 	}
 	p.due -= int64(n)
-	if p.left -= int64(n); p.left == 0 {
+	p.left -= int64(n)
+	if p.left == 0 {
 		_ = p.control.SetReadDeadline(time.Time{})
 		p.allowWrite()
 	}

@@ -170,7 +170,8 @@ func (f *shelf) spend(group uint32) (freed int) {
 		f.reads = make([]uint8, f.Groups)
 	}
 	if i := group - f.First; f.reads[i] < f.input.readers {
-		if f.reads[i]++; f.reads[i] == f.input.readers {
+		f.reads[i]++
+		if f.reads[i] == f.input.readers {
 			f.spent, freed = f.spent+1, len(f.rest[group])
 			delete(f.rest, group)
 		}

@@ -86,7 +86,8 @@ func (u *uploads) admit(r *http.Request) (target, int, error) {
 	}
 	t.ticket = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 	claim, err := u.authorize(t.ticket)
-	switch t.manifest = claim.Manifest; {
+	t.manifest = claim.Manifest
+	switch {
 	case err != nil:
 		return t, http.StatusUnauthorized, err
 	case claim.Job != t.job:

@@ -26,6 +26,7 @@ var (
 	// Submit answers once the job is open. A repeat gives the same job.
 	Submit = Method[SubmitRequest, JobStatus]{Name: "submit", Roles: customers}
 	// Store records packs that have been uploaded, so that their groups are dealt. A repeat changes nothing.
+	// For a slice it answers with that slice's own terms and counts.
 	Store     = Method[StoreRequest, JobStatus]{Name: "store", Roles: customers}
 	Jobs      = Method[JobsRequest, JobList]{Name: "jobs", Roles: watchers}
 	Status    = Method[JobRef, JobStatus]{Name: "status", Roles: watchers}
@@ -104,9 +105,9 @@ type SubmitRequest struct {
 	RunDocuments uint64 `json:"run_documents,omitempty"`
 	// Release has the unread jobs that must be released, if this upload is to open.
 	Release []ident.Job `json:"release,omitempty"`
-	// Heeds tells that the client answers a Warning. Those of earlier releases do not.
-	Heeds bool `json:"heeds,omitempty"`
-	// Heeded goes with it, and is the last ListIndex.Lost that this profile knows of.
+	// Resends has every unread upload that shares documents with this one, released or not. It is nil if the client cannot tell.
+	Resends []ident.Job `json:"resends,omitzero"`
+	// Heeded is the last ListIndex.Lost that this profile knows of.
 	Heeded uint64 `json:"heeded,omitempty"`
 	// Params are the function's parameters, which the manifest's terms pin.
 	Params []byte `json:"params,omitempty"`
@@ -149,6 +150,8 @@ type JobStatus struct {
 	// ArchivedMs is when all of an ended job's results could first be read, in Unix milliseconds. Earlier releases' archives lack it.
 	ArchivedMs int64 `json:"archived_ms,omitempty"`
 	job.Status
+	// Slices is empty for a job in one piece. All else is about the whole job, but for Shard, which is the first slice's.
+	Slices []SliceStatus `json:"slices,omitempty"`
 	// Rerun is set if the job runs an earlier one's documents.
 	Rerun *job.Rerun `json:"rerun,omitempty"`
 	// LatestRun is set if the documents have been run again since, even by a job that is deleted.
@@ -169,8 +172,11 @@ type JobStatus struct {
 	// LatestLimit is the limit of LatestRun while that deals, and LatestDeleted tells that it is gone.
 	LatestLimit   uint32 `json:"latest_limit,omitempty"`
 	LatestDeleted bool   `json:"latest_deleted,omitempty"`
-	// RerunOwnersMissing is how many more a rerun of what the job lacks would wait for, if the job is held for its function.
+	// RerunOwnersMissing is how many more a rerun of what the job lacks would wait for, if the job is held for its function or has ended.
 	RerunOwnersMissing int `json:"rerun_owners_missing,omitempty"`
+	// WholeRun is a later run of the documents that has the results which this ended job lacks.
+	// A JobList has neither of these two for a job that has ended.
+	WholeRun ident.Job `json:"whole_run,omitzero"`
 	// Names has the name of every enrollment in Overruns, and of those that the terms exclude.
 	Names map[ident.Enrollment]string `json:"names,omitempty"`
 	// Problem is set only in a JobList, for a job whose Status could not be read and is empty.

@@ -19,10 +19,10 @@ const (
 	longestRead, longestCall = 30 * time.Minute, time.Hour
 )
 
-// WaitsForStore reports whether a call changes nothing, and may need a blob of any size, such as a job's archive.
+// WaitsForStore reports whether a call changes nothing that a repeat would not, and may need a blob of any size, such as a job's archive.
 func (c Call) WaitsForStore() bool {
 	switch c.Method {
-	case Status.Name, Exposures.Name, GivenTo.Name, Results.Name, Settled.Name, Segments.Name, Transcript.Name, Records.Name, PlanRerun.Name, ReadPack.Name:
+	case Status.Name, Exposures.Name, GivenTo.Name, Results.Name, Settled.Name, CloseInstalment.Name, Segments.Name, Transcript.Name, Records.Name, PlanRerun.Name, ReadPack.Name:
 		return true
 	}
 	return false
@@ -47,6 +47,8 @@ type headway struct {
 type transfer struct {
 	movedAt    atomic.Pointer[time.Time]
 	readsStore atomic.Bool
+	// forAnyLedger sets the AnyLedgerHeader.
+	forAnyLedger atomic.Bool
 }
 
 func (t *transfer) move() { t.movedAt.Store(new(time.Now())) }
@@ -90,7 +92,8 @@ type watchedBody struct {
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.Reader.Read(p)
-	if b.moved += n; b.moved >= headwayBytes {
+	b.moved += n
+	if b.moved >= headwayBytes {
 		b.moved = 0
 		b.alarm.Reset(b.timeout)
 		b.transfer.move()

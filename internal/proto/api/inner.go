@@ -79,13 +79,15 @@ func (c *Caller) confide(ctx context.Context, call Call, reply any) error {
 			c.innerKey.Store(key)
 		}
 		var err error
-		if call.Inner, err = hpke.Seal(must.Get(kem.NewPublicKey(key[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(innerInfo+call.Method), body); err != nil {
+		call.Inner, err = hpke.Seal(must.Get(kem.NewPublicKey(key[:])), hpke.HKDFSHA256(), hpke.AES256GCM(), []byte(innerInfo+call.Method), body)
+		if err != nil {
 			return err
 		}
 		if err = c.do(ctx, call, reply); CodeOf(err) != expired {
 			return err
 		}
-		if c.innerKey.CompareAndSwap(key, nil); fresh && time.Since(start) >= c.Patience {
+		c.innerKey.CompareAndSwap(key, nil)
+		if fresh && time.Since(start) >= c.Patience {
 			return errUnanswered(err)
 		}
 	}

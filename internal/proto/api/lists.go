@@ -16,6 +16,9 @@ var (
 	// PutList stores a part of a list for good. Part 0 is sent last, and so stands for the whole.
 	PutList = Method[ListPart, None]{Name: "put-list", Roles: customers}
 	GetList = Method[ListPart, []byte]{Name: "get-list", Roles: customers}
+	// PutSupplement and GetSupplement are those calls for a Supplement.
+	PutSupplement = Method[SupplementPart, None]{Name: "put-supplement", Roles: customers}
+	GetSupplement = Method[SupplementPart, []byte]{Name: "get-supplement", Roles: customers}
 	// Release reports whether an upload's documents may be sent again: all its runs have ended without a grant.
 	// If so, it can never be run again.
 	Release = Method[JobRef, bool]{Name: "release", Roles: customers}
@@ -30,7 +33,7 @@ const (
 	// ListPartBytes is the size of each part but the last, before it is sealed.
 	ListPartBytes = 1 << 20
 	// MaxListParts has room for the most documents that an input may have.
-	MaxListParts = 6600
+	MaxListParts = 40000
 )
 
 // Overtaken answers a submit whose documents have yet to be compared with a list that is new.
@@ -71,6 +74,20 @@ type Upload struct {
 	KeptNothing bool `json:"kept_nothing,omitempty"`
 	// Readers has the conditions of all the upload's runs.
 	Readers job.Readers `json:"readers,omitzero"`
+	// Supplements has those that are whole. Any one of them will do.
+	Supplements []Supplement `json:"supplements,omitempty"`
+}
+
+// A Supplement is a fuller list of the documents of an earlier release's upload. The customer chooses its Name.
+type Supplement struct {
+	Name     ident.Hash `json:"name"`
+	StoredBy ident.Hash `json:"stored_by"`
+}
+
+// A SupplementPart is a ListPart of the Supplement with that Name.
+type SupplementPart struct {
+	ListPart
+	Name ident.Hash `json:"name"`
 }
 
 // A ListPart names a part of a list. It has Sealed when it is put, and StoredBy when it is asked for.

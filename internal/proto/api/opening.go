@@ -15,7 +15,7 @@ var (
 	ReadPack = Method[PackRequest, SegmentBytes]{Name: "read-pack", Roles: customers}
 )
 
-// Warning refuses each submit that Heeds, until Heed is called. A client's user sees it as Refused.
+// Warning refuses each submit, until Heed is called. A client's user sees it as Refused.
 const Warning Code = "warning"
 
 // A RoomRequest describes an upload whose function and data are in the store.
@@ -23,6 +23,8 @@ type RoomRequest struct {
 	Job        ident.Job `json:"job"`
 	Terms      job.Terms `json:"terms"`
 	InputBytes uint64    `json:"input_bytes"`
+	// Cut is the one that the upload will have. The other fields are the whole job's.
+	Cut job.Cut `json:"cut,omitempty"`
 }
 
 // A PackRequest names a place in the pack of an upload that starts with the group First.

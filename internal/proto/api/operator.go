@@ -25,7 +25,7 @@ var (
 	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys, and a restore would keep the change.
 	SetStanding = Method[StandingRequest, StandingReply]{Name: "standing", Roles: operators, Dated: true}
 	// Reissue replaces a customer's or an operator's token. Use Caller.Reissue.
-	Reissue = Method[ReissueRequest, None]{Name: "reissue", Roles: operators, Dated: true}
+	Reissue = Method[ReissueRequest, ReissueReply]{Name: "reissue", Roles: operators, Dated: true}
 	// SetQuota answers once a restore would keep the change.
 	SetQuota = Method[QuotaRequest, None]{Name: "quota", Roles: operators, Dated: true}
 	// Vouch gives the operator's word that the cluster has lost nothing, in place of machines' evidence.
@@ -113,6 +113,12 @@ type ReissueRequest struct {
 	Invitee
 }
 
+// A ReissueReply says what the new token can do.
+type ReissueReply struct {
+	// Keyless tells that the customer has jobs, and no key that would keep their transcripts from whoever has the token.
+	Keyless bool `json:"keyless,omitempty"`
+}
+
 // Reissued returns t with a fresh secret, once send has made that the named account's.
 // If the error's code is Unavailable the token is returned as well, because it may have replaced the old one.
 func (t Token) Reissued(name string, send func(Token, ReissueRequest) error) (Token, error) {
@@ -126,18 +132,24 @@ func (t Token) Reissued(name string, send func(Token, ReissueRequest) error) (To
 
 // Reissue replaces the token of a customer or an operator, which keeps all that it has. It returns what Reissued does.
 func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
-	reissued, err := Token{Role: role, Cluster: c.token.Cluster}.Reissued(name, func(token Token, request ReissueRequest) error {
-		_, err := Reissue.Call(ctx, c, request)
+	token, _, err := c.ReissueWithReply(ctx, role, name)
+	return token, err
+}
+
+// ReissueWithReply is Reissue, and also returns the cluster's reply.
+func (c *Caller) ReissueWithReply(ctx context.Context, role Role, name string) (_ Token, reply ReissueReply, _ error) {
+	reissued, err := Token{Role: role, Cluster: c.token.Cluster}.Reissued(name, func(token Token, request ReissueRequest) (err error) {
+		reply, err = Reissue.Call(ctx, c, request)
 		if CodeOf(err) == Unauthorized && role == Operator {
 			// An attempt that went unanswered may have replaced the caller's own token.
-			_, err = Reissue.Call(ctx, c.As(token), request)
+			reply, err = Reissue.Call(ctx, c.As(token), request)
 		}
 		return err
 	})
 	if reissued.Role != "" {
 		reissued.Addrs = c.ListedPlacers() // The call has brought any news of them.
 	}
-	return reissued, err
+	return reissued, reply, err
 }
 
 // An AccountsRequest asks for a page of one role's accounts. After is the Next of the page before.
@@ -160,8 +172,10 @@ type Account struct {
 	Name     string   `json:"name"`
 	Standing Standing `json:"standing"`
 	Machines int      `json:"machines,omitempty"`
-	// Results counts those that it reported, in the jobs that have ended and left the ledgers.
+	// Results counts those that it reported, in the jobs that have ended and left the ledgers, but for the Outvoted ones.
 	Results uint64 `json:"results,omitempty"`
+	// Outvoted counts those that differed from the result on which other owners agreed.
+	Outvoted uint64 `json:"outvoted,omitempty"`
 	// Presence is "reachable", "seen" (in the last day) or "absent".
 	Presence string `json:"presence,omitempty"`
 	// MergedInto names the first enrollment of this one's owner, if that is another.
@@ -170,11 +184,13 @@ type Account struct {
 	Tags job.Tags `json:"tags,omitempty"`
 	// VoidTags are those of them that do not count, since an enrollment that it is merged with lacks them.
 	VoidTags job.Tags `json:"void_tags,omitempty"`
-	// Unclaimed tells that a restore which lost the register has made the customer's account again, and that it has no token yet.
+	// Unclaimed tells that a restore which lost the logs has made the customer's account again, and that it has no token yet.
 	Unclaimed bool `json:"unclaimed,omitempty"`
 	// Memory is what the customer's running jobs reserve in the ledgers, and Stored what its jobs take in the blob store.
 	Memory *Usage `json:"memory,omitempty"`
 	Stored *Usage `json:"stored,omitempty"`
+	// Share weighs a customer's part of the fleet against others'.
+	Share int64 `json:"share,omitempty"`
 }
 
 // A Usage is how many bytes of a quota are taken.
@@ -189,6 +205,8 @@ type QuotaRequest struct {
 	Customer string `json:"customer,omitempty"`
 	Memory   *int64 `json:"memory,omitempty"`
 	Stored   *int64 `json:"stored,omitempty"`
+	// Share is from 1 to 1,000. Customers who have work divide the fleet in the ratio of theirs.
+	Share *int64 `json:"share,omitempty"`
 }
 
 // A MachinesRequest asks for a page of machines, of one enrollment if Owner names it.
@@ -205,15 +223,19 @@ type MachineList struct {
 
 // A Machine is one enrolled agent.
 type Machine struct {
-	ID       ident.Machine `json:"id"`
-	Owner    string        `json:"owner"`
-	Standing Standing      `json:"standing"`
+	ID ident.Machine `json:"id"`
+	// Check is that of its Number, if that needs one.
+	Check    string   `json:"check,omitempty"`
+	Owner    string   `json:"owner"`
+	Standing Standing `json:"standing"`
 	// Online tells that the directory has heard from it within lost_after. Unheard tells that it has not listened for long enough to say.
 	Online  bool `json:"online"`
 	Unheard bool `json:"unheard,omitempty"`
 	// Version is what its worker has told that leader, if anything. An Outdated worker is of an earlier release, and is turned away.
 	Version  string `json:"version,omitempty"`
 	Outdated bool   `json:"outdated,omitempty"`
+	// GPU names the one that it lends, by its own word.
+	GPU string `json:"gpu,omitempty"`
 }
 
 // A StandingRequest changes the named accounts of a role, or else machines: all of them or none.
@@ -223,6 +245,8 @@ type StandingRequest struct {
 	Role     Role            `json:"role,omitempty"`
 	Names    []string        `json:"names,omitempty"`
 	Machines []ident.Machine `json:"machines,omitempty"`
+	// Checks has the Check of each of those machines that has one.
+	Checks map[ident.Machine]string `json:"checks,omitempty"`
 }
 
 // A StandingReply has the owners who were not named, and have that standing too because they are merged with one who was.

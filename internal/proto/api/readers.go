@@ -8,6 +8,8 @@ var (
 	SetTags = Method[TagsRequest, TagsReply]{Name: "set-tags", Roles: operators, Dated: true}
 	// NameReaders turns tags and owners' names into a job's terms. It refuses any that the cluster does not know.
 	NameReaders = Method[ReadersRequest, job.Readers]{Name: "name-readers", Roles: watchers}
+	// NumberOwner returns the Number of the owner with a name or number.
+	NumberOwner = Method[string, Number]{Name: "number-owner", Roles: watchers}
 	// ListTags counts owners, and names none.
 	ListTags = Method[None, TagList]{Name: "list-tags", Roles: watchers}
 )

@@ -90,8 +90,10 @@ func (r *route) giveUp(h hop, silent bool) {
 	if r.turn != h.turn {
 		return
 	}
-	if r.turn += Stride(len(r.addrs)); silent {
-		if r.silences++; r.silences >= min(2, len(r.addrs)) {
+	r.turn += Stride(len(r.addrs))
+	if silent {
+		r.silences++
+		if r.silences >= min(2, len(r.addrs)) {
 			r.ackWait = min(2*r.ackWait, maxTimeout)
 		}
 	}

@@ -9,6 +9,9 @@ import (
 var (
 	// Settled lists a job's groups in the order in which they got their results.
 	Settled = Method[SettledRequest, SettledPage]{Name: "settled", Roles: customers}
+	// CloseInstalment returns an instalment of a job in slices that every group which is settled by now comes before, and no later one will.
+	// The order of such a job's rows is by instalment, then by slice, and then as Settled gives them. So no row ever comes before one that was read.
+	CloseInstalment = Method[JobRef, uint32]{Name: "close-instalment", Roles: customers}
 	// Segments reads the records of a job's large results.
 	Segments = Method[SegmentsRequest, SegmentBytes]{Name: "segments", Roles: customers}
 )
@@ -23,6 +26,8 @@ type Position struct {
 type SettledRequest struct {
 	Job   ident.Job `json:"job"`
 	After Position  `json:"after"`
+	// Before, if set, leaves out the instalments of a slice from this one on.
+	Before *uint32 `json:"before,omitempty"`
 	// Partial is as in a ResultsRequest.
 	Partial bool `json:"partial,omitempty"`
 }
@@ -33,17 +38,44 @@ type SettledPage struct {
 	Page []byte
 	Next Position
 	More bool
+	// Starts has the instalments that begin within the page. Only a slice has any.
+	Starts []InstalmentStart
 }
+
+// An InstalmentStart says that an Instalment begins after so many Results of a page.
+type InstalmentStart struct{ Instalment, Results uint32 }
+
+// The flags of an encoded SettledPage.
+const (
+	hasMore uint8 = 1 << iota
+	hasStarts
+)
 
 // MarshalBinary spares results the cost of JSON.
 func (p SettledPage) MarshalBinary() ([]byte, error) {
-	return append(codec.AppendBool(codec.AppendUint(codec.AppendUint(nil, p.Next.Record), p.Next.Events), p.More), p.Page...), nil
+	b := codec.AppendBool(codec.AppendUint(codec.AppendUint(nil, p.Next.Record), p.Next.Events), p.More)
+	if len(p.Starts) > 0 {
+		b[len(b)-1] |= hasStarts
+		b = codec.AppendLen(b, len(p.Starts))
+	}
+	for _, start := range p.Starts {
+		b = codec.AppendUint(codec.AppendUint(b, start.Instalment), start.Results)
+	}
+	return append(b, p.Page...), nil
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (p *SettledPage) UnmarshalBinary(data []byte) error {
 	r := codec.NewReader(data)
-	*p = SettledPage{Next: Position{codec.Uint[uint32](&r), codec.Uint[uint32](&r)}, More: r.Bool(), Page: append([]byte(nil), r.Rest()...)}
+	*p = SettledPage{Next: Position{codec.Uint[uint32](&r), codec.Uint[uint32](&r)}}
+	flags := codec.Uint[uint8](&r)
+	p.More = flags&hasMore != 0
+	if flags&hasStarts != 0 {
+		for range r.Len(len(data)) {
+			p.Starts = append(p.Starts, InstalmentStart{codec.Uint[uint32](&r), codec.Uint[uint32](&r)})
+		}
+	}
+	p.Page = append([]byte(nil), r.Rest()...)
 	return r.Done()
 }
 

@@ -79,13 +79,17 @@ type Token struct {
 	Addrs []string
 	// Key, if set, opens a customer's record of the documents that it has sent. No call carries it.
 	Key Secret
+	// DepositKey, if set, opens the folders of the customer's jobs, and so their documents. No call carries it either.
+	DepositKey Secret
 }
 
 const (
 	tokenVersion = 1
 	// keyedVersion is that of a token with a Key.
 	keyedVersion = 2
-	tokenPrefix  = "capline-"
+	// depositVersion is that of a token with a DepositKey too.
+	depositVersion = 3
+	tokenPrefix    = "capline-"
 	// MaxAddrs is the most addresses in a token.
 	MaxAddrs     = 256
 	maxAddrBytes = 300
@@ -98,7 +102,10 @@ func (t Token) Encode() string {
 	for _, addr := range t.Addrs {
 		body = codec.AppendBytes(body, []byte(addr))
 	}
-	if t.Key != (Secret{}) {
+	if t.DepositKey != (Secret{}) {
+		body[0] = depositVersion
+		body = slices.Concat(body, t.Key[:], t.DepositKey[:])
+	} else if t.Key != (Secret{}) {
 		body[0] = keyedVersion
 		body = append(body, t.Key[:]...)
 	}
@@ -115,8 +122,8 @@ const (
 	lineGap = `(?:\s|\\[nrt]|` + "` `" + `)*`
 	// A parser that fails may quote a token without its prefix.
 	tokenHead = `(?:` + tokenPrefix + `|(")-)` + lineGap + `(owner|customer|operator|placer)-` + lineGap
-	// versionLetters are how either version begins in base64.
-	versionLetters = `A[Q-Za-v]`
+	// versionLetters are how any version begins in base64.
+	versionLetters = `A[Q-Za-z\d_-]`
 	// longBody has the length of a secret, which spares the names of files such as capline-owner-ann.txt. It runs on over further lines,
 	// but not over the words in lower case that end its phrase.
 	longBody = `(?:[\w-]{40}|` + versionLetters + `(?:` + lineGap + `[\w-]){38})(?:(?:` + lineGap + `[\w-])*` + lineGap + `[A-Z\d_])?[\w-]*`
@@ -144,8 +151,8 @@ func ParseToken(text string) (Token, error) {
 	if err != nil || end < 1 || crc32.ChecksumIEEE(body[:end]) != binary.BigEndian.Uint32(body[end:]) {
 		return Token{}, damaged
 	}
-	if body[0] != tokenVersion && body[0] != keyedVersion {
-		return Token{}, Errorf(Unauthorized, "the token has version %d, and this program reads version %d: upgrade it", body[0], keyedVersion)
+	if body[0] < tokenVersion || body[0] > depositVersion {
+		return Token{}, Errorf(Unauthorized, "the token has version %d, and this program reads version %d: upgrade it", body[0], depositVersion)
 	}
 	r := codec.NewReader(body[1:end])
 	for _, field := range [][]byte{token.Secret[:], token.Cluster.CA[:], token.Cluster.Envelope[:], token.Cluster.Attest[:]} {
@@ -154,8 +161,11 @@ func ParseToken(text string) (Token, error) {
 	for range r.Len(MaxAddrs) {
 		token.Addrs = append(token.Addrs, string(r.Bytes(maxAddrBytes)))
 	}
-	if body[0] == keyedVersion {
+	if body[0] >= keyedVersion {
 		r.Fill(token.Key[:])
+	}
+	if body[0] >= depositVersion {
+		r.Fill(token.DepositKey[:])
 	}
 	if r.Done() != nil {
 		return Token{}, damaged

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -17,12 +18,32 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// Public holds the keys that check a cluster's proofs. They are fixed when the cluster is made, before any manifest.
+// Public holds the keys that check a cluster's proofs. They are fixed with the cluster's secret, before any manifest that they seed.
 type Public struct {
 	// VRF is an RFC 9381 ECVRF-EDWARDS25519-SHA512-ELL2 public key.
 	VRF []byte `json:"vrf"`
 	// Checkpoint is a signed-note verifier key.
 	Checkpoint string `json:"checkpoint"`
+	// Earlier has the keys of the secrets that the cluster has left, oldest first. Jobs from their time keep their seeds.
+	Earlier []Public `json:"earlier,omitempty"`
+}
+
+// Former returns what Public was under each earlier secret.
+func (p Public) Former() (all []Public) {
+	for i, keys := range p.Earlier {
+		all = append(all, Public{keys.VRF, keys.Checkpoint, p.Earlier[:i]})
+	}
+	return all
+}
+
+// SignerOf returns the keys that signed a checkpoint which was kept from some earlier time: former ones, or else p.
+func (p Public) SignerOf(checkpoint []byte) Public {
+	for _, keys := range p.Former() {
+		if _, _, err := keys.open(checkpoint); err == nil {
+			return keys
+		}
+	}
+	return p
 }
 
 // A Signer makes a cluster's proofs.
@@ -30,17 +51,13 @@ type Signer struct {
 	vrf    ed25519.PrivateKey
 	notes  note.Signer
 	public Public
-	// lastLine is empty, or rehearsalLine.
-	lastLine string
+	// before is the signer of the secret before, or nil.
+	before *Signer
 }
 
-// rehearsalLine ends the checkpoints of a job that only a rehearsal ran, which has the real cluster's keys.
+// rehearsalLine ends the checkpoints of a job that only a rehearsal of a restore ran, under the real cluster's keys.
+// Releases up to 525c1981 had rehearsals, and their customers may keep such bundles.
 const rehearsalLine = "rehearsal\n"
-
-// InRehearsal returns the signer for such jobs.
-func (s *Signer) InRehearsal() *Signer {
-	return &Signer{s.vrf, s.notes, s.public, rehearsalLine}
-}
 
 // IsRehearsed reports a genuine checkpoint of such a job.
 func (p Public) IsRehearsed(checkpoint []byte) bool {
@@ -61,7 +78,26 @@ func NewSigner(seed [32]byte) *Signer {
 		panic(err) // the key was just generated
 	}
 	vrf := ed25519.NewKeyFromSeed(vrfSeed[:])
-	return &Signer{vrf, notes, Public{VRF: vrf.Public().(ed25519.PublicKey), Checkpoint: verifierKey}, ""}
+	return &Signer{vrf, notes, Public{VRF: vrf.Public().(ed25519.PublicKey), Checkpoint: verifierKey}, nil}
+}
+
+// After returns the signer as the successor of another, which may be nil.
+func (s *Signer) After(before *Signer) *Signer {
+	next := *s
+	next.before = before
+	if before != nil {
+		next.public.Earlier = append(slices.Clip(before.public.Earlier), Public{VRF: before.public.VRF, Checkpoint: before.public.Checkpoint})
+	}
+	return &next
+}
+
+// Prove returns the proof of a job's seed, by whichever of the cluster's keys made that.
+func (s *Signer) Prove(manifest, seed ident.Hash) []byte {
+	made, proof := s.Seed(manifest)
+	if made != seed && s.before != nil {
+		return s.before.Prove(manifest, seed)
+	}
+	return proof
 }
 
 // Public returns the keys that check this signer's proofs.
@@ -77,7 +113,17 @@ func (s *Signer) Seed(manifest ident.Hash) (seed ident.Hash, proof []byte) {
 	return ident.Hash(output), proof
 }
 
-// VerifySeed returns the seed that the proof establishes for the manifest.
+// SeederOf returns the keys whose VRF made a proof: former ones, or else p.
+func (p Public) SeederOf(manifest ident.Hash, proof []byte) (keys Public, isFormer bool) {
+	for _, keys := range p.Former() {
+		if _, err := keys.verifyVRF(manifest[:], proof); err == nil {
+			return keys, true
+		}
+	}
+	return p, false
+}
+
+// VerifySeed returns the seed that the proof establishes for the manifest, under the present key.
 func (p Public) VerifySeed(manifest ident.Hash, proof []byte) (ident.Hash, error) {
 	output, err := p.verifyVRF(manifest[:], proof)
 	if err != nil {
@@ -101,7 +147,7 @@ func (s *Signer) Checkpoint(job ident.Job, records [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return note.Sign(&note.Note{Text: text + s.lastLine}, s.notes)
+	return note.Sign(&note.Note{Text: text}, s.notes)
 }
 
 // ErrContradicted reports a genuine checkpoint of the job that the records do not bear out.

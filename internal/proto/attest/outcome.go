@@ -50,7 +50,7 @@ func (s *Signer) LastCheckpoint(job ident.Job, records [][]byte, outcome Outcome
 	if err != nil {
 		return nil, err
 	}
-	return note.Sign(&note.Note{Text: text + s.lastLine}, s.notes, outcomeSigner{s.notes, outcome})
+	return note.Sign(&note.Note{Text: text}, s.notes, outcomeSigner{s.notes, outcome})
 }
 
 // VerifyOutcome returns a checkpoint's outcome, or nil if the job had not ended or an earlier release signed.

@@ -27,10 +27,15 @@ type Beat struct {
 	Interims Interims
 	// Unsure is as in a Present.
 	Unsure bool
+	// GPU names the one that the machine lends, if any, in its own words.
+	GPU string
 }
 
-// maxVersion bounds a Beat's Version, which is cut short to fit.
+// maxVersion bounds a Beat's Version and its GPU, which are cut short to fit.
 const maxVersion = 64
+
+// gpuField is the tag of a Beat's GPU.
+const gpuField = 32
 
 // Append appends the beat's encoding to dst.
 func (b Beat) Append(dst []byte) []byte {
@@ -38,6 +43,9 @@ func (b Beat) Append(dst []byte) []byte {
 	dst = b.Watermark.append(codec.AppendBytes(dst, []byte(b.Version[:min(len(b.Version), maxVersion)])))
 	for _, w := range slices.Backward(b.Interims[:]) {
 		dst = w.appendAs(dst, interimField)
+	}
+	if b.GPU != "" {
+		dst = appendField(dst, gpuField, []byte(b.GPU[:min(len(b.GPU), maxVersion)]))
 	}
 	return b.Latest.appendAs(appendFlag(dst, unsureField, b.Unsure), latestField)
 }
@@ -53,6 +61,8 @@ func (b *Beat) Decode(data []byte) error {
 			var w Watermark
 			w.read(field)
 			b.Interims = b.Interims.With(w)
+		} else if tag == gpuField {
+			b.GPU = string(field[:min(len(field), maxVersion)])
 		}
 		b.Unsure = b.Unsure || tag == unsureField
 	})
@@ -83,7 +93,7 @@ type BeatReply struct {
 	Watermark Watermark
 	// Abandoned shards were given up while they were being made, and will never answer a letter.
 	Abandoned Shards
-	// Settled tells that the cluster waits for no witness, so nothing that the machine has forgotten is still asked for.
+	// Settled tells that the cluster waits for no respondent, so nothing that the machine has forgotten is still asked for.
 	Settled bool
 }
 

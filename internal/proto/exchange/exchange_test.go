@@ -6,7 +6,9 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
+	"capline/internal/base/codec"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
@@ -22,8 +24,8 @@ type message[T any] interface {
 func sampleRequest() *exchange.Request {
 	first, second := ident.Job{1}, ident.Job{2}
 	return &exchange.Request{Seq: 300, Want: 4, Idle: 1, Cores: 300, MemoryMiB: 4096, NoModules: true, Stamp: exchange.Stamp{Seq: 299, Proof: exchange.Proof{9}}, Shunned: []ident.Job{first}, Reports: []exchange.Report{
-		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e12, LongestMicros: 1e11, Witness: [32]byte{1}},
-		{Job: first, Task: ident.GroupTask(8), Failure: exchange.Crashed, Witness: [32]byte{2}},
+		{Job: first, Task: ident.GroupTask(7), Faulty: true, Sealed: []byte("result"), WorkedMicros: 1e12, LongestMicros: 1e11, InputEcho: [32]byte{1}},
+		{Job: first, Task: ident.GroupTask(8), Failure: exchange.Crashed, InputEcho: [32]byte{2}},
 		{Job: second, Task: ident.GroupTask(9), Failure: exchange.Disowned},
 		{Job: second, Task: ident.GroupTask(10), Failure: exchange.NoRoom},
 		{Job: first, Task: ident.CombineTask(1), Sealed: []byte("partial")},
@@ -146,3 +148,19 @@ func FuzzRequest(f *testing.F)   { fuzz(f, sampleRequest()) }
 func FuzzReply(f *testing.F)     { fuzz(f, sampleReply()) }
 func FuzzBeat(f *testing.F)      { fuzz(f, &exchange.Beat{Token: 1, Instance: 2}) }
 func FuzzBeatReply(f *testing.F) { fuzz(f, &exchange.BeatReply{Token: 1, Again: true}) }
+
+func TestQuietAndFirstAreFieldsThatAnEarlierWorkerSkips(t *testing.T) {
+	sent := sampleReply()
+	plain := sent.Append(nil)
+	sent.Quiet, sent.First = 95*time.Second, []ident.Job{{2}, {9}}
+	data := sent.Append(nil)
+	var read exchange.Reply
+	if err := read.Decode(data); err != nil || !reflect.DeepEqual(&read, sent) || !read.IsFirst(ident.Job{9}) || read.IsFirst(ident.Job{1}) {
+		t.Errorf("%+v reads as %+v, %v", sent, read, err)
+	}
+	fields, extends := bytes.CutPrefix(data, plain)
+	if r := codec.NewReader(fields); !extends || exchange.Finish(&r) != nil {
+		t.Errorf("the reply ends in %x, which is not only fields", fields)
+	}
+	checkWhole(t, &exchange.Request{Seq: 1, Summonable: true})
+}

@@ -21,6 +21,10 @@ const (
 	FailureKinds
 )
 
+// TooLong is no code of a report. It marks, within a result, a document that its function declined for its length.
+// It is the last code that a result has room for.
+const TooLong Failure = 15
+
 var failureWords = [FailureKinds]string{
 	NoFailure:      "no failure",
 	Crashed:        "the function crashed or returned an error",
@@ -38,7 +42,9 @@ var failureWords = [FailureKinds]string{
 func (f Failure) Untried() bool { return f == Disowned || f == NoRoom }
 
 func (f Failure) String() string {
-	if f >= FailureKinds {
+	if f == TooLong {
+		return `too long: the function cannot read all of it (for a model, set "long" or "max_windows")`
+	} else if f >= FailureKinds {
 		return "unknown failure"
 	}
 	return failureWords[f]

@@ -2,7 +2,7 @@ package exchange
 
 import "capline/internal/base/codec"
 
-// A Watermark is the ledgers' word that their register had come as far as a version. A machine keeps the highest that it has had,
+// A Watermark is the ledgers' word that their stored directory had come as far as a version. A machine keeps the highest that it has had,
 // and shows it in its heartbeats to the next incarnation. So that learns if its blob store is an old copy.
 // The same incarnation learns from it that its directory was rolled back.
 type Watermark struct {

@@ -57,6 +57,10 @@ type Update struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// Shares has, if any may have changed, the part of its customer's share of the fleet that each of the shard's jobs should get.
 	Shares map[ident.Job]float64 `json:"shares,omitempty"`
+	// CustomerShares comes with Shares, and has the customers whose share is not one whole.
+	CustomerShares map[uint32]float64 `json:"customer_shares,omitempty"`
+	// Waiting has the slices whose job is held in another slice.
+	Waiting []ident.Job `json:"waiting,omitempty"`
 	// Backlogs has the latest word of each shard that is at work, this one too.
 	Backlogs []Backlog `json:"backlogs,omitempty"`
 }
@@ -70,6 +74,12 @@ type Backlog struct {
 	Cores float64 `json:"cores,omitempty"`
 	// Used has, by customer, the Shares of its jobs that can deal. Those divide the shares of its other jobs between them.
 	Used map[uint32]float64 `json:"used,omitempty"`
+	// Lately has, by customer, the Cores that its jobs have lately been dealt work for.
+	Lately map[uint32]float64 `json:"lately,omitempty"`
+	// BriskPace is that which one in eight of the owners whom it knows say that they beat, or zero.
+	BriskPace float32 `json:"brisk_pace,omitempty"`
+	// First is set while a little job that goes first has cards.
+	First bool `json:"first,omitempty"`
 }
 
 // An Enrollment is the standing of one enrollment.

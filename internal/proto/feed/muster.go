@@ -27,8 +27,11 @@ type Muster struct {
 	Since uint64 `json:"since,omitempty"`
 	// Excused lets the shard deal though it has heard too few: the operator has vouched, or the earlier uploads are held.
 	Excused bool `json:"excused,omitempty"`
+	// Proof and Waived are the muster's Orders.
+	Proof  uint64 `json:"proof,omitempty"`
+	Waived bool   `json:"waived,omitempty"`
 	// Doubt, unless it is zero, names the start for which they are. The shard goes on calling for the stamps of
-	// the Witnesses of that start and of earlier ones, which are left out if it has them.
-	Doubt     uint64        `json:"doubt,omitempty"`
-	Witnesses []Enrollments `json:"witnesses,omitempty"`
+	// the Respondents of that start and of earlier ones, which are left out if it has them.
+	Doubt       uint64        `json:"doubt,omitempty"`
+	Respondents []Enrollments `json:"witnesses,omitempty"`
 }

@@ -30,11 +30,16 @@ type Plan struct {
 	Limit uint32 `json:"limit"`
 	// Cores is about how many of those online the job could keep busy, if that was asked for.
 	Cores int `json:"cores,omitempty"`
+	// GPUs counts those online that may read the job, if its function can use one. Cores leaves them out.
+	GPUs int `json:"gpus,omitempty"`
 }
 
 // BusyCores is how many of the owners' cores a job can use, since no owner does a greater share of it than the limit allows.
 // It is zero if they are too few to run it.
 func (t Terms) BusyCores(byOwner []float64, limit uint32) int {
+	if t.Groups == 0 {
+		return 0
+	}
 	share, cores := float64(limit)/float64(t.Quorum())/float64(t.Groups), 0.0
 	for _, own := range byOwner {
 		cores += own
@@ -66,6 +71,9 @@ type Lending struct {
 // MemoryMiB counts as a machine does: it holds a group of the usual size both as stored and opened, beside the function's memory and its result's.
 // With no recordBytes a group is taken not to have been compressed. A manifest's sizes have up to an eighth of padding.
 func (t Terms) MemoryMiB(inputBytes, recordBytes uint64) uint64 {
+	if t.Groups == 0 {
+		return 0
+	}
 	padded := max(1, inputBytes/uint64(t.Groups))
 	stored := min(padded, cmp.Or(recordBytes, padded))
 	call := t.Function.ModuleMemory() + t.Function.LeastResultMemory(int(t.Documents/uint64(t.Groups)))
@@ -75,7 +83,7 @@ func (t Terms) MemoryMiB(inputBytes, recordBytes uint64) uint64 {
 // Plan works out what a fleet of so many owners can do for the job.
 func (t Terms) Plan(owners int) Plan {
 	plan := Plan{Refusal: t.Refusal(), Reads: uint64(t.ReadsPerGroup()) * uint64(t.Groups), Owners: owners}
-	if plan.Refusal != "" {
+	if plan.Refusal != "" || t.Groups == 0 {
 		return plan
 	}
 	plan.OwnersNeeded = t.EnoughOwners(t.HighestLimit())
@@ -108,7 +116,10 @@ func (t Terms) EnoughOwners(limit uint32) int { return t.EnoughOwnersFor(t.Group
 // EnoughOwnersFor is EnoughOwners for a run of only so many of the groups.
 func (t Terms) EnoughOwnersFor(groups, limit uint32) int {
 	k := t.ReadsPerGroup()
-	if limit >= t.Groups {
+	switch {
+	case t.Groups == 0:
+		return 0
+	case limit >= t.Groups:
 		return k
 	}
 	return OwnersFor(int64(k)*int64(groups), limit) + k - 1

@@ -56,7 +56,8 @@ func ReadResults(page []byte, visit func(Result) error) error {
 		result := Result{Task: codec.Uint[ident.Task](&r), Failure: codec.Uint[exchange.Failure](&r)}
 		if result.Failure == exchange.NoFailure {
 			flags := codec.Uint[uint8](&r)
-			if result.Disputed = flags&isDisputed != 0; flags&hasLocation != 0 {
+			result.Disputed = flags&isDisputed != 0
+			if flags&hasLocation != 0 {
 				r.Fill(result.Location[:])
 			}
 			result.Sealed = r.Bytes(exchange.MaxSealedResult)

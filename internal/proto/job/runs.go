@@ -52,6 +52,8 @@ func (t Terms) PlanRerun(groups uint32, owners int, read []Exposure) RerunPlan {
 	limit, reads, fleet := t.HighestLimit(), t.readsOf(groups), HeadroomOf(exposures).With(max(0, owners-len(read)))
 	plan := RerunPlan{Groups: groups, Reads: reads, Room: fleet.Under(limit), Owners: owners}
 	switch outlook := (Outlook{Terms: &t, Reads: reads, Certain: reads, Active: fleet}); {
+	case t.Groups == 0:
+		plan.RoomFor = Unlimited
 	case limit == 0 || groups == 0:
 	case outlook.Hopeless() && limit >= t.Groups:
 		plan.OwnersMissing = t.ReadsPerGroup() - owners

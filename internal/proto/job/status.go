@@ -81,6 +81,8 @@ type Status struct {
 	// Rate is the groups done a second of late, and SecondsLeft what that leaves. Both are zero when unknown.
 	Rate        float64 `json:"groups_per_second,omitempty"`
 	SecondsLeft float64 `json:"seconds_left,omitempty"`
+	// Bounds is set for a running job that is asked for by itself.
+	Bounds *Bounds `json:"bounds,omitempty"`
 
 	// Accepted and Failed count groups. Combines counts numbers given out, some of them to combines since split.
 	Accepted         uint32 `json:"accepted"`

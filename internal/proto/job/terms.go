@@ -3,7 +3,6 @@ package job
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 
@@ -20,8 +19,9 @@ const (
 
 // Terms are what a customer asks for. They are part of the manifest and never change.
 type Terms struct {
+	// Groups is zero for a batch that runs wholly on its customer's machine. Such a job finishes as it opens.
 	Groups uint32 `json:"groups"`
-	// Documents counts the documents in all groups. It is zero in jobs from before result sizes were fixed.
+	// Documents counts the documents in all groups. It is also zero in jobs from before result sizes were fixed.
 	Documents uint64 `json:"documents,omitempty"`
 	// Cap is the most groups that one owner may ever read.
 	Cap uint32 `json:"cap_groups"`
@@ -52,8 +52,6 @@ func CapGroups(share float64, groups uint32) (uint32, error) {
 // Validate reports terms that are malformed.
 func (t Terms) Validate() error {
 	switch {
-	case t.Groups == 0:
-		return errors.New("the job has no documents")
 	case t.Groups > MaxGroups:
 		return fmt.Errorf("the job has %d groups, and the limit is %d: put more documents in a group, or split the job", t.Groups, MaxGroups)
 	case t.Documents > uint64(t.Groups)*spec.MaxGroupDocs:
@@ -71,6 +69,7 @@ func (t Terms) Validate() error {
 // Refusal says why no fleet could run a job on these terms, or is empty.
 func (t Terms) Refusal() string {
 	switch {
+	case t.Groups == 0:
 	case t.Cap == 0:
 		return fmt.Sprintf("the cap rounds down to 0 of the job's %d groups, so no owner could read any: raise the cap, or use more groups", t.Groups)
 	case t.HighestLimit() == 0:
@@ -78,6 +77,9 @@ func (t Terms) Refusal() string {
 	}
 	return ""
 }
+
+// CountsDocuments is false for a job from before result sizes were fixed, which cannot be run again.
+func (t Terms) CountsDocuments() bool { return t.Documents > 0 || t.Groups == 0 }
 
 // Quorum is how many different owners must agree on a result.
 func (t Terms) Quorum() int { return int(t.Checks) + 1 }
@@ -103,7 +105,7 @@ func (t Terms) HighestLimit() uint32 { return t.Cap / max(1, t.MergeMargin) }
 
 // CapOfStored is the cap's share of so many groups that have arrived.
 func (t Terms) CapOfStored(stored uint32) uint32 {
-	return uint32(uint64(t.Cap) * uint64(stored) / uint64(t.Groups))
+	return uint32(uint64(t.Cap) * uint64(stored) / uint64(max(1, t.Groups)))
 }
 
 // CapInForce is what an owner's exposure is judged against. A job that ended during its upload is only the groups that had arrived.
@@ -122,6 +124,8 @@ type Order struct {
 	Customer uint32 `json:"customer,omitempty"`
 	// Rerun is set if the job runs the input of an earlier one again.
 	Rerun *Rerun `json:"rerun,omitempty"`
+	// Slice is set if the job is a part of a larger one. Its Terms are then that part's.
+	Slice Slice `json:"slice,omitzero"`
 	// Manifest is the hash of the job's manifest, and Seed the first half of the VRF's output over it.
 	Manifest ident.Hash `json:"manifest"`
 	Seed     ident.Hash `json:"seed"`

@@ -4,8 +4,9 @@
 //	job secret ─┬─► job ID
 //	            ├─► group key ──► result key      (one way: a combiner cannot go back)
 //	            ├─► combine's result key
+//	            ├─► the secret of each later slice
 //	            ├─► the shuffle of the groups
-//	            └─► stamps, which prove to the ledger that an input is the customer's
+//	            └─► input MACs, which prove to the ledger that an input is the customer's
 package keys
 
 import (
@@ -42,7 +43,7 @@ func (s JobSecret) ID() ident.Job { return newDeriver(s).id() }
 // Keys returns the key schedule of a job that has its own input.
 func (s JobSecret) Keys() *Job { return s.RerunKeys(s) }
 
-// RerunKeys returns the key schedule of a job that runs another's input again: that job's group keys, stamps
+// RerunKeys returns the key schedule of a job that runs another's input again: that job's group keys, input MACs
 // and shuffle, and result keys of its own.
 func (s JobSecret) RerunKeys(input JobSecret) *Job {
 	j := &Job{own: newDeriver(s), input: newDeriver(input)}
@@ -60,11 +61,12 @@ const (
 	purposeID byte = iota + 1
 	purposeGroup
 	purposeCombine
-	purposeUncountedStamp
-	purposeStamp
+	purposeUncountedInputMAC
+	purposeInputMAC
 	purposeShuffle
 	purposeDigest
 	purposeParams
+	purposeSlice
 )
 
 type deriver struct {

@@ -53,7 +53,7 @@ func TestAGroupOpensOnlyWithItsOwnKey(t *testing.T) {
 func TestInputThatAReaderForgedOpensButIsNotGenuine(t *testing.T) {
 	job := secret.Keys()
 	record := job.SealGroup(nil, 7, 1, documents)
-	// A reader can encrypt anything under the group's key, but has only the stamp of the true input.
+	// A reader can encrypt anything under the group's key, but has only the input MAC of the true input.
 	forged := job.SealGroup(nil, 7, 1, []byte("nothing to see"))
 	copy(forged[len(forged)-16:], record[len(record)-16:])
 	if _, seen, err := job.Group(7).Open(nil, forged); err != nil || job.Genuine(7, seen) {

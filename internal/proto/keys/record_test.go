@@ -56,7 +56,7 @@ func TestAForgedRecordCannotExpandPastWhatItDeclares(t *testing.T) {
 	key, bomb := JobSecret{1}.Keys().Group(0), encoder().EncodeAll(make([]byte, 60<<20), nil)
 	for _, declared := range []uint32{100, maxPlaintext + 1, 1<<32 - 1} {
 		packed := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{zstandard}, declared), uint32(len(bomb)))
-		record := append(key.aead().Seal(nil, nil, append(packed, bomb...), nil), make([]byte, stampSize)...)
+		record := append(key.aead().Seal(nil, nil, append(packed, bomb...), nil), make([]byte, inputMACSize)...)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, _, err := key.Open(nil, record)
@@ -67,7 +67,7 @@ func TestAForgedRecordCannotExpandPastWhatItDeclares(t *testing.T) {
 	}
 }
 
-func TestAWitnessWithAnotherCountIsNotGenuine(t *testing.T) {
+func TestAnInputEchoWithAnotherCountIsNotGenuine(t *testing.T) {
 	job := JobSecret{1}.Keys()
 	_, seen, _ := job.Group(3).Open(nil, job.SealGroup(nil, 3, 5, []byte("text")))
 	seen[digestSize+1]++
@@ -79,9 +79,9 @@ func TestAWitnessWithAnotherCountIsNotGenuine(t *testing.T) {
 func TestARecordOfFormatZeroOpens(t *testing.T) {
 	job, plaintext := JobSecret{1}.Keys(), []byte("\x01\x04text")
 	record := job.Group(3).aead().Seal(nil, nil, plaintext, nil)
-	digest := witnessOf(record)
-	stamp := job.input.derive(4, 3, digest[:16])
-	opened, seen, err := job.Group(3).Open(nil, append(record, stamp[:16]...))
+	digest := echoOf(record)
+	tag := job.input.derive(4, 3, digest[:16])
+	opened, seen, err := job.Group(3).Open(nil, append(record, tag[:16]...))
 	if err != nil || !bytes.Equal(opened, plaintext) || !job.GenuineUncounted(3, seen) || job.Genuine(3, seen) {
 		t.Errorf("it opens as %q, %v", opened, err)
 	}

@@ -17,7 +17,7 @@ type SavedKey struct{ aead cipher.AEAD }
 //
 // It comes from the result's key, since reruns share a group's. It depends on the machine, so that two owners with copies of
 // one disk still compute apart. It depends on the input, since whoever has a group's key can forge its record: the ledger
-// refuses a report on that by its witness, and work on the forgery must not return under the true record's.
+// refuses a report on that by its echo, and work on the forgery must not return under the true record's.
 func (k ResultKey) Saved(job ident.Job, task ident.Task, machine ident.Machine, input [32]byte) SavedKey {
 	context := binary.BigEndian.AppendUint64(append(binding(job, task), input[:]...), uint64(machine))
 	return SavedKey{newGCM([32]byte(must.Get(hkdf.Expand(sha256.New, k[:], "capline saved work"+string(context), 32))))}

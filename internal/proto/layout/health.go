@@ -14,6 +14,8 @@ type Health struct {
 	Nodes  []NodeHealth `json:"nodes"`
 	// Visits are added by whoever asked.
 	Visits []Visit `json:"visits,omitempty"`
+	// SawWitness is too, if it has ever changed the witness.
+	SawWitness Witness `json:"saw_witness,omitzero"`
 }
 
 // NodeHealth is one node's account of itself.
@@ -45,6 +47,8 @@ type NodeHealth struct {
 	Unreadable []string `json:"unreadable,omitempty"`
 	// Clock says how its clock is wrong.
 	Clock string `json:"clock,omitempty"`
+	// Witness is the latest choice that it knows of.
+	Witness Witness `json:"witness,omitzero"`
 	// BlobError says why it cannot reach the blob store.
 	BlobError string    `json:"blob_error,omitempty"`
 	Placers   int       `json:"placers"`
@@ -55,6 +59,8 @@ type NodeHealth struct {
 	PlacerStores map[netip.AddrPort]string `json:"placer_stores,omitempty"`
 	// SignedOff has those that have stopped on purpose.
 	SignedOff []netip.AddrPort `json:"signed_off,omitempty"`
+	// Replaced has some whose places other placers have taken.
+	Replaced []netip.AddrPort `json:"replaced,omitempty"`
 	// Reach has those that are linked now, by names that they draw as they start, which no NAT changes.
 	Reach []string `json:"reach,omitempty"`
 	// PlacerZones has their zones, with an empty one for those that have none.
@@ -72,7 +78,7 @@ func (n NodeHealth) State() string {
 		return "no answer"
 	case n.Leaving:
 		return "leaving"
-	case n.RolledBack, slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt == RolledBack || r.Halt == MarkLost }):
+	case n.RolledBack, slices.ContainsFunc(n.Replicas, func(r Replica) bool { return r.Halt.Stops() }):
 		return "halted"
 	case n.Disk != "":
 		return "disk hangs"
@@ -98,6 +104,11 @@ type Replica struct {
 	// HoldsMark is true if its log has all that the group's mark covered when it last looked, which was up to MarkIndex.
 	HoldsMark bool   `json:"holds_mark"`
 	MarkIndex uint64 `json:"mark_index"`
+	// Witness is the number of the choice that the group's marks carry.
+	Witness uint32 `json:"witness,omitempty"`
+	// Unstored is a leader's word on what is wrong with the blob store's copy of the log. Unchecked is set until it has looked.
+	Unstored  string `json:"unstored,omitempty"`
+	Unchecked bool   `json:"unchecked,omitempty"`
 	// Waiting says what keeps it from serving.
 	Waiting   string `json:"waiting,omitempty"`
 	Halt      Halt   `json:"halt,omitempty"`
@@ -124,11 +135,20 @@ const (
 	BehindMark Halt = "behind the mark"
 	// StoreDown means that the mark cannot be read or written.
 	StoreDown Halt = "store down"
+	// WitnessDown means the same of the witness's.
+	WitnessDown Halt = "witness down"
+	// WitnessOutdated means that the witness was changed after the latest choice that the replica's ledger knows of.
+	WitnessOutdated Halt = "witness outdated"
+	// LaterMark means that the ledger needs a later release or secret. Nothing was lost, so callers wait for that.
+	LaterMark Halt = "later mark"
 )
+
+// Stops reports whether a halt that every voter has lasts until the operator brings something back, or restores the cluster.
+func (h Halt) Stops() bool { return h == RolledBack || h == MarkLost }
 
 // Halted returns the replica with the gravest halt, if every voter of the group that answered has one.
 func (h Health) Halted(group ident.Shard) (gravest Replica, halted bool) {
-	gravity := []Halt{StoreDown, BehindMark, MarkLost, RolledBack}
+	gravity := []Halt{WitnessDown, StoreDown, WitnessOutdated, LaterMark, BehindMark, MarkLost, RolledBack}
 	for _, node := range h.Nodes {
 		switch r, held := h.Replica(node.ID, group); {
 		case !held:

@@ -46,7 +46,7 @@ type Group struct {
 	Members []NodeID `json:"members"`
 	// Creating is true until every member has made a new shard. It gets no job before then.
 	Creating bool `json:"creating,omitempty"`
-	// Remade is the version at which a salvage last gave up the end of the shard's log, and with it the stamps so far.
+	// Remade is the version at which an earlier release's salvage last gave up the end of the shard's log, and with it the stamps so far.
 	Remade uint64 `json:"remade,omitempty"`
 }
 

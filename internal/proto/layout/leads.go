@@ -15,8 +15,8 @@ const (
 )
 
 // FollowLoad returns the next layout if handing one shard to another member would relieve a busy ledger, the busiest first.
-// The directory's load counts, and its lead stays, since a new leader would have to hear from the whole fleet.
-func (h Health) FollowLoad(load map[ident.Shard]uint64) (_ Layout, changed bool) {
+// The directory's load counts, and its lead stays, since a new leader would have to hear from the whole fleet. Laggards are handed nothing.
+func (h Health) FollowLoad(load map[ident.Shard]uint64, laggards ...NodeID) (_ Layout, changed bool) {
 	led := map[NodeID]uint64{}
 	for shard, groups := range load {
 		led[h.nextLeader(shard)] += groups
@@ -35,7 +35,7 @@ func (h Health) FollowLoad(load map[ident.Shard]uint64) (_ Layout, changed bool)
 			heirs := led[group.Members[i]] + load[shard]
 			after := max(before-load[shard], heirs)
 			better := cmp.Or(cmp.Compare(best.before, before), cmp.Compare(after, best.after), cmp.Compare(heirs, best.heirs)) < 0
-			if better && 100*heirs <= heirsPercent*before && h.isUp(group.Members[i]) {
+			if better && 100*heirs <= heirsPercent*before && h.isUp(group.Members[i]) && !slices.Contains(laggards, group.Members[i]) {
 				best.shard, best.member, best.before, best.after, best.heirs = shard, i, before, after, heirs
 			}
 		}

@@ -73,3 +73,17 @@ func TestTheDirectoryWeighsOnItsLeaderAndStaysThere(t *testing.T) {
 		t.Errorf("ledger %d is to lead the directory, and %d the shard", directory, shard)
 	}
 }
+
+func TestALaggardIsHandedNoLead(t *testing.T) {
+	h, load := atRest(must.Get(New(addrs(3), 3))), map[ident.Shard]uint64{1: 400_000, 4: 400_000}
+	heirs := h.Layout.Groups[1].Members[1:]
+	for i, laggard := range heirs {
+		next, changed := h.FollowLoad(load, laggard)
+		if leaders := []NodeID{next.Groups[1].Members[0], next.Groups[4].Members[0]}; !changed || leaders[0] != heirs[1-i] && leaders[1] != heirs[1-i] {
+			t.Errorf("while ledger %d lags, the leaders are %v", laggard, leaders)
+		}
+	}
+	if _, changed := h.FollowLoad(load, heirs...); changed {
+		t.Error("a lead moved though both others lag")
+	}
+}

@@ -52,19 +52,6 @@ func (l Layout) Record(nodes []Node) (_ Layout, moved bool) {
 	return next.next(), true
 }
 
-// generationsApart is far more than the moves that one number can make unrecorded.
-const generationsApart = 1000
-
-// Succeeding returns a new cluster's layout as the next after former. Each of its numbers is on a later host than any that had it.
-func (l Layout) Succeeding(former Layout) Layout {
-	l = l.next()
-	l.Version, l.LastNode = former.Version+1, max(l.LastNode, former.LastNode)
-	for i := range l.Nodes {
-		l.Nodes[i].Generation = uint32(former.Version) * generationsApart
-	}
-	return l
-}
-
 // NeedsMove reports whether a ledger is dead, and its groups cannot give its place to another.
 func (h Health) NeedsMove(id NodeID) bool { return h.isSilent(id) && len(h.Stuck(id)) > 0 }
 
@@ -105,7 +92,7 @@ func (h Health) CheckMove(id NodeID, marked []uint64) error {
 	}
 	if len(unheld) > 0 {
 		return fmt.Errorf("no ledger that answers is known to have all that was confirmed in %s, and ledger %d may be the only one that has. "+
-			"Bring back a missing ledger's disk at its old address, or restore the cluster from what `capline backup --salvage` saves", groupNames(unheld), id)
+			"Start the missing ledgers at their old addresses, with empty data folders if their disks are lost, or else restore the cluster", groupNames(unheld), id)
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ func (h Health) Problems() []string {
 		problems = append(problems, "the blob store did not take the last upload: "+h.Nodes[i].UploadError)
 	}
 	problems = append(problems, h.placerProblems()...)
+	problems = append(problems, h.witnessProblems()...)
 	var order []finding
 	groups := map[finding][]ident.Shard{}
 	for _, group := range h.Layout.Groups {
@@ -78,6 +79,8 @@ func (h Health) findings(group Group) []finding {
 		found = append(found, finding{before: "there is no leader for "})
 	case !h.Settled(group):
 		found = append(found, finding{"replicas of ", " are moving"})
+	case !h.HasTakenUpWitness(group):
+		found = append(found, finding{before: "the change of the witness has yet to reach "})
 	}
 	for _, node := range h.missing(group.ID) {
 		if !slices.Contains(group.Members, node.ID) && !h.HasQuorum(group.ID) {
@@ -85,6 +88,11 @@ func (h Health) findings(group Group) []finding {
 		}
 	}
 	lead, _ := h.lead(group.ID)
+	if lead.Unstored != "" {
+		found = append(found, finding{"for ", ", " + lead.Unstored})
+	} else if lead.Unchecked {
+		found = append(found, finding{"the blob store's copy of the log of ", " is being checked"})
+	}
 	for _, node := range h.Nodes {
 		switch r, held := h.Replica(node.ID, group.ID); {
 		case held && !slices.Contains(group.Members, node.ID):

@@ -83,7 +83,8 @@ func (h Health) CheckLeave(node NodeID) error {
 		return nil
 	}
 	why := "there is no quorum for " + groupNames(stuck)
-	if slices.Sort(missing); len(missing) > 0 {
+	slices.Sort(missing)
+	if len(missing) > 0 {
 		why += ", without " + strings.Join(slices.Compact(missing), " and ")
 	}
 	return errors.New(why + ". First " + Revive)

@@ -46,7 +46,8 @@ func IndexData(file io.Reader) (d spec.Data, index Index, err error) {
 			index = append(index, ident.Hash(part.Sum(nil)))
 			part.Reset()
 		}
-		if d.Bytes += uint64(size); d.Bytes > spec.MaxDataBytes {
+		d.Bytes += uint64(size)
+		if d.Bytes > spec.MaxDataBytes {
 			return spec.Data{}, nil, fmt.Errorf("it has more than %d bytes", int64(spec.MaxDataBytes))
 		}
 		read := block[:size]

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	listingVersion, headerVersion = 1, 2
 	// One that says who may read has a version that earlier releases refuse, since they would pass over that.
 	readersVersion = 3
+	// So has a slice's, which they would take for a whole job.
+	sliceVersion = 4
 	// maxCommas is three for each pack, and room for the other fields. Counting them bounds the list of packs before
 	// it is decoded, which would otherwise turn each three bytes of "{}," into a Ref.
 	maxCommas = 3*MaxPacks + job.MaxExcluded + 1000
@@ -46,6 +49,9 @@ type Manifest struct {
 	// A rerun that Completes an earlier one leaves out the groups for which that has sound results.
 	Completes ident.Job `json:"completes,omitzero"`
 	Skipped   GroupSet  `json:"skipped,omitempty"`
+	// Slice is set if all of the above is about one slice of a job. The first slice's manifest names the Later ones', and so pins the whole job.
+	Slice job.Slice `json:"slice,omitzero"`
+	Later []Source  `json:"later_slices,omitempty"`
 }
 
 // A Source names a job and its manifest.
@@ -64,11 +70,14 @@ type Ref struct {
 }
 
 // ListsHashes reports whether the manifest is from before jobs were dealt while they uploaded.
-func (m *Manifest) ListsHashes() bool { return m.Terms.Documents == 0 }
+func (m *Manifest) ListsHashes() bool { return !m.Terms.CountsDocuments() }
 
 func (m *Manifest) version() int {
 	if m.ListsHashes() {
 		return listingVersion
+	}
+	if !m.Slice.IsZero() {
+		return sliceVersion
 	}
 	if !m.Terms.Readers.IsZero() {
 		return readersVersion
@@ -102,8 +111,8 @@ func DecodeManifest(data []byte, hash ident.Hash) (*Manifest, error) {
 	var stored storedManifest
 	err := json.Unmarshal(data, &stored)
 	switch {
-	case stored.Format == manifestFormat && stored.Version > readersVersion:
-		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads up to version %d: upgrade it", stored.Version, readersVersion)
+	case stored.Format == manifestFormat && stored.Version > sliceVersion:
+		return nil, fmt.Errorf("the manifest is in format version %d, and this capline reads up to version %d: upgrade it", stored.Version, sliceVersion)
 	case err != nil:
 		return nil, fmt.Errorf("the manifest is malformed: %w", err)
 	case stored.Format != manifestFormat || stored.Version != stored.version():
@@ -116,7 +125,7 @@ func DecodeManifest(data []byte, hash ident.Hash) (*Manifest, error) {
 }
 
 func (m *Manifest) validate() error {
-	if err := m.Terms.Validate(); err != nil {
+	if err := cmp.Or(m.Terms.Validate(), m.validateSlice()); err != nil {
 		return err
 	}
 	if len(m.Packs) > MaxPacks {

@@ -8,7 +8,7 @@
 //
 // The index is at a known place, so one record takes two ranged reads, or one once the index is kept.
 // The checksum lets a placer, which has no keys, notice a damaged disk or cache. It is no defence against
-// forgery: that is the job of the record's own cipher and stamp.
+// forgery: that is the job of the record's own cipher and input MAC.
 package pack
 
 import (

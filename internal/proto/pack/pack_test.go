@@ -102,12 +102,12 @@ func manifestOf(packs ...[]byte) *pack.Manifest {
 
 func TestUnknownVersionsAreRefusedByName(t *testing.T) {
 	data := build(0, 1)
-	data[7] = 4
+	data[7] = 5
 	_, packErr := pack.Verify(data)
-	manifest := []byte(`{"format":"capline-manifest","version":4,"packs":"elsewhere"}`)
+	manifest := []byte(`{"format":"capline-manifest","version":5,"packs":"elsewhere"}`)
 	_, manifestErr := pack.DecodeManifest(manifest, sha256.Sum256(manifest))
 	for _, err := range []error{packErr, manifestErr} {
-		if err == nil || !strings.Contains(err.Error(), "version 4") {
+		if err == nil || !strings.Contains(err.Error(), "version 5") {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -20,6 +20,8 @@ import (
 type AllowList struct {
 	Version uint64       `json:"version"`
 	Badges  []ident.Hash `json:"badges,omitempty"`
+	// Rotations counts those of the cluster's secret before the badges were made.
+	Rotations uint32 `json:"rotations,omitempty"`
 }
 
 // A Pass is in each placer's certificate. It says that the AllowList of a version had the badge of the placer's token.

@@ -41,8 +41,8 @@ func TestADoormanAdmitsOnlyListedOrLaterPassesAndPutsOutTheRest(t *testing.T) {
 	if !goodLink() || !stolenLink() {
 		t.Fatal("a server that has no list yet refuses placers")
 	}
-	doorman.Learn(AllowList{2, []ident.Hash{good.Badge}})
-	doorman.Learn(AllowList{1, []ident.Hash{good.Badge, stolen.Badge}})
+	doorman.Learn(AllowList{Version: 2, Badges: []ident.Hash{good.Badge}})
+	doorman.Learn(AllowList{Version: 1, Badges: []ident.Hash{good.Badge, stolen.Badge}})
 	if stolenLink() || link(stolen)() {
 		t.Error("the placer that was left out has a link")
 	}

@@ -57,8 +57,8 @@ func (r Root) certificate() *x509.Certificate {
 
 // verify checks a peer's certificate. own is the verifier's, or nil if it is not a server.
 func (r Root) verify(leaf *x509.Certificate, own *Credential) error {
-	if leaf.CheckSignatureFrom(r.certificate()) != nil {
-		return ErrForeign
+	if !r.signed(leaf) {
+		return r.whyForeign(leaf, own)
 	}
 	if own == nil {
 		return nil
@@ -88,6 +88,8 @@ type Authority struct {
 	key         ed25519.PrivateKey
 	incarnation string
 	now         Clock
+	// line has the successions that lead to it, as certificates carry them.
+	line []string
 }
 
 // A Clock returns the earliest and the latest that the time may be. Certificates are dated by the latest, and expire by the earliest.
@@ -103,12 +105,12 @@ func NewAuthority(seed [32]byte) *Authority {
 // During returns the authority for one incarnation of the cluster. Ledgers of different incarnations refuse
 // each other, so a node that slept through a restore cannot disturb the restored cluster.
 func (a *Authority) During(incarnation ident.Hash) *Authority {
-	return &Authority{key: a.key, incarnation: incarnation.String(), now: a.now}
+	return &Authority{key: a.key, incarnation: incarnation.String(), now: a.now, line: a.line}
 }
 
 // By returns the authority with another clock, which its credentials keep too.
 func (a *Authority) By(now Clock) *Authority {
-	return &Authority{key: a.key, incarnation: a.incarnation, now: now}
+	return &Authority{key: a.key, incarnation: a.incarnation, now: now, line: a.line}
 }
 
 // Root returns what peers must pin.
@@ -129,7 +131,7 @@ func (a *Authority) issueNow(role Role, key ed25519.PublicKey, pass Pass) ([]byt
 
 func (a *Authority) issue(role Role, key ed25519.PublicKey, pass Pass, now time.Time) ([]byte, error) {
 	return x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: string(role), SerialNumber: a.incarnation, OrganizationalUnit: []string{pass.String()}},
+		Subject:     pkix.Name{CommonName: string(role), SerialNumber: a.incarnation, Organization: a.line, OrganizationalUnit: []string{pass.String()}},
 		NotBefore:   now,
 		NotAfter:    now.Add(Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,

@@ -27,7 +27,7 @@ const (
 	renewAfter     = time.Hour
 	renewCheck     = 10 * time.Second
 	issueTimeout   = 3 * time.Second
-	maxCertificate = 4 << 10
+	maxCertificate = 8 << 10
 )
 
 // ErrTokenRefused reports a placer token that the ledgers do not accept.

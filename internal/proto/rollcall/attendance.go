@@ -46,14 +46,18 @@ type Attendance struct {
 	left map[netip.AddrPort]string
 	// storeless has what each placer last said was wrong with its blob store.
 	storeless map[netip.AddrPort]string
+	kin       kin
 	upload    Upload
 	uploader  netip.AddrPort
+	// mendedAt is when the store was last seen to take large writes again.
+	mendedAt time.Time
 }
 
 // NewAttendance expects the known placers, and calls save whenever there are more or fewer.
 func NewAttendance(known []netip.AddrPort, save func([]netip.AddrPort)) *Attendance {
 	a := &Attendance{save: save, due: map[netip.AddrPort]time.Time{}, reach: map[string]time.Time{}, unvisited: map[string]bool{},
 		zones: map[string]string{}, zoneAt: map[netip.AddrPort]string{}, left: map[netip.AddrPort]string{}, storeless: map[netip.AddrPort]string{}}
+	a.KeepKin(nil, func(map[netip.AddrPort]string) {})
 	for _, placer := range known {
 		a.due[placer] = time.Time{}
 	}
@@ -88,8 +92,9 @@ func (a *Attendance) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		a.zoneAt[placer] = zone
 		a.due[placer], a.storeless[placer] = due, fmt.Sprintf("%.*s", longestCause, r.URL.Query().Get("store"))
 	}
+	isNews := listed && a.noteKin(placer, r.URL.Query().Get("kin"), !known)
 	a.mu.Unlock()
-	if listed && !known {
+	if isNews {
 		a.saveList()
 	}
 	if sleep.For(r.Context(), heldFor) {
@@ -185,25 +190,32 @@ func (a *Attendance) StoreProblems() map[netip.AddrPort]string {
 // Forget takes a placer off the list, until it next calls.
 func (a *Attendance) Forget(placer netip.AddrPort) {
 	a.mu.Lock()
+	a.forget(placer)
+	a.mu.Unlock()
+	a.saveList()
+}
+
+func (a *Attendance) forget(placer netip.AddrPort) {
 	delete(a.due, placer)
 	delete(a.storeless, placer)
 	delete(a.zoneAt, placer)
-	a.mu.Unlock()
-	a.saveList()
+	delete(a.kin.of, placer)
+	delete(a.kin.arrived, placer)
 }
 
 func (a *Attendance) saveList() {
 	a.saving.Lock()
 	defer a.saving.Unlock()
 	a.save(slices.SortedFunc(maps.Keys(a.Present()), netip.AddrPort.Compare))
+	a.saveKin()
 }
 
 // Attend keeps the placer that listens on port present at a ledger, until ctx ends. lastUpload gives nil before the first.
 // hearDate is told what the ledger's clock says. visited tells whether a customer or a machine has lately reached the placer.
-func Attend(ctx context.Context, client *http.Client, ledger, name, zone string, port uint16, visited func() bool, lastUpload func() *Upload, storeProblem func() string, hearDate func(time.Time)) {
+func Attend(ctx context.Context, client *http.Client, ledger, name, zone, kin string, port uint16, visited func() bool, lastUpload func() *Upload, storeProblem func() string, hearDate func(time.Time)) {
 	for ctx.Err() == nil {
 		began := time.Now()
-		query := url.Values{"name": {name}, "zone": {zone}}
+		query := url.Values{"name": {name}, "zone": {zone}, "kin": {kin}}
 		if !visited() {
 			query.Set("unvisited", "")
 		}

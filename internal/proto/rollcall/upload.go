@@ -38,12 +38,20 @@ func (a *Attendance) noteUpload(placer netip.AddrPort, query url.Values) {
 	}
 }
 
+// NoteStoreMended tells that the store had been refusing the ledger's own large writes, and takes them again.
+// The uploads that failed until now had that cause, for all that anybody can tell.
+func (a *Attendance) NoteStoreMended() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.mendedAt = time.Now()
+}
+
 // UploadProblem says why the last upload through any placer failed, if it did so lately.
 func (a *Attendance) UploadProblem() string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	age := time.Since(a.upload.At)
-	if a.upload.Failure == "" || age >= failureStands {
+	if a.upload.Failure == "" || age >= failureStands || a.upload.At.Before(a.mendedAt) {
 		return ""
 	}
 	// A placer is not trusted to write to the operator's terminal.

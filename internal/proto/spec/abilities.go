@@ -8,9 +8,13 @@ type Abilities uint32
 const (
 	// Tensors is the operations of package tensor, with vector instructions that passed their test.
 	Tensors Abilities = 1 << iota
+	// Declines is a module's way to say that a document is too long for it, where it declares "declines".
+	Declines
+	// Workspace is the operations of package workspace, with instructions that passed their test.
+	Workspace
 
 	AllAbilities Abilities = 1<<iota - 1
 )
 
 // AbilityNames has the name of each, by its bit.
-var AbilityNames = [...]string{"capline_tensor_1"}
+var AbilityNames = [...]string{"capline_tensor_1", "declines", "capline_tensor_2"}

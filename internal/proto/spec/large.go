@@ -76,9 +76,10 @@ func (s Spec) ResultMemory(length int) int64 {
 }
 
 // LeastResultMemory is the ResultMemory without which a group is not begun. Records that vary are mostly far shorter than
-// declared, so where they come one by one a machine counts them as they come.
+// declared, so where they come one by one a machine counts them as they come. Those of a module that Declines may be padded by
+// the length of its input, far past what has come.
 func (s Spec) LeastResultMemory(docs int) int64 {
-	if s.Varies && s.Format.IsOneByOne() {
+	if s.Varies && s.Format.IsOneByOne() && s.Needs&Declines == 0 {
 		return 0
 	}
 	return s.ResultMemory(s.ResultSize(docs))

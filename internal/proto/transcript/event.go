@@ -19,6 +19,9 @@ const Version = 3
 // So an earlier release's audit still reads every other job, and asks to be upgraded where it would see a forgery.
 const SearchVersion = 4
 
+// SliceVersion is the number in the first event of a slice's transcript, which is as Version but for its Ruling and Instalment events.
+const SliceVersion = 5
+
 // A Kind is a kind of event. The comments name the fields that each one uses.
 type Kind uint8
 
@@ -59,6 +62,7 @@ const (
 	// Merge makes the enrollments in List, and all merged with them before, one owner.
 	Merge
 	// Overrun notes that a merge left Enrollment's owner with Number groups, which is over the cap.
+	// In a slice that is only its share of the cap, and holds nothing by itself.
 	Overrun
 	// Resume is the customer's choice to go on after a hold.
 	Resume
@@ -89,10 +93,17 @@ const (
 	Tagged
 	// Forbidden notes that a merge left Enrollment's owner excluded or without a tag, and that this run had given it Number groups.
 	Forbidden
+	// Ruling lets a slice deal, which it does not from its Open and from each Merge until then. List has every owner who is barred
+	// from the whole job under the merges so far, as RulingList gives them.
+	Ruling
 
 	// Kinds is the number of kinds.
 	Kinds
 )
+
+// Instalment says that the groups which a slice settles from here on are in its job's instalment Number. They start in instalment 0.
+// All 32 kinds are taken, so it has the number of one that no slice has.
+const Instalment = AddCard
 
 // A Cause is why a task was given a further card. Of several that apply, the first is recorded.
 type Cause uint8
@@ -196,6 +207,7 @@ var kinds = [Kinds]struct {
 	ListedLot: {"listed lot", hasTask | hasNumber | hasList},
 	Tagged:    {"tagged", hasEnrollment | hasNumber},
 	Forbidden: {"forbidden", hasEnrollment | hasNumber},
+	Ruling:    {"ruling", hasList},
 }
 
 func (k Kind) String() string {

@@ -52,7 +52,8 @@ func (w *Writer) Append(event Event) {
 	if has&hasList != 0 {
 		b = codec.AppendList(b, event.List)
 	}
-	if w.open = b; len(b) >= recordSize {
+	w.open = b
+	if len(b) >= recordSize {
 		w.CloseRecord()
 	}
 }

@@ -18,7 +18,7 @@ import (
 // The ALPN names of the protocols. They carry the version.
 const (
 	MachineProtocol = "capline-machine/5"
-	LinkProtocol    = "capline-link/5"
+	LinkProtocol    = "capline-link/6"
 	PeerProtocol    = "capline-peer/1"
 )
 

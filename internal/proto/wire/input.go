@@ -41,7 +41,8 @@ func (p *Piece) Decode(body []byte) error {
 	r.Fill(p.Job[:])
 	p.Item, p.Size = codec.Uint[uint32](&r), readAtMost[uint32](&r, MaxInput)
 	p.Offset = readAtMost(&r, p.Size)
-	if p.Refused, p.Data = p.Size == 0 && r.Bool(), r.Rest(); len(p.Data) > int(p.Size-p.Offset) {
+	p.Refused, p.Data = p.Size == 0 && r.Bool(), r.Rest()
+	if len(p.Data) > int(p.Size-p.Offset) {
 		r.Fail()
 	}
 	return r.Done()

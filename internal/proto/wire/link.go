@@ -16,6 +16,7 @@ const (
 	KindBulletin
 	KindPulse
 	KindGone
+	KindSummons
 )
 
 // Limits and timing of a link.
@@ -85,6 +86,8 @@ const (
 	Retry
 	// Refused requests did not open or decode. The machine checks its enrollment, which a restore may have ended.
 	Refused
+	// Excused closes a letter that was Excusable, with no reply. The shard has judged its stamp, and the machine holds nothing there.
+	Excused
 	statuses
 )
 
@@ -169,24 +172,28 @@ func (v *Verdict) Decode(body []byte) error {
 	return r.Done()
 }
 
-// A Gone tells a shard's leader that a machine's connection has closed. It has no answer.
+// A Gone tells a shard's leader that a machine's connection has closed, or fallen silent. It has no answer.
 // The machine may be back already, through another placer.
 type Gone struct {
 	Shard      ident.Shard
 	Machine    ident.Machine
 	Enrollment ident.Enrollment
+	// SilentFor is how long the machine has said nothing on a connection that is still open, in whole seconds. It is zero if that has closed.
+	SilentFor time.Duration
 }
 
 // Append implements Message.
 func (g *Gone) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindGone)
-	return finish(codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, g.Shard), g.Machine), g.Enrollment), start)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, g.Shard), g.Machine), g.Enrollment)
+	return finish(codec.AppendUint(dst, uint16(g.SilentFor/time.Second)), start)
 }
 
 // Decode reads a frame's body.
 func (g *Gone) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	g.Shard, g.Machine, g.Enrollment = readShard(&r), readAtMost(&r, ident.MaxMachine), readAtMost(&r, ident.MaxEnrollment)
+	g.SilentFor = time.Duration(codec.Uint[uint16](&r)) * time.Second
 	return r.Done()
 }
 

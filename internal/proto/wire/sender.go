@@ -56,7 +56,8 @@ func (s *Sender) Send(frames []byte) bool {
 		s.closeLocked()
 	}
 	if !s.closed {
-		if s.buf = append(s.buf, frames...); !s.corked {
+		s.buf = append(s.buf, frames...)
+		if !s.corked {
 			s.queued.Signal()
 		}
 	}
@@ -82,7 +83,8 @@ func (s *Sender) Cork() {
 func (s *Sender) Uncork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.corked = false; len(s.buf) > 0 {
+	s.corked = false
+	if len(s.buf) > 0 {
 		s.queued.Signal()
 	}
 }
@@ -139,7 +141,8 @@ func (s *Sender) write(batch []byte) error {
 func (s *Sender) allowTimeFor(left int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.writing = left; left == 0 || s.closed {
+	s.writing = left
+	if left == 0 || s.closed {
 		return false
 	}
 	_ = s.conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // the write reports a closed connection

@@ -43,7 +43,8 @@ func (a *Agent) learnPlacers(reply *exchange.BeatReply, now moment) {
 	a.orderPlacers()
 	l.home = errand{}
 	a.putOffHome(l, now)
-	if l.rank = slices.Index(a.placers, l.address); l.rank < 0 {
+	l.rank = slices.Index(a.placers, l.address)
+	if l.rank < 0 {
 		id.LastResort = l.address
 		a.orderPlacers()
 		l.rank = len(a.placers) - 1 // so that its home comes next

@@ -30,6 +30,7 @@ import (
 	"capline/internal/proto/pki"
 	"capline/internal/proto/spec"
 	"capline/internal/proto/wire"
+	"capline/internal/worker/batch"
 	"capline/internal/worker/datacache"
 	"capline/internal/worker/fetcher"
 	"capline/internal/worker/function"
@@ -53,8 +54,12 @@ type Config struct {
 	Cores int
 	// Memory bounds the bytes of the tasks' input and of their running modules. A task that cannot fit alone is given back.
 	Memory int64
+	// GPU, if set, names the GPU that the machine lends now, or returns nothing. It is called under the agent's lock.
+	GPU func() string
 	// Collect, if set, gives the process's unused memory back to the system. It is called when there is much.
 	Collect func()
+	// Device, if set, does the tensor operations of the jobs that it takes.
+	Device batch.Device
 	// DownloadRate, unless it is zero, limits the input to so many bytes a second. It is at least LeastDownloadRate.
 	DownloadRate int64
 	// Data keeps the data of jobs that have some. Without it the machine takes no such job.
@@ -140,6 +145,8 @@ type Stats struct {
 	State State `json:"state"`
 	// Placer is the address that it is connected to, if any.
 	Placer string `json:"placer,omitempty"`
+	// Outdated tells that a placer has turned it away for its protocol, and the ledger has not answered since.
+	Outdated bool `json:"outdated,omitempty"`
 	// Trouble says why the machine takes no modules, or no work at all, while that is a fault of its own.
 	Trouble string `json:"trouble,omitempty"`
 	// Tasks and Combines count acknowledged results, and Failures acknowledged attempts that gave none.
@@ -248,7 +255,8 @@ func New(identity Identity, config Config) (*Agent, error) {
 		config.Loader = new(function.Loader)
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), instance: rand.Uint64()}
-	if a.lacks, err = config.lacking(); err != nil {
+	a.lacks, err = config.lacking()
+	if err != nil {
 		a.log.Warn("this machine will be given no jobs that run a model", "reason", err)
 	}
 	a.assemble()
@@ -322,7 +330,8 @@ func (a *Agent) Stats() Stats {
 	defer a.loop.Unlock()
 	stats, totals := a.stats, a.runner.Totals()
 	stats.Bytes, stats.Busy, stats.Trouble = totals.Bytes, totals.Busy, a.runner.Trouble()
-	if stats.State = a.state(); a.link != nil {
+	stats.State = a.state()
+	if a.link != nil {
 		stats.Placer = a.link.address
 	}
 	return stats

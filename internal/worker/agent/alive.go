@@ -130,11 +130,13 @@ func (l *link) nextBeatGap() time.Duration {
 // distrust notes why the placer seems useless, and returns when it will be given up.
 func (l *link) distrust(why error, now moment) moment {
 	if l.doubt == nil {
-		if l.giveUpAt = now + loop.Jitter(longestDoubt); now-l.escape.notBefore > longestDoubt {
+		l.giveUpAt = now + loop.Jitter(longestDoubt)
+		if now-l.escape.notBefore > longestDoubt {
 			l.escape.tries = 0 // the last trouble is long past
 		}
 	}
-	if l.doubt = why; now >= l.giveUpAt {
+	l.doubt = why
+	if now >= l.giveUpAt {
 		l.fail(why)
 	}
 	return l.giveUpAt
@@ -143,7 +145,8 @@ func (l *link) distrust(why error, now moment) moment {
 // restartWaits follows a time in which this process did not run, which is no fault of the placer's.
 func (a *Agent) restartWaits(now moment) {
 	l := a.link
-	if l.pingedAt, l.alarmAt = 0, never; l.beat != nil {
+	l.pingedAt, l.alarmAt = 0, never
+	if l.beat != nil {
 		l.beatAt = now
 	}
 	l.inputAt = now
@@ -171,6 +174,9 @@ func (a *Agent) sealBeat(now moment) wire.Letter {
 	l := a.link
 	beat := exchange.Beat{Token: a.beatToken, Instance: a.instance, Placers: a.identity.Placers.Digest(), Version: build.Version(), Watermark: a.identity.EarlierWatermark}
 	beat.Latest, beat.Interims, beat.Unsure = a.identity.latestWatermark(), a.identity.EarlierInterims, a.identity.Unsure
+	if a.config.GPU != nil {
+		beat.GPU = a.config.GPU()
+	}
 	l.beat, l.beatAt = a.channel.SealRequest(nil, 0, beat.Append(nil)), now
 	return wire.Letter{Sealed: l.beat}
 }
@@ -191,7 +197,8 @@ func (a *Agent) handleBeatReply(answer *wire.Answer, now moment) error {
 	if now-l.beatAt < leastPatience/4 { // the overload has passed
 		l.patience = max(leastPatience, l.patience/2)
 	}
-	if l.beat, l.beatAt, a.beatToken = nil, now, reply.Token; !reply.Again {
+	l.beat, l.beatAt, a.beatToken = nil, now, reply.Token
+	if !reply.Again {
 		l.beatAt += l.nextBeatGap()
 		a.noteOnline()
 	}
@@ -218,5 +225,5 @@ func (a *Agent) noteOnline() {
 		a.log.Info("connected", "placer", a.link.address)
 		call(a.config.Hooks.Online)
 	}
-	a.troubles, a.link.stay, a.shutOut = 0, shortestStay, false
+	a.troubles, a.link.stay, a.shutOut, a.stats.Outdated = 0, shortestStay, false, false
 }

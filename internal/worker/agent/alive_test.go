@@ -41,3 +41,16 @@ func TestOnlyAMachineThatLosesLittleByItWaitsLongForALargePlacer(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeartbeatThatCrowdingPutOffComesForwardWhenThatEnds(t *testing.T) {
+	a := &Agent{token: api.Token{Addrs: []string{"a"}}, placers: []string{"a"}}
+	a.assemble()
+	l := a.newLink(move{}, 0)
+	a.attach(l)
+	l.quiet, l.beatAt = 4*wire.LeastQuiet, time.Minute
+	for _, body := range wire.Batch((&wire.Notice{Serving: true, Quiet: wire.LeastQuiet}).Append(nil)).All() {
+		if err := a.handleNotice(body, time.Second); err != nil || l.beatAt != time.Second+3*wire.LeastQuiet {
+			t.Errorf("it is due at %v: %v", l.beatAt, err)
+		}
+	}
+}

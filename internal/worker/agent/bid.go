@@ -117,7 +117,8 @@ func (a *Agent) bidDue(n need, now moment) moment {
 // sealBid returns a bid under the machine's present number, or none if it may not bid.
 func (a *Agent) sealBid(n need, now moment) wire.Bid {
 	b := &a.link.bid
-	if *b = (bid{seen: b.seen, sentAt: now}); a.bidsFrom() > now {
+	*b = (bid{seen: b.seen, sentAt: now})
+	if a.bidsFrom() > now {
 		return wire.Bid{Seen: b.seen}
 	}
 	b.standing, b.want, b.idle = true, n.want, n.idle

@@ -40,7 +40,8 @@ type credit struct {
 func (a *Agent) pull(now moment) (due moment) {
 	if l := a.link; l.trusted {
 		before := len(l.out)
-		if l.out = a.fetcher.AskForModules(l.out); len(l.out) > before {
+		l.out = a.fetcher.AskForModules(l.out)
+		if len(l.out) > before {
 			l.quietSince, l.inputAt = now, now
 		}
 	}

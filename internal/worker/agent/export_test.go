@@ -71,3 +71,10 @@ func NeverFinishing(config Config) Config {
 	}
 	return config
 }
+
+// Started counts the tasks that have left the queue.
+func (a *Agent) Started() int {
+	a.loop.Lock()
+	defer a.loop.Unlock()
+	return a.runner.Started()
+}

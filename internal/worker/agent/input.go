@@ -70,7 +70,8 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 	}
 	if t.Record == nil {
 		learn(&a.pace.record, int64(piece.Size))
-		if t.Size = int64(piece.Size); !a.runner.Fits(&t.work) {
+		t.Size = int64(piece.Size)
+		if !a.runner.Fits(&t.work) {
 			a.giveBack(t, exchange.NoRoom, now)
 			return
 		}
@@ -79,7 +80,8 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 			return
 		}
 	}
-	if t.Record.Bytes = piece.Continue(t.Record.Bytes); t.HasInput() {
+	t.Record.Bytes = piece.Continue(t.Record.Bytes)
+	if t.HasInput() {
 		a.inputMoves = 0
 		a.move(t, running)
 	}
@@ -87,20 +89,23 @@ func (a *Agent) takeRecord(t *task, piece *wire.Piece, now moment) {
 
 // miss notes that a task's input has failed.
 func (a *Agent) miss(t *task, now moment) {
-	if a.missed = true; t.missingSince == 0 || t.refused && a.wish == "" && !a.paused {
+	a.missed = true
+	if t.missingSince == 0 || t.refused && a.wish == "" && !a.paused {
 		t.missingSince = now
 	} else if now-t.missingSince > longestMissing>>a.config.haste {
 		a.giveBack(t, exchange.Disowned, now)
 		return
 	}
-	if t.failedAt = cmp.Or(t.failedAt, now); a.mustFreePlace(t, now) {
+	t.failedAt = cmp.Or(t.failedAt, now)
+	if a.mustFreePlace(t, now) {
 		a.giveBack(t, exchange.Disowned, now)
 		return
 	}
 	if l := t.lane; l.tally[missing] == 0 {
 		l.refetchAt = now + loop.Jitter(loop.BackOff(shortestRefetch, longestRefetch, l.refetches))
 		// One failure is most likely the blob store's, but a placer that keeps failing may be the only one that does.
-		if l.refetches++; l.refetches%4 == 0 {
+		l.refetches++
+		if l.refetches%4 == 0 {
 			a.doubtInput()
 		}
 	}

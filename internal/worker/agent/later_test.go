@@ -19,7 +19,7 @@ func TestAMachineSkipsWhatALaterReleaseAdds(t *testing.T) {
 	}
 	field, job, hashes := []byte{9, 2, 'h', 'i'}, make([]byte, 16), make([]byte, 64)
 	later := slices.Concat(
-		frame(130, []byte("news")),
+		frame(191, []byte("news")),
 		frame(wire.KindNeeds, []byte{1}, job, binary.AppendUvarint(nil, 1<<40), hashes, []byte{1, 0, 0}, field),
 		frame(wire.KindMuster, []byte{1, 7}, field),
 	)

@@ -10,6 +10,7 @@ import (
 
 	"capline/internal/lab/edgetest"
 	"capline/internal/lab/functiontest"
+	"capline/internal/lab/long"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/agent"
@@ -26,6 +27,7 @@ func liveHeap() int64 {
 // These tests weigh the whole process, so they do not run in parallel.
 
 func TestGroupsThatInflateStayWithinTheMemoryAndLeaveNothingBehind(t *testing.T) {
+	long.Test(t)
 	const groups, memory, slack = 16, 40 << 20, 12 << 20
 	c := edgetest.Start(t)
 	c.AddPlacer()

@@ -23,13 +23,13 @@ const (
 	mostHeld = 32
 	// A task that takes longer than so many round trips is not worth holding ahead just to hide one.
 	worthHiding = 50
-	// firstRecords is how many tasks a machine takes before it has seen how large their records are.
-	firstRecords = 2
+	// firstRecords is how many tasks a machine takes before it has seen how large their records are, and how many cores one keeps busy.
+	firstRecords = 1
 )
 
 // A pace is what a machine has learned of its own speed. Each figure is a running mean, or zero while unknown.
 type pace struct {
-	// task is the time that one core takes over a task.
+	// task is the time that one core takes over a group.
 	task time.Duration
 	// record is the size of a task's record, and rate the bytes a second that the link last brought.
 	record int64

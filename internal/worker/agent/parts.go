@@ -20,7 +20,7 @@ func (a *Agent) assemble() {
 	})
 	a.runner = runner.New(&a.loop, machine{a}, a.fetcher, runner.Config{
 		Cores: c.Cores, Memory: c.Memory, Loader: c.Loader, Collect: c.Collect, SandboxReady: c.sandboxReady, FirstRest: c.jobRest,
-		Busy: c.Hooks.Busy, Attempt: c.Hooks.Attempt, Each: c.Hooks.Each, Piece: c.Hooks.Piece, Saved: c.Saved,
+		Busy: c.Hooks.Busy, Attempt: c.Hooks.Attempt, Each: c.Hooks.Each, Piece: c.Hooks.Piece, Saved: c.Saved, Device: c.Device,
 	})
 }
 

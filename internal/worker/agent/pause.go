@@ -6,7 +6,7 @@ import (
 	"capline/internal/proto/exchange"
 )
 
-// A task may take hours, and a volunteer who pauses wants the machine now. So a paused machine soon halts what it has not
+// A task may take hours, and a volunteer who pauses wants the machine now. So a paused machine halts what it has not
 // finished, and then behaves like one that sleeps: it says nothing, and the shards decide how long to wait for it.
 // Giving the tasks back would lose their work, and cost each a read.
 const (
@@ -18,17 +18,21 @@ const (
 )
 
 // Pause takes no more work until Resume, and halts whatever is still in hand after pauseGrace.
-func (a *Agent) Pause() {
+func (a *Agent) Pause() { a.haltIn(pauseGrace >> a.config.haste) }
+
+// Halt is Pause with no grace, for a machine that its owner wants now.
+func (a *Agent) Halt() { a.haltIn(0) }
+
+func (a *Agent) haltIn(grace time.Duration) {
 	a.loop.Change(func() {
-		if !a.paused {
-			grace := pauseGrace >> a.config.haste
-			a.paused, a.haltAt = true, a.loop.Now()+grace
+		if at := a.loop.Now() + grace; !a.paused || at < a.haltAt {
+			a.paused, a.haltAt = true, at
 			time.AfterFunc(grace, func() { a.loop.Change(func() {}) })
 		}
 	})
 }
 
-// Resume undoes Pause.
+// Resume undoes Pause and Halt.
 func (a *Agent) Resume() { a.loop.Change(func() { a.paused = false }) }
 
 // stillEvery is how often the machine writes to a shard at which it holds work. That leaves the request time to arrive.

@@ -77,8 +77,10 @@ func (a *Agent) unreadableJobs() (jobs []ident.Job) {
 			if t.missingSince == 0 || t.stage == gone {
 				continue
 			}
-			if a.missed = true; !t.refused {
-				if failing[t.Job]++; failing[t.Job] == enough {
+			a.missed = true
+			if !t.refused {
+				failing[t.Job]++
+				if failing[t.Job] == enough {
 					jobs = append(jobs, t.Job)
 				}
 			}

@@ -95,7 +95,8 @@ func (a *Agent) noteSettled(settled bool) {
 
 func (a *Agent) saveSoon() {
 	book := &a.stamps
-	if book.unsaved = true; a.config.Save != nil && !book.saving {
+	book.unsaved = true
+	if a.config.Save != nil && !book.saving {
 		book.saving = true
 		a.loop.Go(a.saveStamps)
 	}
@@ -107,7 +108,8 @@ func (a *Agent) anchor(shard ident.Shard) {
 	const first ident.Shard = 1
 	stampedLater := func(l *lane) bool { return l.shard > shard && a.stamps.latest[l.shard].Seq > 0 }
 	if shard != first && !slices.ContainsFunc(a.lanes, stampedLater) {
-		a.lane(first).ungreeted = true
+		l := a.lane(first)
+		l.ungreeted, l.anchors = true, true
 	}
 }
 

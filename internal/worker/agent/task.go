@@ -65,6 +65,8 @@ type task struct {
 	uploaded int
 	// stalled is set if the ledger has them all or took no more, so that the wait is not the line's.
 	stalled bool
+	// doubted is set if its report was on its way when it was distrusted.
+	doubted bool
 }
 
 // move is the only way in which a task's stage changes, so that the tallies and the runner agree with it.
@@ -77,7 +79,8 @@ func (a *Agent) move(t *task, to stage) {
 	t.lane.tally[t.stage]--
 	a.tally[to]++
 	t.lane.tally[to]++
-	if t.stage = to; to == running {
+	t.stage = to
+	if to == running {
 		a.runner.Enqueue(&t.work)
 	} else if to == gone || to == deferred || to >= finished {
 		a.runner.FreeRecord(&t.work)
@@ -139,7 +142,10 @@ func (a *Agent) giveBackAll(chosen func(*task) bool, now moment) {
 func (t *task) Finished(report exchange.Report, now moment) {
 	a := t.lane.agent
 	if !report.Failure.Untried() {
-		learn(&a.pace.task, time.Duration(report.WorkedMicros)*time.Microsecond)
+		// A combine takes milliseconds where a group may take minutes, and a slow machine would then fill its hands with groups.
+		if !t.Task.IsCombine() {
+			learn(&a.pace.task, time.Duration(report.WorkedMicros)*time.Microsecond)
+		}
 		if t.missingSince != 0 {
 			t.lane.refetches = 0
 		}

@@ -52,7 +52,8 @@ func (a *Agent) stalledJobs() (jobs []ident.Job) {
 			if !t.stalled {
 				continue
 			}
-			if bytes[t.Job] += bytesOf(&t.report); bytes[t.Job] > most && !slices.Contains(jobs, t.Job) {
+			bytes[t.Job] += bytesOf(&t.report)
+			if bytes[t.Job] > most && !slices.Contains(jobs, t.Job) {
 				jobs = append(jobs, t.Job)
 			}
 		}
@@ -100,7 +101,8 @@ func (u *uplink) noteAnswer(bytes int, took time.Duration, crawled bool) {
 // noteMoving takes the placer's word that a transfer is slow, and goes on.
 func (a *Agent) noteMoving(now moment) error {
 	for _, l := range a.lanes {
-		if l.crawls = l.open; l.open && now-l.sentAt > longestLetter && len(l.letter.Sealed) > 2*leastLetter {
+		l.crawls = l.open
+		if l.open && now-l.sentAt > longestLetter && len(l.letter.Sealed) > 2*leastLetter {
 			return errLineSlowed
 		}
 	}
@@ -147,6 +149,9 @@ func (a *Agent) enclose(letter *exchange.Request, l *lane, listing bool, room in
 	// Small results go first, and then the upload, so that neither can be starved.
 	var upload *task
 	for _, t := range l.tasks {
+		if t.doubted && t.stage == finished {
+			a.disown(t)
+		}
 		switch {
 		case t.stage != finished:
 		case t.report.Chunk == nil:
@@ -186,7 +191,8 @@ func (a *Agent) resumeUploads(l *lane, reply *exchange.Reply, now moment) {
 			a.move(t, finished)
 			before, whole := t.uploaded, len(t.report.Chunk.Bytes)
 			t.uploaded, l.reportAt = min(int(unfinished.Offset), whole), now
-			if a.uplink.setStalled(t, t.uploaded <= before || t.uploaded == whole); t.stalled { // Others go first next time.
+			a.uplink.setStalled(t, t.uploaded <= before || t.uploaded == whole)
+			if t.stalled { // Others go first next time.
 				l.tasks = append(slices.DeleteFunc(l.tasks, func(other *task) bool { return other == t }), t)
 			}
 		}

@@ -3,6 +3,7 @@ package brake
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 )
 
@@ -10,6 +11,8 @@ import (
 type Brake struct {
 	// released is nil while the brake is off.
 	released atomic.Pointer[chan struct{}]
+	// watchers has a *func() for each call of Watch.
+	watchers sync.Map
 }
 
 type key struct{}
@@ -27,12 +30,29 @@ func Of(ctx context.Context) *Brake {
 func (b *Brake) Apply() {
 	released := make(chan struct{})
 	b.released.CompareAndSwap(nil, &released)
+	b.tell()
 }
 
 // Release turns it off.
 func (b *Brake) Release() {
 	if released := b.released.Swap(nil); released != nil {
 		close(*released)
+	}
+	b.tell()
+}
+
+// Watch calls changed whenever the brake may have, until stop is called. That call must not block.
+func (b *Brake) Watch(changed func()) (stop func()) {
+	if b == nil {
+		return func() {}
+	}
+	b.watchers.Store(&changed, nil)
+	return func() { b.watchers.Delete(&changed) }
+}
+
+func (b *Brake) tell() {
+	for changed := range b.watchers.Range {
+		(*changed.(*func()))()
 	}
 }
 

@@ -161,6 +161,13 @@ func (c *Cache) Doubt(d spec.Data) {
 	delete(c.checked, nameOf(d))
 }
 
+// SetLimit changes Limit while the cache is in use.
+func (c *Cache) SetLimit(limit int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Limit = limit
+}
+
 // Trim brings the folder within a limit that has been lowered.
 func (c *Cache) Trim() error { return c.makeRoom() }
 
@@ -207,7 +214,8 @@ func (c *Cache) hashParts(ctx context.Context, file *os.File, d spec.Data) (pack
 // hasOtherSize reports that a file is whole at its present size, so d is false. Parts are written before they are checked, which would spoil it for other jobs.
 func (c *Cache) hasOtherSize(ctx context.Context, file *os.File, d spec.Data, size int64) bool {
 	other := d
-	if other.Bytes = uint64(size); other.Bytes == d.Bytes || other.Parts() != d.Parts() {
+	other.Bytes = uint64(size)
+	if other.Bytes == d.Bytes || other.Parts() != d.Parts() {
 		return false
 	}
 	found, err := c.hashParts(ctx, file, other)

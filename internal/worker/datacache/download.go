@@ -23,7 +23,7 @@ type Put func(offset, size int64, fill func(to Place, at int64) error) error
 // They end in order, so a file's size tells how far it has come, to within PartsAtOnce.
 func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put Put) error {
 	var encoded Buffer
-	err := fill(ctx, get, pack.DataIndexes, ident.Hash(d.Index), window{Place: &encoded, size: int64(d.Parts()) * sha256.Size})
+	err := fill(ctx, get, pack.DataIndexes, ident.Hash(d.Index), section{Place: &encoded, size: int64(d.Parts()) * sha256.Size})
 	if err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put Pu
 			}
 			offset, size := d.Part(number)
 			err := put(offset, size, func(to Place, at int64) error {
-				err := fill(ctx, get, pack.DataParts, hash, window{Place: to, offset: at, size: size})
+				err := fill(ctx, get, pack.DataParts, hash, section{Place: to, offset: at, size: size})
 				if err == nil {
 					<-before
 				}
@@ -67,7 +67,7 @@ func Download(ctx context.Context, d spec.Data, held pack.Index, get Get, put Pu
 	return cmp.Or(parts.Wait(), ctx.Err())
 }
 
-func fill(ctx context.Context, get Get, kind pack.Kind, hash ident.Hash, to window) error {
+func fill(ctx context.Context, get Get, kind pack.Kind, hash ident.Hash, to section) error {
 	ctx, to.fail = context.WithCancelCause(ctx)
 	defer to.fail(nil)
 	length, err := get(ctx, kind, hash, to)

@@ -33,24 +33,24 @@ func (b *Buffer) ReadAt(data []byte, offset int64) (int, error) {
 	return bytes.NewReader(b.Bytes).ReadAt(data, offset)
 }
 
-// A window is one blob's part of a Place. It drops what would lie beyond that, since a sender may lie.
-type window struct {
+// A section is one blob's part of a Place. It drops what would lie beyond that, since a sender may lie.
+type section struct {
 	Place
 	offset, size int64
 	// fail ends the download, so that no sender is blamed for the disk.
 	fail context.CancelCauseFunc
 }
 
-func (w window) WriteAt(data []byte, offset int64) (int, error) {
-	if offset < w.size {
-		if _, err := w.Place.WriteAt(data[:min(int64(len(data)), w.size-offset)], w.offset+offset); err != nil {
-			w.fail(err)
+func (s section) WriteAt(data []byte, offset int64) (int, error) {
+	if offset < s.size {
+		if _, err := s.Place.WriteAt(data[:min(int64(len(data)), s.size-offset)], s.offset+offset); err != nil {
+			s.fail(err)
 			return 0, err
 		}
 	}
 	return len(data), nil
 }
 
-func (w window) ReadAt(data []byte, offset int64) (int, error) {
-	return io.NewSectionReader(w.Place, w.offset, w.size).ReadAt(data, offset)
+func (s section) ReadAt(data []byte, offset int64) (int, error) {
+	return io.NewSectionReader(s.Place, s.offset, s.size).ReadAt(data, offset)
 }

@@ -115,6 +115,30 @@ func (f *Fetcher) ReleaseData() {
 	}
 }
 
+// SetLimits changes Config.Memory and Config.Rate.
+func (f *Fetcher) SetLimits(memory, rate int64) {
+	if rate != f.config.Rate {
+		f.config.Rate, f.allowedAt = rate, 0
+	}
+	if memory != f.config.Memory {
+		f.config.Memory = memory
+		f.reviewData()
+	}
+}
+
+// HoldAnew lets go of the data that no task reads, and asks the store again for room. It follows a change in the store's limit.
+func (f *Fetcher) HoldAnew() {
+	f.data = slices.DeleteFunc(f.data, func(file *dataFile) bool {
+		unread := !f.readsData(file.Data)
+		if unread {
+			file.cancel()
+		}
+		return unread
+	})
+	f.reviewData()
+	f.machine.Rebid()
+}
+
 // reviewData holds just the data that the placer names, or that a task reads.
 func (f *Fetcher) reviewData() {
 	var needs wire.Needs
@@ -248,7 +272,8 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 		}
 		if short, isShort := errors.AsType[datacache.Shortfall](err); isShort {
 			var freed bool
-			if f.loop.Change(func() { file.tried, freed = true, f.displace(file, int64(short)) }); freed {
+			f.loop.Change(func() { file.tried, freed = true, f.displace(file, int64(short)) })
+			if freed {
 				hurry()
 				continue
 			}
@@ -280,7 +305,8 @@ func (f *Fetcher) fetchData(ctx context.Context, file *dataFile, data spec.Data,
 			f.loop.Log.Warn("takes no work of a job until it has its data", "sha256", data.SHA256, "bytes", data.Bytes, "reason", err)
 		}
 		sleep.For(hurried, rest)
-		if hurry(); ctx.Err() != nil {
+		hurry()
+		if ctx.Err() != nil {
 			return
 		}
 	}
@@ -321,7 +347,8 @@ func (f *Fetcher) Data(ctx context.Context, job ident.Job, data spec.Data) (path
 				continue
 			case <-patience.C:
 				var isExcused bool
-				if f.loop.Change(func() { isExcused = file.checking || !f.machine.TakesData(true) }); isExcused {
+				f.loop.Change(func() { isExcused = file.checking || !f.machine.TakesData(true) })
+				if isExcused {
 					continue
 				}
 			case <-ctx.Done():

@@ -29,7 +29,8 @@ func (f *Fetcher) verify(ctx context.Context, file *dataFile) (right bool) {
 	right = f.config.Store.Verify(ctx, data)
 	f.loop.Lock()
 	now := f.loop.Now()
-	if file.verifyAt = now + verifyAfter(data, now-began); !right && ctx.Err() == nil {
+	file.verifyAt = now + verifyAfter(data, now-began)
+	if !right && ctx.Err() == nil {
 		f.recheckData(file)
 		f.loop.Advance(now)
 	}
@@ -51,7 +52,8 @@ func (f *Fetcher) recheckData(file *dataFile) {
 	file.doubted, f.data = true, slices.Delete(f.data, at, at+1)
 	f.config.Forget(file.Data)
 	next := f.startData(file.Need, true, 0)
-	if next.checkedFor = file.checkedFor; untouched {
+	next.checkedFor = file.checkedFor
+	if untouched {
 		file.next = next
 	}
 	f.machine.Rebid()
@@ -63,7 +65,8 @@ func (f *Fetcher) checkFor(job ident.Job, file *dataFile) *dataFile {
 		file.checkedFor = nil
 	}
 	if !slices.Contains(file.checkedFor, job) {
-		if file.checkedFor = append(file.checkedFor, job); file.path != "" {
+		file.checkedFor = append(file.checkedFor, job)
+		if file.path != "" {
 			f.recheckData(file)
 		}
 	}
@@ -96,7 +99,8 @@ func (f *Fetcher) kept(ctx context.Context, file *dataFile) bool {
 			case <-changed:
 			case <-ctx.Done():
 			}
-			if f.loop.Lock(); file.mended {
+			f.loop.Lock()
+			if file.mended {
 				return false
 			}
 		}

@@ -83,7 +83,8 @@ func (f *Fetcher) fetchPart(ctx context.Context, file *dataFile, kind pack.Kind,
 	f.loop.Go(func() {
 		defer endLead()
 		length := f.fromMirrors(race, mirrors, file, path, hash, mirrorsSide{place})
-		if mirrored <- length; length > 0 {
+		mirrored <- length
+		if length > 0 {
 			end(nil)
 		}
 	})

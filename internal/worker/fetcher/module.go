@@ -67,7 +67,8 @@ func (f *Fetcher) TakeModule(piece *wire.Piece) error {
 	}
 	module := f.modules[i]
 	module.bytes = slices.Grow(module.bytes, max(0, int(piece.Size)-len(module.bytes)))
-	if module.bytes = piece.Continue(module.bytes); len(module.bytes) >= int(piece.Size) {
+	module.bytes = piece.Continue(module.bytes)
+	if len(module.bytes) >= int(piece.Size) {
 		module.bytes = module.bytes[:piece.Size]
 		close(module.done)
 		f.forgetModule(module)

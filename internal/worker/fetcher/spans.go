@@ -132,7 +132,8 @@ func (f *Fetcher) AskForData(out []byte, wanted bool, now loop.Moment) (_ []byte
 	case now < f.allowedAt:
 		return out, f.allowedAt
 	default:
-		if s.size = max(s.size, LeastSpan); f.config.Rate > 0 {
+		s.size = max(s.size, LeastSpan)
+		if f.config.Rate > 0 {
 			s.size = min(s.size, max(LeastSpan, f.config.Rate/2))
 		}
 		part := f.parts[f.nextPart()]

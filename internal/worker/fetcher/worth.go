@@ -58,7 +58,8 @@ func (f *Fetcher) awaitWorth(ctx context.Context, file *dataFile, data spec.Data
 				wait = believed
 			}
 			worth = f.isWorth(file, lacking)
-			if file.hurry, file.putOff = hurry, !worth; worth && lacking > 0 && !f.mayTakeRoom(file) {
+			file.hurry, file.putOff = hurry, !worth
+			if worth && lacking > 0 && !f.mayTakeRoom(file) {
 				worth, wait = false, roomCheckEvery
 			}
 		})
@@ -85,7 +86,8 @@ func (t *transfer) get(ctx context.Context, kind pack.Kind, hash ident.Hash, to 
 	f, worth := t.fetcher, false
 	lacking := f.config.Store.Lacks(t.data)
 	f.loop.Change(func() {
-		if t.file.checking, worth = false, f.isWorth(t.file, lacking); !t.file.mended {
+		t.file.checking, worth = false, f.isWorth(t.file, lacking)
+		if !t.file.mended {
 			t.file.mended, t.file.tried = true, true
 			t.file.announce()
 		}

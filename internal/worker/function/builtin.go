@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/brake"
 )
@@ -118,7 +119,7 @@ func (builtIn) Join(_ context.Context, parts []Summary) (Summary, error) {
 func (builtIn) HasOwnCombine() bool { return false }
 
 var (
-	errBadResult  = fmt.Errorf("%w: not a result of this function", ErrBadInput)
+	errBadResult  = resultfmt.ErrBadResult
 	errBadPartial = fmt.Errorf("%w: not a combine's output of this function", ErrBadInput)
 )
 

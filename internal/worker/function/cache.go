@@ -63,7 +63,8 @@ func (l *Loader) slot(key cacheKey) *cacheSlot {
 		oldest := l.recent[0]
 		l.dropIf(func(s *cacheSlot) bool { return s == oldest })
 	}
-	if slot.usedAt, l.recent = time.Now(), append(l.recent, slot); l.Memory > 0 && !l.expiring {
+	slot.usedAt, l.recent = time.Now(), append(l.recent, slot)
+	if l.Memory > 0 && !l.expiring {
 		l.expiring = true
 		time.AfterFunc(expireEvery, l.expire)
 	}
@@ -104,7 +105,8 @@ func (l *Loader) expire() {
 		}
 		return time.Since(s.usedAt) >= keepModules
 	})
-	if l.expiring = len(l.recent) > 0; l.expiring {
+	l.expiring = len(l.recent) > 0
+	if l.expiring {
 		time.AfterFunc(expireEvery, l.expire)
 	}
 }
@@ -203,7 +205,8 @@ func (l *Loader) shed(bytes int64) {
 	})
 	dropped := l.bytes < before
 	l.pool.MakeWay(l.own + l.bytes)
-	if l.mu.Unlock(); dropped {
+	l.mu.Unlock()
+	if dropped {
 		debug.FreeOSMemory()
 	}
 }

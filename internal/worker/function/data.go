@@ -13,7 +13,7 @@ import (
 )
 
 // SharesData reports whether all calls of a function on this machine read one copy of its data in memory.
-func SharesData(s spec.Spec) bool { return sandbox.SharesData || s.Needs&spec.Tensors != 0 }
+func SharesData(s spec.Spec) bool { return sandbox.SharesData || s.Needs&AnyTensors != 0 }
 
 // A DataFile is a module's data on this machine. The zero value is none.
 type DataFile struct {

@@ -7,10 +7,14 @@ import (
 	"regexp"
 	"slices"
 
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 )
 
-const maxFields = 32
+const (
+	maxFields   = 32
+	tooLongLine = `"too long"`
+)
 
 var (
 	fieldName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,39}$`)
@@ -20,17 +24,24 @@ var (
 
 // A description is what a module says of itself.
 type description struct {
-	ABI          int      `json:"abi"`
-	Each         bool     `json:"each"`
-	Bytes        bool     `json:"bytes"`
-	Combine      bool     `json:"combine"`
-	Summarize    bool     `json:"summarize"`
-	Fields       []string `json:"fields"`
-	Vectors      []string `json:"vectors"`
-	Varies       bool     `json:"varies"`
-	ResultBytes  uint32   `json:"result_bytes"`
-	SummaryBytes uint32   `json:"summary_bytes"`
-	Params       bool     `json:"params"`
+	ABI          int    `json:"abi"`
+	Each         bool   `json:"each"`
+	Bytes        bool   `json:"bytes"`
+	Extracted    bool   `json:"extracted"`
+	Combine      bool   `json:"combine"`
+	Summarize    bool   `json:"summarize"`
+	Varies       bool   `json:"varies"`
+	ResultBytes  uint32 `json:"result_bytes"`
+	SummaryBytes uint32 `json:"summary_bytes"`
+	Params       bool   `json:"params"`
+	// Declines lets it print tooLongLine in the place of a record.
+	Declines bool `json:"declines"`
+	// BaseBytes for each document, and BytesPerInputByte for each of the sealed group's, are the length of a result that follows its input's.
+	BaseBytes         uint32 `json:"base_bytes"`
+	BytesPerInputByte uint32 `json:"bytes_per_input_byte"`
+	// LeastSeconds is the time that a document may need with these parameters.
+	LeastSeconds uint32 `json:"least_seconds"`
+	resultfmt.Layout
 	// Refusal, if set, is why the module cannot run with its data or its parameters.
 	Refusal string `json:"refusal"`
 }
@@ -82,16 +93,23 @@ func parseDescription(output []byte, abi int) (description, error) {
 			return d, fmt.Errorf("%w: each of its vectors must be one of its fields", ErrBadModule)
 		}
 	}
+	if d.Declines && (!d.Each || len(d.Fields) == 0) {
+		return d, fmt.Errorf(`%w: only one that has fields and declares "each" can decline a document`, ErrBadModule)
+	}
+	if d.BytesPerInputByte > 0 && (!d.Declines || d.Varies || d.Combine || d.BytesPerInputByte > spec.MaxResultBytes) {
+		return d, fmt.Errorf(`%w: with "bytes_per_input_byte", of at most %d, it must declare "declines", and neither "varies" nor "combine"`, ErrBadModule, spec.MaxResultBytes)
+	}
 	return d, nil
 }
 
 // size fills in the sizes that s leaves open. A module that declares none gets room for all that it could print in
 // format 0, and no more: a label for each document, or UndeclaredRoom if it has a summary too.
 func (d description) size(s spec.Spec) spec.Spec {
-	s.ResultBytes = cmp.Or(s.ResultBytes, d.ResultBytes)
+	s.Seconds, s.ResultBytes = max(s.Seconds, min(d.LeastSeconds, spec.MaxSeconds)), cmp.Or(s.ResultBytes, d.ResultBytes)
 	s.Large = len(d.Fields) > 0 && s.ResultBytes > spec.MaxLabelBytes
-	s.Varies, s.Unsummed = s.Large && d.Varies, false
-	if s.SummaryBytes = cmp.Or(s.SummaryBytes, d.SummaryBytes); !d.Combine {
+	s.Varies, s.Unsummed = s.Large && (d.Varies || d.BytesPerInputByte > 0), false
+	s.SummaryBytes = cmp.Or(s.SummaryBytes, d.SummaryBytes)
+	if !d.Combine {
 		s.SummaryBytes = 0
 	} else if s.ResultBytes == 0 && s.SummaryBytes == 0 {
 		return s
@@ -100,4 +118,10 @@ func (d description) size(s spec.Spec) spec.Spec {
 	}
 	s.ResultBytes = cmp.Or(s.ResultBytes, spec.MaxLabelBytes)
 	return s
+}
+
+// SchemaOf is zero for the built-in classifier.
+func SchemaOf(program Program) resultfmt.Schema {
+	p, _ := program.(moduleProgram)
+	return p.lines().Schema
 }

@@ -23,7 +23,9 @@ func (p moduleProgram) runOneByOne(ctx context.Context, docs [][]byte, limit tim
 
 // runEach gives every document the time limit.
 func (p moduleProgram) runEach(ctx context.Context, docs [][]byte) ([]byte, error) {
-	return p.assemble(ctx, len(docs), func(i int) (piece, error) { return p.runOne(ctx, docs[i]) })
+	pieceOf, stop := p.piecesOf(ctx, docs)
+	defer stop()
+	return p.assemble(ctx, len(docs), pieceOf)
 }
 
 // runOne fails only if another machine might not: the module's own faults are in the piece.
@@ -40,7 +42,7 @@ func (p moduleProgram) runOne(ctx context.Context, doc []byte) (piece, error) {
 
 // assemble returns the result of the group whose documents give these pieces.
 func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc int) (piece, error)) ([]byte, error) {
-	size := p.spec.ResultSize(docs)
+	size := p.resultSize(docs)
 	entries, summaries, err := p.fit(ctx, docs, pieceOf, size)
 	result := moduleResult{entries: entries, apart: docs > 1 && p.spec.Format == spec.Matched}
 	if docs == 1 && len(summaries) == 1 {

@@ -3,6 +3,7 @@ package function
 import (
 	"fmt"
 
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 )
 
@@ -40,13 +41,13 @@ func fitFormat0(output []byte) ([]byte, error) {
 func decodeResultInFormat0(encoded []byte) (moduleResult, error) {
 	codes, rest, _ := cutField(encoded)
 	summary, rest, ok := cutField(rest)
-	if !ok || len(codes) == 0 || len(encoded) > spec.UndeclaredRoom || !isText(summary) {
+	if !ok || len(codes) == 0 || len(encoded) > spec.UndeclaredRoom || !resultfmt.IsText(summary) {
 		return moduleResult{}, errBadResult
 	}
 	var dictionary []string
 	for len(rest) > 0 {
 		var label []byte
-		if label, rest, _ = cutField(rest); !isLabel(label) {
+		if label, rest, _ = cutField(rest); !resultfmt.IsLabel(label) {
 			return moduleResult{}, errBadResult
 		}
 		dictionary = append(dictionary, string(label))

@@ -13,6 +13,7 @@ import (
 	"errors"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/resultfmt"
 	"capline/internal/worker/sandbox"
 )
 
@@ -59,6 +60,12 @@ type Program interface {
 	SumsUpRecords() bool
 }
 
+// What a Program gives.
+type (
+	Record = resultfmt.Record
+	Field  = resultfmt.Field
+)
+
 // Summary is the final answer of a job.
 type Summary struct {
 	// Counts is the number of documents with each label that occurs.
@@ -84,8 +91,9 @@ var (
 	ErrTimeLimit      = sandbox.ErrTimeLimit
 	ErrMemoryLimit    = sandbox.ErrMemoryLimit
 	ErrOutputTooLarge = sandbox.ErrOutputTooLarge
-	ErrBadOutput      = errors.New("the function's output is malformed")
-	ErrBadInput       = errors.New("the function's input is malformed")
+	ErrBadOutput      = resultfmt.ErrBadOutput
+	ErrBadInput       = resultfmt.ErrBadInput
+	ErrTooLong        = errors.New("the function declined a document as too long")
 	ErrBadModule      = sandbox.ErrBadModule
 	// ErrWrongModule is the source's fault, not the task's: fetch again.
 	ErrWrongModule = errors.New("the module does not match the job's hash")
@@ -114,6 +122,8 @@ func FailureOf(err error) exchange.Failure {
 		return exchange.ResultTooLarge
 	case errors.Is(err, ErrBadOutput):
 		return exchange.BadOutput
+	case errors.Is(err, ErrTooLong):
+		return exchange.TooLong
 	case errors.Is(err, ErrBadInput):
 		return exchange.BadInput
 	case errors.Is(err, ErrTrap), errors.Is(err, ErrBadModule):
@@ -122,4 +132,17 @@ func FailureOf(err error) exchange.Failure {
 		return exchange.NoRoom
 	}
 	return exchange.Disowned
+}
+
+// Labels splits a result of Run into one label for each document, which is empty if the document failed.
+func Labels(p Program, result []byte) ([]string, error) {
+	records, err := p.Records(result)
+	if err != nil {
+		return nil, err
+	}
+	labels := make([]string, len(records))
+	for i, record := range records {
+		labels[i] = record.Label
+	}
+	return labels, nil
 }

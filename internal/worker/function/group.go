@@ -53,7 +53,8 @@ func checkGroup(docs [][]byte) error {
 	}
 	size := 0
 	for _, doc := range docs {
-		if size += len(doc); size > spec.MaxGroupBytes {
+		size += len(doc)
+		if size > spec.MaxGroupBytes {
 			return fmt.Errorf("%w: a group holds at most %d MiB", ErrBadInput, spec.MaxGroupBytes>>20)
 		}
 	}

@@ -25,6 +25,9 @@ func RunHere(ctx context.Context, program Program, docs [][]byte) ([]Record, err
 	each := p.Each()
 	// No owner has to agree, so an earlier release's job has its lines matched too, and any job's may be as long as it allows.
 	p.spec.Format, p.spec.Large = spec.Matched, true
+	if each && p.description.Each { // Only then may its documents be batched.
+		p.spec.Format = spec.MatchedOneByOne
+	}
 	if !each {
 		whole, err := p.runBy(ctx, sandbox.RunLongest, docs)
 		switch {
@@ -38,8 +41,10 @@ func RunHere(ctx context.Context, program Program, docs [][]byte) ([]Record, err
 		ctx = sandbox.WithBudget(ctx, timeFor(p.spec, docs))
 	}
 	entries := make([]entry, len(docs))
-	for i, doc := range docs {
-		one, err := p.runOne(ctx, doc)
+	pieceOf, stop := p.piecesOf(ctx, docs)
+	defer stop()
+	for i := range docs {
+		one, err := pieceOf(i)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +81,7 @@ func HaveRoom(program Program, records []Record) bool {
 	}
 	var result moduleResult
 	for _, record := range records {
-		line, _ := p.lines().store(string(record.line())) // One that failed takes no room.
+		line, _ := p.lines().Store(string(record.Line())) // One that failed takes no room.
 		result.entries = append(result.entries, entry{line, record.Failure})
 	}
 	return result.size() <= p.spec.ResultSize(len(records))

@@ -92,12 +92,13 @@ func (l *Loader) LoadFor(ctx context.Context, job ident.Job, s spec.Spec, fetch 
 		if err != nil {
 			return nil, fmt.Errorf("fetching the function's module: %w", err)
 		}
-		if slot.module, slot.description, err = l.open(ctx, s, wasm, dataPath, params); err != nil {
+		slot.module, slot.description, err = l.open(ctx, s, wasm, dataPath, params)
+		if err != nil {
 			return nil, err
 		}
 		l.count(slot)
 	}
-	return moduleProgram{job, s, slot.description, slot.module, slot.module.Call, l.Stderr}, nil
+	return moduleProgram{job: job, spec: s, description: slot.description, module: slot.module, call: slot.module.Call, stderr: l.Stderr}, nil
 }
 
 // LoadNew is Load for a job that is yet to be made, whose module is at hand. It returns the job's spec: s in the
@@ -109,6 +110,9 @@ func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data Dat
 	if module, ok := program.(moduleProgram); ok {
 		module.spec = module.description.size(s)
 		module.spec.Format, module.spec.Needs = spec.Matched, needsOf(module.module)
+		if module.description.Declines {
+			module.spec.Needs |= spec.Declines
+		}
 		if module.description.Each {
 			module.spec.Format = spec.MatchedOneByOne
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
@@ -44,7 +45,7 @@ func IsUnmatched(ctx context.Context, program Program, encoded []byte) (bool, er
 		return false, err
 	}
 	first, _, _ := bytes.Cut(result.summary, []byte("\n"))
-	if _, notRecord := parseRecord(string(first), p.Fields()); len(result.summary) == 0 || notRecord == nil && len(p.Fields()) > 0 {
+	if _, notRecord := resultfmt.ParseRecord(string(first), p.Fields()); len(result.summary) == 0 || notRecord == nil && len(p.Fields()) > 0 {
 		err = p.checkMatched(ctx, result)
 	}
 	if isOwnFault(err) {
@@ -56,7 +57,8 @@ func IsUnmatched(ctx context.Context, program Program, encoded []byte) (bool, er
 func (p moduleProgram) checkBySummarize(ctx context.Context, result moduleResult) (err error) {
 	records := make([]Record, len(result.entries))
 	for i, e := range result.entries {
-		if records[i], err = p.lines().read(e.line); err != nil {
+		records[i], err = p.lines().Read(e.line)
+		if err != nil {
 			return err
 		}
 	}
@@ -119,30 +121,52 @@ func (p moduleProgram) checkByCombine(ctx context.Context, result moduleResult) 
 
 var errSkipped = fmt.Errorf("%w: it prints nothing for one of the documents; print a line for each", ErrBadOutput)
 
-// checkNoneSkipped is for output whose last label could as well begin its summary, since combine gives that line back.
-// The output then shows nothing, so the module is asked about each document alone.
-func (p moduleProgram) checkNoneSkipped(ctx context.Context, docs [][]byte, result moduleResult) error {
+var errAmbiguous = fmt.Errorf("%w: its labels could pass for lines of its summary, and a document has another label alone than in its group, "+
+	"as after a line too few or too many; give the module summarize, or declare each", ErrBadOutput)
+
+// checkAlone is for output whose labels could as well be lines of its summary. That output shows nothing of where they end,
+// so it is taken only if each document has the same label alone.
+func (p moduleProgram) checkAlone(ctx context.Context, docs [][]byte, result moduleResult) (failure error) {
 	if len(docs) == 1 || !p.HasOwnCombine() || p.SumsUpRecords() {
 		return nil
 	}
-	last, err := p.lines().read(result.entries[len(docs)-1].line)
-	if err != nil {
+	if passes, err := p.passesForSummary(ctx, result.entries); err != nil || !passes {
 		return err
-	}
-	if combined, err := p.merge(ctx, [][]byte{append(last.line(), '\n')}); err != nil && !isOwnFault(err) {
-		return err
-	} else if err != nil || !isSameText(combined, last.line()) {
-		return nil
 	}
 	ctx = sandbox.WithBudget(ctx, timeFor(p.spec, docs))
-	for alone := range slices.Chunk(docs, 1) {
-		if output, err := p.call(ctx, p.job, timeFor(p.spec, alone), p.runFor(alone), alone); err != nil && !isOwnFault(err) {
+	for i := range docs {
+		alone := docs[i : i+1]
+		output, err := p.call(ctx, p.job, timeFor(p.spec, alone), p.runFor(alone), alone)
+		first, _, _ := bytes.Cut(output, []byte("\n"))
+		line, _ := p.lines().Store(string(first)) // One that is no record differs.
+		switch {
+		case isOwnFault(err):
+		case err != nil:
 			return err
-		} else if err == nil && len(output) == 0 {
+		case len(output) == 0:
 			return errSkipped
+		case line != result.entries[i].line:
+			failure = errAmbiguous
 		}
 	}
-	return nil
+	return failure
+}
+
+// passesForSummary reports whether combine gives back the last label or the first. The last may be a stray line, and the first cannot have shifted.
+func (p moduleProgram) passesForSummary(ctx context.Context, entries []entry) (bool, error) {
+	for _, line := range slices.Compact([]string{entries[len(entries)-1].line, entries[0].line}) {
+		record, err := p.lines().Read(line)
+		if err != nil {
+			return false, err
+		}
+		combined, err := p.merge(ctx, [][]byte{append(record.Line(), '\n')})
+		if err != nil && !isOwnFault(err) {
+			return false, err
+		} else if err == nil && isSameText(combined, record.Line()) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func isSameText(a, b []byte) bool { return bytes.Equal(bytes.TrimSpace(a), bytes.TrimSpace(b)) }

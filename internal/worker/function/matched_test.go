@@ -2,7 +2,9 @@ package function
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -47,7 +49,42 @@ func TestASummaryThatLooksLikeLabelsHidesNoMissingLine(t *testing.T) {
 	}
 }
 
-func TestKnownASummaryThatLooksLikeLabelsHidesALineTooMany(t *testing.T) {
-	got := brief(sentRecords(t, lister(), group("a x", "b", "c")))
-	knownbugs.Expect(t, "summary-like-labels-hides-a-missing-line", got == "a x b", "the labels are "+got)
+func TestASummaryThatLooksLikeLabelsHidesNoShiftedLabel(t *testing.T) {
+	for _, texts := range [][]string{{"a x", "b", "c"}, {"a", "b x y", "c"}, {"a x", "", "c"}} {
+		if records := sentRecords(t, lister(), group(texts...)); records[2].Label != "c" || !records[2].Apart {
+			t.Errorf("%q gives %s", texts, brief(records))
+		}
+	}
+	if _, err := Try(t.Context(), lister(), Sample{group("a", "b"), group("a x", "b")}); !errors.Is(err, errAmbiguous) {
+		t.Errorf("its trial gives %v", err)
+	}
+}
+
+// printing has no combine, so its lines are counted. It prints what lines makes of each document and the one before it.
+func printing(lines func(before, text string) []string) moduleProgram {
+	p := lister()
+	p.description.Combine = false
+	p.call = func(_ context.Context, _ ident.Job, _ time.Duration, _ sandbox.Operation, items [][]byte) (output []byte, _ error) {
+		before := ""
+		for _, text := range items {
+			for _, line := range lines(before, string(text)) {
+				output = append(output, line+"\n"...)
+			}
+			before = string(text)
+		}
+		return output, nil
+	}
+	return p
+}
+
+// The sound module labels an attachment by the document before it. The faulty one labels each by itself, with a line
+// too many for the mail and none for the scan. They print the same for the family, and to refuse that would bar every function of families.
+func TestLimitALineTooManyAndOneTooFewLookLikeAFamilysLabels(t *testing.T) {
+	sound := printing(func(before, text string) []string { return []string{cmp.Or(before, text)} })
+	faulty := printing(func(_, text string) []string {
+		return map[string][]string{"mail": {"mail", "mail"}, "memo": {"memo"}}[text]
+	})
+	docs := group("mail", "memo", "scan")
+	right, wrong := brief(sentRecords(t, sound, docs)), brief(sentRecords(t, faulty, docs))
+	knownbugs.Expect(t, "shifted-lines-look-like-a-familys-labels", right == wrong, "the memo's own label goes to the scan, in "+wrong)
 }

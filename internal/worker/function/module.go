@@ -3,6 +3,7 @@ package function
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
@@ -24,6 +26,8 @@ type moduleProgram struct {
 	call func(context.Context, ident.Job, time.Duration, sandbox.Operation, [][]byte) ([]byte, error)
 	// stderr, if set, is told why a document failed, of which its result has only the kind.
 	stderr io.Writer
+	// inputBytes is the length of the sealed group that it is about to run, if that is known.
+	inputBytes int
 }
 
 var errOverfull = fmt.Errorf("%w: the group's records and summary do not fit in its result", ErrOutputTooLarge)
@@ -96,6 +100,9 @@ func (p moduleProgram) Run(ctx context.Context, docs [][]byte) ([]byte, error) {
 // finish encodes and pads a result, and gives a large one the summary that is all that a combine sees of it.
 func (p moduleProgram) finish(result moduleResult) []byte {
 	padded := p.spec.PaddedSize(len(result.entries), result.size())
+	if p.followsInput() {
+		padded = p.resultSize(len(result.entries))
+	}
 	encoded := pad(result.appendTo(make([]byte, 0, padded+p.spec.SummarySize())), padded)
 	if p.spec.SummarySize() == 0 {
 		return encoded
@@ -133,7 +140,10 @@ func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs []
 		}
 		var line []byte
 		line, output, _ = bytes.Cut(output, []byte("\n"))
-		stored, err := p.lines().store(string(line))
+		if p.lines().Declines && string(line) == tooLongLine {
+			return result, ErrTooLong
+		}
+		stored, err := p.lines().Store(string(line))
 		if err != nil {
 			return result, err
 		}
@@ -145,8 +155,8 @@ func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs []
 	switch {
 	case len(output) > 0 && !p.HasOwnCombine():
 		return result, fmt.Errorf("%w: more lines than the group's %d documents, from a module with no combine", ErrBadOutput, len(docs))
-	case !isText(output):
-		return result, errBadSummary
+	case !resultfmt.IsText(output):
+		return result, resultfmt.ErrBadSummary
 	}
 	result.summary = bytes.Clone(output) // It must not keep all of the output.
 	if p.spec.Format < spec.Matched {
@@ -155,11 +165,11 @@ func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs []
 	if err := p.checkMatched(ctx, result); err != nil {
 		return result, err
 	}
-	return result, p.checkNoneSkipped(ctx, docs, result)
+	return result, p.checkAlone(ctx, docs, result)
 }
 
 func (p moduleProgram) failed(reason error) entry {
-	if p.stderr != nil {
+	if p.stderr != nil && !errors.Is(reason, ErrTooLong) { // Its row says all of that.
 		_, _ = fmt.Fprintln(p.stderr, "capline:", reason) // The result must not depend on who listens.
 	}
 	return entry{failure: FailureOf(reason)}
@@ -173,7 +183,7 @@ func (p moduleProgram) decode(result []byte) (decoded moduleResult, records []Re
 	if p.spec.Format == 0 {
 		decoded, err = decodeResultInFormat0(result)
 	} else {
-		decoded, err = decodeResult(p.spec, result)
+		decoded, err = decodePadded(p.spec, result, p.followsInput())
 	}
 	if err != nil {
 		return decoded, nil, err
@@ -192,7 +202,7 @@ func (p moduleProgram) read(entries []entry) (records []Record, err error) {
 			records[i].Failure = e.failure
 		} else if record, repeated := long[e.line]; repeated {
 			records[i] = record
-		} else if records[i], err = p.lines().read(e.line); err != nil {
+		} else if records[i], err = p.lines().Read(e.line); err != nil {
 			return nil, errBadResult
 		} else if len(e.line) > spec.MaxResult { // A result of 1 MiB that repeats one line must not open as gigabytes.
 			long[e.line] = records[i]

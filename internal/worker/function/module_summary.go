@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 	"capline/internal/worker/sandbox"
 )
@@ -53,7 +54,7 @@ func (p moduleProgram) partialOf(result moduleResult) []byte {
 	summary := Summary{Text: string(result.summary), Counts: map[string]uint64{}}
 	for _, e := range result.entries {
 		if e.failure == exchange.NoFailure && !p.HasOwnCombine() {
-			summary.Counts[p.lines().labelOf(e.line)]++
+			summary.Counts[p.lines().LabelOf(e.line)]++
 		}
 	}
 	return encodePartial(summary.encode(), p.spec.SummarySize())
@@ -99,7 +100,8 @@ func (p moduleProgram) Fold(ctx context.Context, partials [][]byte) (Summary, er
 	summaries := make([][]byte, len(partials))
 	for i, partial := range partials {
 		var err error
-		if summaries[i], err = p.openPartial(partial, counts); err != nil {
+		summaries[i], err = p.openPartial(partial, counts)
+		if err != nil {
 			return Summary{}, err
 		}
 	}
@@ -129,7 +131,7 @@ func (p moduleProgram) openPartial(partial []byte, counts map[string]uint64) (su
 		}
 	}
 	if p.HasOwnCombine() {
-		if !isText(partial) {
+		if !resultfmt.IsText(partial) {
 			return nil, errBadPartial
 		}
 		return partial, nil
@@ -137,7 +139,7 @@ func (p moduleProgram) openPartial(partial []byte, counts map[string]uint64) (su
 	for len(partial) > 0 {
 		label, rest, _ := cutField(partial)
 		count, rest, ok := cutNumber(rest)
-		if !ok || !isLabel(label) {
+		if !ok || !resultfmt.IsLabel(label) {
 			return nil, errBadPartial
 		}
 		counts[string(label)] += count
@@ -164,8 +166,8 @@ func (p moduleProgram) merge(ctx context.Context, summaries [][]byte) ([]byte, e
 			if err != nil {
 				return nil, err
 			}
-			if !isText(summary) {
-				return nil, errBadSummary
+			if !resultfmt.IsText(summary) {
+				return nil, resultfmt.ErrBadSummary
 			}
 			merged = append(merged, summary)
 		}

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"capline/internal/lab/functiontest"
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 )
 
@@ -243,7 +244,7 @@ func TestCopiesHaveTheTimeOfTheGroupsThatTheyWouldFill(t *testing.T) {
 
 func TestASummaryIsGivenALabelAsItWasPrinted(t *testing.T) {
 	const line = `["M&A <\"new\">","R&D"]`
-	if got := must(parseRecord(line, []string{"subject"})).line(); string(got) != line {
+	if got := must(resultfmt.ParseRecord(line, []string{"subject"})).Line(); string(got) != line {
 		t.Errorf("%s came back as %s", line, got)
 	}
 }

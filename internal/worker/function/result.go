@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 // ownFaults are the failures that a function brings on itself, and so has on every machine.
-var ownFaults = []exchange.Failure{exchange.Crashed, exchange.MemoryLimit, exchange.ResultTooLarge, exchange.BadOutput}
+var ownFaults = []exchange.Failure{exchange.Crashed, exchange.MemoryLimit, exchange.ResultTooLarge, exchange.BadOutput, exchange.TooLong}
 
 // Faulty reports whether a result of Run has a failed document. It is false for any output of Combine.
 func Faulty(s spec.Spec, result []byte) bool {
@@ -111,7 +112,12 @@ func (r moduleResult) appendTo(dst []byte) []byte {
 	return appendField(encoded, r.summary)
 }
 
-func decodeResult(s spec.Spec, encoded []byte) (r moduleResult, err error) {
+func decodeResult(s spec.Spec, encoded []byte) (moduleResult, error) {
+	return decodePadded(s, encoded, false)
+}
+
+// decodePadded takes any amount of padding if that followsInput, whose length the reader need not know.
+func decodePadded(s spec.Spec, encoded []byte, followsInput bool) (r moduleResult, err error) {
 	if len(encoded) <= s.SummarySize() {
 		return r, errBadResult
 	}
@@ -142,7 +148,11 @@ func decodeResult(s spec.Spec, encoded []byte) (r moduleResult, err error) {
 	if ok {
 		r.summary, rest, ok = cutField(rest)
 	}
-	if !ok || !isText(r.summary) || !isPadding(rest) || encoded[0] != r.mark() || len(encoded) != s.PaddedSize(len(r.entries), len(encoded)-len(rest)) {
+	used := len(encoded) - len(rest)
+	if followsInput {
+		used = len(encoded)
+	}
+	if !ok || !resultfmt.IsText(r.summary) || !isPadding(rest) || encoded[0] != r.mark() || len(encoded) != s.PaddedSize(len(r.entries), used) {
 		return moduleResult{}, errBadResult
 	}
 	return r, nil

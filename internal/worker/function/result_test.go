@@ -12,6 +12,7 @@ import (
 
 	"capline/internal/lab/functiontest"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/resultfmt"
 	"capline/internal/proto/spec"
 )
 
@@ -170,11 +171,11 @@ func TestFormat0NeverChanges(t *testing.T) {
 
 func TestRecordsAreChecked(t *testing.T) {
 	for _, line := range []string{`a`, `null`, `["a"]`, `["a",1,2]`, `[1,1]`, `["",1]`, `["\u001b",1]`, `["a",{}]`, `["a",NaN]`, "[\"a\",\"\xff\"]"} {
-		if _, err := parseRecord(line, []string{"score"}); !errors.Is(err, ErrBadOutput) {
+		if _, err := resultfmt.ParseRecord(line, []string{"score"}); !errors.Is(err, ErrBadOutput) {
 			t.Errorf("%s: %v", line, err)
 		}
 	}
-	if record := must(parseRecord(` [ "a" , "x\ty" ]`, []string{"note"})); record.Label != "a" || record.Fields[0].Text() != "x\ty" {
+	if record := must(resultfmt.ParseRecord(` [ "a" , "x\ty" ]`, []string{"note"})); record.Label != "a" || record.Fields[0].Text() != "x\ty" {
 		t.Errorf("got %v", record)
 	}
 }

@@ -24,7 +24,8 @@ func MostDocuments(program Program) int {
 func RoomFor(program Program) int {
 	module, _ := program.(moduleProgram)
 	s := module.spec
-	if s.ResultBytes = longestLine(program); s.ResultBytes == 0 {
+	s.ResultBytes = longestLine(program)
+	if s.ResultBytes == 0 {
 		return spec.MaxGroupDocs
 	}
 	return s.RoomForRecords()

@@ -1,9 +1,7 @@
 package function
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"slices"
 
 	"capline/internal/proto/exchange"
@@ -38,7 +36,7 @@ func (p moduleProgram) summarize(ctx context.Context, records []Record) ([][]byt
 	var lines, summaries [][]byte
 	for _, record := range records {
 		if record.Failure == exchange.NoFailure {
-			lines = append(lines, record.line())
+			lines = append(lines, record.Line())
 		}
 	}
 	for batch := range slices.Chunk(lines, min(recordsAtOnce, bytesAtOnce/max(1, int(longestLine(p))))) {
@@ -49,20 +47,4 @@ func (p moduleProgram) summarize(ctx context.Context, records []Record) ([][]byt
 		summaries = append(summaries, summary)
 	}
 	return summaries, nil
-}
-
-// line undoes parseRecord. It has only what a row shows, so nothing that a row hides can reach a summary.
-func (r Record) line() []byte {
-	if len(r.Fields) == 0 {
-		return []byte(r.Label)
-	}
-	start := bytes.NewBufferString("[")
-	label := json.NewEncoder(start)
-	label.SetEscapeHTML(false) // A module need not decode what it printed with no escape.
-	_ = label.Encode(r.Label)  // Any string can be written.
-	line := bytes.TrimSuffix(start.Bytes(), []byte("\n"))
-	for _, field := range r.Fields {
-		line = append(append(line, ','), field.printed()...)
-	}
-	return append(line, ']')
 }

@@ -57,8 +57,8 @@ type Trial struct {
 	Overfull bool
 }
 
-// Try runs a module on as much of the sample as it can in a few seconds. It fails only with ErrEnginesDiffer, or
-// because ctx ended: a group for which this machine lacks the time or the memory shows nothing, and is passed over.
+// Try runs a module on as much of the sample as it can in a few seconds. It fails only with ErrEnginesDiffer or ErrBadOutput,
+// or because ctx ended: a group for which this machine lacks the time or the memory shows nothing, and is passed over.
 func Try(ctx context.Context, program Program, sample Sample) (Trial, error) {
 	return tryWithin(ctx, program, sample, trialPatience)
 }
@@ -68,12 +68,38 @@ func tryWithin(ctx context.Context, program Program, sample Sample, patience tim
 	if !isModule {
 		return Trial{}, nil
 	}
+	if module.isAmbiguousOn(ctx, sample) {
+		return Trial{}, errAmbiguous
+	}
 	trial, err := module.try(ctx, sample, patience)
 	if errors.Is(err, ErrEnginesDiffer) {
 		return trial, fmt.Errorf("%w. So its labels cannot be trusted. Either the bits of a NaN reach its output, or it meets a bug in the compiler: "+
 			"then build it with other options, such as -O1, and send the module to Capline's maintainers", err)
 	}
 	return trial, ctx.Err()
+}
+
+// isAmbiguousOn tells before any budget is spent that a module's groups would fail [moduleProgram.checkAlone].
+func (p moduleProgram) isAmbiguousOn(ctx context.Context, sample Sample) bool {
+	if p.Each() || !p.HasOwnCombine() || p.SumsUpRecords() {
+		return false
+	}
+	ctx, stop := context.WithTimeout(ctx, trialTime)
+	defer stop()
+	p.stderr = nil
+	return slices.ContainsFunc(sample, func(docs [][]byte) bool {
+		_, err := p.runTogether(ctx, docs)
+		return errors.Is(err, errAmbiguous)
+	})
+}
+
+// opening is the first few words of a sample, or of a made-up text if that has none.
+func (s Sample) opening() [][]byte {
+	text := []byte("Please sign the agreement today.")
+	if len(s) > 0 {
+		text = s[0][0]
+	}
+	return [][]byte{text[:min(len(text), fewWords)]}
 }
 
 func (p moduleProgram) try(ctx context.Context, sample Sample, patience time.Duration) (trial Trial, _ error) {
@@ -87,9 +113,9 @@ func (p moduleProgram) try(ctx context.Context, sample Sample, patience time.Dur
 	deadline := time.AfterFunc(patience, stop)
 	defer deadline.Stop()
 	p.call, p.stderr = twins.Call, nil
-	if sample = smallestFirst(sample); len(sample) > 0 && len(sample[0][0]) > fewWords {
+	if sample = smallestFirst(sample); len(sample) == 0 || len(sample[0][0]) > fewWords {
 		// The interpreter may finish no whole document for a large model, and a few words still use all of its layers.
-		if _, err := p.Run(ctx, [][]byte{sample[0][0][:fewWords]}); errors.Is(err, ErrEnginesDiffer) {
+		if _, err := p.Run(ctx, sample.opening()); errors.Is(err, ErrEnginesDiffer) {
 			return trial, err
 		}
 	}

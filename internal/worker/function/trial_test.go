@@ -28,15 +28,28 @@ func TestATrialFailsIfTheEnginesDiffer(t *testing.T) {
 	}
 }
 
-func TestNoModulePassesATrialThatComparedNothing(t *testing.T) {
+func TestAModuleIsComparedEvenWithNoSample(t *testing.T) {
 	t.Parallel()
-	_, err := Try(t.Context(), load(t, functiontest.TwoFaced()), nil)
-	knownbugs.Expect(t, "trial-may-compare-nothing", err == nil, "a module whose engines differ passes with no sample")
+	if _, err := Try(t.Context(), load(t, functiontest.TwoFaced()), nil); !errors.Is(err, ErrEnginesDiffer) {
+		t.Error(err)
+	}
 }
+
+// Two modules go deeper than the interpreter can, and then only one of them is compiled wrongly. Work that outlasts the
+// trial's patience is the same, and to refuse what cannot be compared would bar every large model.
+func TestLimitATrialCannotTellWhatTheInterpreterNeverReaches(t *testing.T) {
+	t.Parallel()
+	sound, twoFaced := functiontest.Tiny{Text: `{"abi": 1, "n": "x"}`}, functiontest.TwoFacedTiny()
+	sound.Code, twoFaced.Code = recurseOnce, recurseOnce+twoFaced.Code
+	right, soundErr := Try(t.Context(), load(t, sound.Assemble()), Sample{group("a")})
+	wrong, err := Try(t.Context(), load(t, twoFaced.Assemble()), Sample{group("a")})
+	knownbugs.Expect(t, "trial-cannot-outrun-the-interpreter", right == wrong && soundErr == nil && err == nil, "both pass, with no document compared")
+}
+
+const recurseOnce = "\x23\x00\x41\x01\x6a\x24\x00" + "\x23\x00\x41\x88\x27\x49\x04\x40\x10\x01\x0f\x0b" // 5,000 calls deep.
 
 func TestATrialPassesWhatIsNoDifference(t *testing.T) {
 	t.Parallel()
-	const recurseOnce = "\x23\x00\x41\x01\x6a\x24\x00" + "\x23\x00\x41\x88\x27\x49\x04\x40\x10\x01\x0f\x0b" // 5,000 calls deep.
 	hasty := probe(t)
 	hasty.spec.Seconds = 1
 	for name, c := range map[string]struct {

@@ -20,9 +20,10 @@ func (m *Runner) StartTasks() {
 	for s := m.nextStep(); s != nil; s = m.nextStep() {
 		m.loop.Go(func() { m.work(s) })
 	}
-	if hook := m.config.Busy; hook != nil && m.busy != m.shownBusy {
-		m.shownBusy = m.busy
-		hook(m.busy)
+	m.reviewBrakes(m.loop.Now())
+	if hook, busy := m.config.Busy, min(m.busy, m.config.Cores); hook != nil && busy != m.shownBusy {
+		m.shownBusy = busy
+		hook(busy)
 	}
 }
 
@@ -37,24 +38,40 @@ func (m *Runner) work(s step) {
 	}
 }
 
-// nextStep ends the tasks that have started, oldest first, before it starts another. Only a combine passes them,
-// since it is short and its job waits on it.
+// nextStep takes combines, then the tasks that go first, and then the rest. Of each kind it ends those that have started,
+// oldest first, before it starts another.
 func (m *Runner) nextStep() step {
-	if m.busy >= m.config.Cores || m.Halted() || m.loop.Ctx.Err() != nil {
+	if m.Halted() || m.loop.Ctx.Err() != nil {
 		return nil
 	}
-	if len(m.queue) > 0 && m.queue[0].Task.IsCombine() {
-		if r := m.nextRun(); r != nil {
+	if m.busy >= m.config.Cores {
+		if r := m.cutIn(); r != nil {
 			return r
 		}
+		return m.nextSeated()
 	}
+	for _, least := range [...]int{combine, first, usual} {
+		if s := m.nextOf(least); s != nil {
+			return s
+		}
+	}
+	return nil
+}
+
+// nextOf returns a step of a task that is at least so urgent. None may pass the first in the queue, or a large task would wait for ever.
+func (m *Runner) nextOf(least int) step {
 	for _, r := range m.runs {
+		if r.task.Urgency() < least {
+			continue
+		}
 		if p := r.nextPiece(); p != nil {
 			return p
 		}
 	}
-	if r := m.nextRun(); r != nil {
-		return r
+	if len(m.queue) > 0 && m.queue[0].Urgency() >= least && !m.awaitsDevice(m.queue[0]) {
+		if r := m.start(0); r != nil {
+			return r
+		}
 	}
 	return nil
 }
@@ -70,7 +87,8 @@ func (m *Runner) Admit(t *Task) {
 	if t.Task.IsCombine() {
 		return
 	}
-	if t.inPieces = function.InPieces(t.Function); m.config.Each != nil {
+	t.inPieces = function.InPieces(t.Function)
+	if m.config.Each != nil {
 		t.inPieces = m.config.Each(t.Job)
 	}
 	m.lastInPieces = t.inPieces
@@ -84,17 +102,14 @@ func (m *Runner) width(inPieces bool) int {
 	return cmp.Or(m.lastDocs, usualDocs)
 }
 
-// Room is how many more tasks, like the last, it takes to give each of so many cores work. Below zero, it counts those that wait.
+// Room is how many more tasks, like the last, it takes to give each of so many cores work, and to fill their batches. Below zero, it counts those that wait.
 func (m *Runner) Room(cores int) int {
-	spare := cores - m.busy
+	spare := cores - m.busy + m.spareAtStations()
 	for _, r := range m.runs {
 		if r.docs == nil {
 			spare -= m.width(r.task.inPieces) - 1
 		}
 		spare -= len(r.waiting)
-		for _, p := range r.active {
-			spare += p.cores - 1 // It has those only for want of other work.
-		}
 	}
 	for _, t := range m.queue {
 		spare -= m.width(t.inPieces)

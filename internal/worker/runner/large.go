@@ -44,7 +44,8 @@ func (m *Runner) resultBytes(t *Task) int64 {
 // holdRecords counts a report's large records, which wait in memory until the ledger has them. With none, it ends that.
 func (m *Runner) holdRecords(t *Task, records *exchange.Chunk) {
 	m.noteGarbage(t.unsent)
-	if m.unsentBytes, t.unsent = m.unsentBytes-t.unsent, 0; records != nil {
+	m.unsentBytes, t.unsent = m.unsentBytes-t.unsent, 0
+	if records != nil {
 		t.unsent = int64(len(records.Bytes))
 		m.unsentBytes += t.unsent
 	}

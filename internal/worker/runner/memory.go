@@ -43,10 +43,12 @@ func (m *Runner) countReader(t *Task, change int) {
 		m.dataReaders = map[spec.Data]int{}
 	}
 	data := t.Function.Data
-	if m.dataReaders[data] += change; m.dataReaders[data] == 0 {
+	m.dataReaders[data] += change
+	switch m.dataReaders[data] {
+	case 0:
 		m.dataBytes -= t.sharedBytes()
 		delete(m.dataReaders, data)
-	} else if m.dataReaders[data] == change {
+	case change:
 		m.dataBytes += t.sharedBytes()
 	}
 }
@@ -113,7 +115,8 @@ func (m *Runner) noteGarbage(bytes int64) {
 
 // letGo follows a core's last use of a buffer. A large one goes back to the system before its room is given to a sandbox.
 func (m *Runner) letGo(bytes int64) {
-	if m.noteGarbage(bytes); m.config.Collect != nil && m.garbage.Load() >= collectAfter {
+	m.noteGarbage(bytes)
+	if m.config.Collect != nil && m.garbage.Load() >= collectAfter {
 		m.garbage.Store(0)
 		m.config.Collect()
 	}

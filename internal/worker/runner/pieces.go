@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
 	"capline/internal/worker/saved"
@@ -39,13 +38,14 @@ type spread struct {
 	stopPieces context.CancelFunc
 }
 
-// A piece is one document, as a rule on one core. Its Took is summed over its cores.
+// A piece is one document at a station. Its Took is its share of the station's time, summed over cores.
 type piece struct {
 	saved.Piece
-	run   *run
-	cores int
-	began loop.Moment
-	err   error
+	run *run
+	*station
+	// servedBefore is what the station had served when it came.
+	servedBefore time.Duration
+	err          error
 }
 
 // divide makes a piece of each document that has none saved.
@@ -139,22 +139,34 @@ func (r *run) reviewPieces(err error) {
 	}
 }
 
-// nextPiece takes a core for the run's next piece, if it has one that can start.
+func (r *run) hasWaiting() bool { return r.ended != nil && len(r.waiting) > 0 && r.task.run == r }
+
+// callBytes is the memory of a further piece.
+func (r *run) callBytes() int64 {
+	return r.task.callBytes() + r.runner.config.Loader.Overhead(r.task.Function)
+}
+
+// nextPiece seats the run's next piece, if it has one that can start.
 func (r *run) nextPiece() *piece {
 	m := r.runner
-	if r.ended == nil || len(r.waiting) == 0 || r.task.run != r {
+	if !r.hasWaiting() {
+		return nil
+	}
+	s := r.stationFor()
+	if s == nil {
 		return nil
 	}
 	if len(r.active) > 0 {
-		call := r.task.callBytes() + m.config.Loader.Overhead(r.task.Function)
+		call := r.callBytes()
 		if call+m.config.Loader.Claimed(m.isRunning) > m.freeMemory() {
 			return nil
 		}
 		r.calls, m.workspaceBytes = append(r.calls, call), m.workspaceBytes+call
 		m.pressLoader()
 	}
-	p := &piece{Piece: saved.Piece{Place: r.waiting[0]}, run: r, cores: r.coresForPiece(), began: m.loop.Now()}
-	r.waiting, r.active, m.busy = r.waiting[1:], append(r.active, p), m.busy+p.cores
+	p := &piece{Piece: saved.Piece{Place: r.waiting[0]}, run: r}
+	m.seat(p, s)
+	r.waiting, r.active = r.waiting[1:], append(r.active, p)
 	return p
 }
 
@@ -166,22 +178,34 @@ const wideModelBytes = 512 << 20
 func (r *run) coresForPiece() int {
 	m, t := r.runner, r.task
 	othersWait := len(m.queue) > 0 || slices.ContainsFunc(m.runs, func(o *run) bool { return o != r && (o.docs == nil || len(o.waiting) > 0) })
-	if !t.Prompt || othersWait || t.Function.Needs&spec.Tensors == 0 || t.Function.Data.Bytes < wideModelBytes {
+	if !t.Prompt || othersWait || t.Function.Needs&function.AnyTensors == 0 || t.Function.Data.Bytes < wideModelBytes {
 		return 1
 	}
 	return 1 + (m.config.Cores-m.busy-1)/len(r.waiting)
 }
 
 func (p *piece) worked(now loop.Moment) time.Duration {
-	return (now - p.began) * time.Duration(p.cores)
+	return p.share(now) - p.servedBefore
+}
+
+// width is how many cores it may use.
+func (p *piece) width() int {
+	if p.isDevice {
+		return 1
+	}
+	return p.cores
 }
 
 func (p *piece) perform() {
 	r, m := p.run, p.run.runner
-	compute := func() { p.Bytes, p.err = r.program.RunPiece(function.WithCores(r.piecesCtx, p.cores), r.docs[p.Place]) }
+	ctx := p.context(r.piecesCtx)
+	if !p.isDevice {
+		defer m.watchSeats(p.caller.Gauge)()
+	}
+	compute := func() { p.Bytes, p.err = r.program.RunPiece(ctx, r.docs[p.Place]) }
 	if hook := m.config.Piece; hook != nil {
 		p.err = context.Canceled
-		hook(r.piecesCtx, r.task.Job, r.task.Task, r.docs, p.Place, compute)
+		hook(ctx, r.task.Job, r.task.Task, r.docs, p.Place, compute)
 	} else {
 		compute()
 	}
@@ -193,7 +217,7 @@ func (p *piece) perform() {
 	}
 	m.loop.Lock()
 	p.Took = p.worked(m.loop.Now())
-	r.count(p.Piece, p.cores)
+	r.count(p.Piece, p.width())
 	due := r.addUnsaved(p.Piece)
 	m.loop.Unlock()
 	r.save(due)
@@ -206,12 +230,12 @@ func (p *piece) conclude(now loop.Moment) {
 	r, m := p.run, p.run.runner
 	r.active = without(r.active, p)
 	m.totals.Busy += p.worked(now)
-	m.busy -= p.cores - 1
-	m.freeCore(now)
+	m.unseat(p, now)
 	if last := len(r.calls) - 1; last >= 0 {
 		r.calls, m.workspaceBytes = r.calls[:last], m.workspaceBytes-r.calls[last]
 	}
-	if r.reviewPieces(p.err); r.task.Function.Varies {
+	r.reviewPieces(p.err)
+	if r.task.Function.Varies {
 		m.pressLoader()
 	}
 }

@@ -76,7 +76,7 @@ func (m *Runner) Foresee(now loop.Moment) {
 		t, pace := r.task, r.pace()
 		t.done, t.worked, t.left = float64(r.doneBytes)/float64(max(r.bytes, 1)), r.worked, 0
 		if r.hasCore {
-			t.worked += now - r.began
+			t.worked += r.spent(now)
 		}
 		if r.hasCore && r.docs == nil {
 			t.left = cores.deal((pace.timeFor(cmp.Or(r.bytes, pace.bytes)) - t.worked).Abs())
@@ -85,8 +85,8 @@ func (m *Runner) Foresee(now loop.Moment) {
 			if r.made[p.Place] == nil {
 				t.worked += p.worked(now)
 				rest := (pace.timeFor(weight(r.docs[p.Place])) - p.worked(now)).Abs()
-				for range p.cores {
-					t.left = max(t.left, cores.deal(rest/time.Duration(p.cores)))
+				for range p.width() {
+					t.left = max(t.left, cores.deal(rest/time.Duration(p.width())))
 				}
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/spec"
-	"capline/internal/worker/brake"
+	"capline/internal/worker/batch"
 	"capline/internal/worker/function"
 	"capline/internal/worker/loop"
 	"capline/internal/worker/saved"
@@ -58,6 +58,8 @@ type Config struct {
 	Each    func(ident.Job) bool
 	Piece   Piece
 	Saved   saved.Store
+	// Device, if set, does the tensor operations of the jobs that it takes.
+	Device batch.Device
 	// SandboxReady reports why the machine cannot run modules.
 	SandboxReady func(context.Context) error
 	// FirstRest, if set, is the first rest from a job whose sandbox has failed.
@@ -90,15 +92,21 @@ type Runner struct {
 	lastInPieces bool
 	lastDocs     int
 	paces        []jobPace
-	// brake is on while the machine is halted, as it has been since haltedAt.
-	brake    brake.Brake
-	haltedAt loop.Moment
+	// onDevice is the device's station, once it has had a piece.
+	onDevice *station
+	// braking is set while any step may be halted.
+	halted  atomic.Bool
+	braking bool
+	// repaidAt is when other work will have had as much time as the combines that have cut in.
+	repaidAt loop.Moment
 
 	// leftovers has the saved work of earlier processes and shelved tasks, until its task is granted again.
 	leftovers []saved.Task
 	// deleting has the tasks whose saved work is being deleted. Each channel is closed once it is gone.
 	deleting  map[saved.Task]chan struct{}
 	diskFails atomic.Bool
+	// distrusted has the tasks of DistrustSaved.
+	distrusted map[saved.Task]bool
 
 	// withRecords lists the tasks that have memory for a record, the latest last.
 	withRecords []*Task

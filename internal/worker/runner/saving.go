@@ -20,8 +20,8 @@ const (
 	syncAfter = 5 * time.Second
 )
 
-// A batch is finished work, and the time that it took.
-type batch struct {
+// A parcel is finished work, and the time that it took.
+type parcel struct {
 	pieces []saved.Piece
 	took   time.Duration
 }
@@ -110,7 +110,7 @@ func (m *Runner) noteDisk(err error) {
 
 // savedKey is bound to the run's very input: a group's record, or the results under a combine.
 func (r *run) savedKey() keys.SavedKey {
-	t, input := r.task, r.report.Witness
+	t, input := r.task, r.report.InputEcho
 	for _, in := range t.Inputs {
 		input = sha256.Sum256(append(input[:], in.Sealed...))
 	}
@@ -131,9 +131,9 @@ func (r *run) readSaved() (found []saved.Piece) {
 	return found
 }
 
-// addUnsaved notes a finished piece, under the lock. It returns the batch that is now due, if any.
-func (r *run) addUnsaved(p saved.Piece) (due batch) {
-	if r.runner.config.Saved == nil || r.task.closed {
+// addUnsaved notes a finished piece, under the lock. It returns the parcel that is now due, if any.
+func (r *run) addUnsaved(p saved.Piece) (due parcel) {
+	if r.runner.config.Saved == nil || r.task.closed || r.runner.distrusted[r.task.savedName()] {
 		return due
 	}
 	if p.Place == saved.Result {
@@ -141,7 +141,7 @@ func (r *run) addUnsaved(p saved.Piece) (due batch) {
 	}
 	r.unsaved = append(r.unsaved, p)
 	if took := r.worked - r.savedWork; took >= writeAfter>>r.runner.loop.Haste {
-		due, r.unsaved, r.savedWork, r.task.hasSaved = batch{r.unsaved, took}, nil, r.worked, true
+		due, r.unsaved, r.savedWork, r.task.hasSaved = parcel{r.unsaved, took}, nil, r.worked, true
 	}
 	return due
 }
@@ -149,7 +149,7 @@ func (r *run) addUnsaved(p saved.Piece) (due batch) {
 // entryBytes bounds the large records in one entry, which is a further copy of them in memory.
 const entryBytes = 4 * spec.MaxResultBytes
 
-func (r *run) save(b batch) {
+func (r *run) save(b parcel) {
 	m, t := r.runner, r.task
 	for pieces := range slices.Chunk(b.pieces, max(1, entryBytes/max(1, int(t.Function.ResultBytes)))) {
 		if t.cleared != nil {

@@ -24,8 +24,8 @@ type Task struct {
 	Shard      ident.Shard
 	Machine    ident.Machine
 	Holder     Holder
-	// Prompt tasks belong to a job that is near its end.
-	Prompt bool
+	// Prompt tasks belong to a job that is near its end, and First ones to a job with little work.
+	Prompt, First bool
 	// Record holds what has come of the record's Size bytes, from Reserve until FreeRecord. A run takes it away while it lasts.
 	Record *scratch.Buffer
 	Size   int64
@@ -118,25 +118,3 @@ func (t *Task) workspace() int64 {
 
 // callBytes is the memory of one call of its module.
 func (t *Task) callBytes() int64 { return t.Function.ModuleMemory() - t.sharedBytes() }
-
-// Urgency orders the queue. A job waits on its combines, and on whatever it deals last.
-func (t *Task) Urgency() int {
-	switch {
-	case t.Task.IsCombine():
-		return 2
-	case t.Prompt:
-		return 1
-	}
-	return 0
-}
-
-// enqueue lets a task pass the less urgent ones, unless they have waited long. Otherwise one job's stream of combines
-// could hold up another's groups until their shard gave them to others too.
-func enqueue(queue []*Task, t *Task, now loop.Moment) []*Task {
-	i := len(queue)
-	for i > 0 && queue[i-1].Urgency() < t.Urgency() && now-queue[i-1].readyAt < LongestQueue {
-		i--
-	}
-	t.readyAt = now
-	return slices.Insert(queue, i, t)
-}

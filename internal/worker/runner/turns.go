@@ -62,7 +62,8 @@ func (m *Runner) ChangesModules() bool {
 func (m *Runner) noteCompiling(change int, now loop.Moment) {
 	s := &m.turns
 	m.countCompiling(now)
-	if s.compiling += change; s.kept {
+	s.compiling += change
+	if s.kept {
 		return
 	}
 	s.kept = true
@@ -80,7 +81,8 @@ func (m *Runner) countCompiling(now loop.Moment) {
 	s := &m.turns
 	if passed := now - s.countedTo; s.compiling > 0 {
 		// Time spent compiling does not count towards the while.
-		if s.until = max(s.until, s.countedTo) + passed; m.machine.Connected() {
+		s.until = max(s.until, s.countedTo) + passed
+		if m.machine.Connected() {
 			s.until += turnsPerCompile * min(passed, turnsIdle)
 		}
 	}

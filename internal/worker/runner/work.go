@@ -44,9 +44,11 @@ type run struct {
 	// missing is why the input was not at hand after all, and fault any other error that is not the function's result.
 	missing, fault error
 
-	// The loop's lock guards the rest. A run has a core, since began, unless its pieces have.
-	hasCore bool
-	began   loop.Moment
+	// The loop's lock guards the rest. A run has a core unless its pieces have, and has begun once its group is open.
+	hasCore, begun bool
+	// hasCutIn is set for a combine that took its core from another step.
+	hasCutIn bool
+	stint
 	// worked is the time of its finished work, savedWork the part that has gone to the disk, and longest its longest step.
 	worked, savedWork, longest time.Duration
 	unsaved                    []saved.Piece
@@ -56,7 +58,8 @@ type run struct {
 }
 
 func (r *run) takeCore(now loop.Moment) {
-	r.hasCore, r.began, r.runner.busy = true, now, r.runner.busy+1
+	r.hasCore, r.runner.busy = true, r.runner.busy+1
+	r.restart(now)
 }
 
 func (r *run) leaveCore(now loop.Moment) {
@@ -67,17 +70,15 @@ func (r *run) leaveCore(now loop.Moment) {
 
 // countOwnWork counts the time that the run has had a core.
 func (r *run) countOwnWork(now loop.Moment) {
-	took := now - r.began
-	r.began, r.worked, r.longest = now, r.worked+took, max(r.longest, took)
+	took := r.spent(now)
+	r.restart(now)
+	r.worked, r.longest = r.worked+took, max(r.longest, took)
 	r.runner.totals.Busy += took
 }
 
-// nextRun takes the first task in the queue, if it can start. None may pass it, or a large task would wait for ever.
-func (m *Runner) nextRun() *run {
-	if len(m.queue) == 0 {
-		return nil
-	}
-	t := m.queue[0]
+// start takes a task from the queue and gives it a core, if there is memory for it.
+func (m *Runner) start(place int) *run {
+	t := m.queue[place]
 	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)+m.resultBytes(t)
 	modules := m.config.Loader.Claimed(func(module spec.Hash) bool { return module == t.Function.Module || m.isRunning(module) })
 	if m.taskBytes = t.Size + workspace + overhead; m.toStart(t)+overhead+modules > m.freeMemory() {
@@ -87,8 +88,9 @@ func (m *Runner) nextRun() *run {
 		}
 		m.makeRoom(t)
 	}
-	r := &run{runner: m, task: t, record: t.Record, size: t.Size, workspace: workspace, overhead: overhead, buffers: t.buffers(), resumes: t.hasSaved}
-	r.ctx, r.stop = context.WithCancel(brake.With(m.loop.Ctx, &m.brake))
+	r := &run{runner: m, task: t, record: t.Record, size: t.Size, workspace: workspace, overhead: overhead, buffers: t.buffers()}
+	r.resumes = t.hasSaved && !m.distrusted[t.savedName()]
+	r.ctx, r.stop = context.WithCancel(brake.With(m.loop.Ctx, &r.brake))
 	r.takeCore(m.loop.Now())
 	t.run, t.Record, m.workspaceBytes = r, nil, m.workspaceBytes+workspace+overhead
 	m.bufferBytes += r.buffers
@@ -96,7 +98,7 @@ func (m *Runner) nextRun() *run {
 	if r.fits = m.Fits(t); r.fits {
 		r.compilesAgain = m.takeTurn(t)
 	}
-	m.queue, m.runs = slices.Delete(m.queue, 0, 1), append(m.runs, r)
+	m.queue, m.runs = slices.Delete(m.queue, place, place+1), append(m.runs, r)
 	m.pressLoader()
 	return r
 }
@@ -120,6 +122,9 @@ func (r *run) conclude(now loop.Moment) {
 	m.workspaceBytes -= r.workspace + r.overhead
 	m.runs, m.bufferBytes = without(m.runs, r), m.bufferBytes-r.buffers
 	m.countReader(t, -1)
+	if r.hasCutIn {
+		m.noteCutIn(r, now)
+	}
 	damaged := errors.Is(err, keys.ErrDamaged)
 	if damaged || errors.Is(err, function.ErrWrongModule) {
 		m.machine.DoubtPlacer()
@@ -167,12 +172,12 @@ func (r *run) attempt(space *scratch.Buffer) error {
 	}
 	var docs [][]byte
 	if !t.Task.IsCombine() {
-		plaintext, witness, err := keys.GroupKey(t.Key).OpenIf(space.Bytes[:0], r.record.Bytes, r.widen)
+		plaintext, echo, err := keys.GroupKey(t.Key).OpenIf(space.Bytes[:0], r.record.Bytes, r.widen)
 		if err != nil {
 			return err
 		}
 		defer clear(plaintext)
-		space.Bytes, r.report.Witness = plaintext, witness
+		space.Bytes, r.report.InputEcho = plaintext, echo
 		if r.opened = int64(len(plaintext)); r.size > scratch.LargestPooled {
 			r.record.Bytes = nil // Its room is what a sandbox's overhead takes on a machine that has no other.
 			m.letGo(r.size)
@@ -205,7 +210,9 @@ func (r *run) begin(docs [][]byte, found []saved.Piece) (result []byte) {
 			result, r.worked, r.longest = p.Bytes, p.Took, cmp.Or(r.longest, p.Took)
 		}
 	}
-	r.began, r.savedWork, t.opened = m.loop.Now(), r.worked, true
+	r.begun, r.savedWork, t.opened = true, r.worked, true
+	r.restart(m.loop.Now())
+	m.StartTasks() // It can be halted now.
 	if len(found) > 0 && t.run == r {
 		t.Holder.Resumed()
 	}
@@ -228,7 +235,7 @@ func (r *run) computeAsTold(docs [][]byte) (result []byte) {
 func (r *run) finish(result []byte) error {
 	err := r.checkData()
 	m, t, sound := r.runner, r.task, err == nil && !r.withheld && r.report.Failure == exchange.NoFailure
-	var due batch
+	var due parcel
 	m.loop.Lock()
 	r.countOwnWork(m.loop.Now())
 	dropped := r.dropPieces()
@@ -277,7 +284,7 @@ func (r *run) load() error {
 	case err != nil:
 		r.program = failing{err}
 	default:
-		r.program = program
+		r.program = function.ForInput(program, int(r.size))
 	}
 	return nil
 }

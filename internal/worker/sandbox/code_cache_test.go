@@ -3,6 +3,7 @@ package sandbox
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"capline/internal/lab/functiontest"
@@ -36,5 +37,24 @@ func TestACacheKeepsCompiledModulesAndReplacesDamagedOnes(t *testing.T) {
 	}
 	if kept := must(os.ReadDir(options.CodeCache)); len(kept) != keptModules || !must(os.Stat(last)).IsDir() {
 		t.Errorf("it keeps %d modules", len(kept))
+	}
+}
+
+func TestARewrittenModuleIsReadBackOnlyWholeAndForItsOriginal(t *testing.T) {
+	dir, wasm := t.TempDir(), functiontest.Tiny{Export: "run", Text: "some data"}.Assemble()
+	want := must(rewrite(wasm, forCompiler...))
+	want.keep(dir, wasm)
+	got, ok := readRewritten(dir, wasm)
+	if !ok || len(want.data) == 0 || !reflect.DeepEqual([]any{got.wasm, got.data, got.reactor, got.globals}, []any{want.wasm, want.data, want.reactor, want.globals}) {
+		t.Errorf("got %+v, not %+v", got, want)
+	}
+	if _, ok := readRewritten(dir, append(wasm, 0)); ok {
+		t.Error("it was taken for another module")
+	}
+	file := must(os.ReadFile(rewrittenPath(dir)))
+	file[len(file)-9] ^= 1
+	must(0, os.WriteFile(rewrittenPath(dir), file, 0o600))
+	if _, ok := readRewritten(dir, wasm); ok {
+		t.Error("a damaged file was read")
 	}
 }

@@ -47,7 +47,8 @@ func (d *decoder) number() uint64 {
 func (d *decoder) signed() (number int64) {
 	for shift := 0; shift < 70; shift += 7 {
 		b := d.byte()
-		if number |= int64(b&0x7f) << shift; b < 0x80 {
+		number |= int64(b&0x7f) << shift
+		if b < 0x80 {
 			if b >= 0x40 {
 				number |= -1 << (shift + 7)
 			}

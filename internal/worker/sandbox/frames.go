@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"capline/internal/worker/tensorop"
 )
 
 // A process writes its greeting, and from then on the two sides exchange frames: a kind, a length and that many
@@ -24,6 +26,10 @@ const (
 	// Two frames may come before an answer.
 	kindStderr = 2
 	kindSpent  = 3 // The process cannot go back to its start, so this answer is its last.
+	// A module with a workspace asks questions too, to each of which the parent replies with kindDone or kindFailed.
+	kindShape = 4 // Its workspace's.
+	kindList  = 5 // Operations. The reply has what they fetch.
+	kindMore  = 6 // The reply is the next part of its input.
 
 	// maxOutput is more than any valid output, whose lines may repeat.
 	maxOutput = 1 << 20
@@ -45,14 +51,16 @@ type settings struct {
 	OneCall, Trial bool
 	// Instructions names the set for tensor operations.
 	Instructions string
+	// Backend, if set, makes the process a backendServer for such a model. No module will follow.
+	Backend *tensorop.Bounds
 }
 
 // started answers the call that starts a module.
 type started struct {
 	Interface int
 	// MemoryBytes is the size of its linear memory without its data. ImageBytes is what its image takes outside the process.
-	MemoryBytes, ImageBytes int64
-	UsesTensors             bool
+	MemoryBytes, ImageBytes    int64
+	UsesTensors, UsesWorkspace bool
 }
 
 const (

@@ -34,7 +34,8 @@ func newImage(space []byte, size int, data placedData) image {
 
 // open moves the space into the file a little at a time, so that it is never in memory twice. No step changes what it holds.
 func (m *mappedImage) open() (err error) {
-	if m.file, err = unix.MemfdCreate(processName, unix.MFD_CLOEXEC); err != nil {
+	m.file, err = unix.MemfdCreate(processName, unix.MFD_CLOEXEC)
+	if err != nil {
 		return err
 	}
 	if err = unix.Ftruncate(m.file, int64(m.size)); err != nil {

@@ -127,7 +127,8 @@ func readPiece(d *decoder, pc uint64, table []uint64, blocks uint64) (steps []st
 		case opBlock, opLoop, opIf:
 			depth++
 		case opEnd:
-			if depth--; depth < 0 {
+			depth--
+			if depth < 0 {
 				return append(steps, step{code: next.code})
 			}
 		case opI32Const:

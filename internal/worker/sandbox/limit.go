@@ -31,25 +31,36 @@ func WithBudget(ctx context.Context, limit time.Duration) context.Context {
 }
 
 type budget struct {
-	limit, spent time.Duration
+	limit, spent, last time.Duration
 }
 
-// call runs an operation within its limit, and the context's budget, if it has one.
-func (p *process) call(ctx context.Context, limit time.Duration, operation Operation, items [][]byte) ([]byte, error) {
+// A request is made of a process, which may take as long as limit over it.
+type request func(p *process, limit time.Duration) ([]byte, error)
+
+// call makes a request within its limit, and the context's budget, if it has one.
+func (p *process) call(ctx context.Context, limit time.Duration, ask request) ([]byte, error) {
 	shared, _ := ctx.Value(budgetKey{}).(*budget)
 	if shared == nil {
-		return p.askCall(ctx, limit, operation, items)
+		return ask(p, limit)
 	}
 	left := shared.limit - shared.spent
+	shared.last = 0
 	if left <= 0 {
 		return nil, TimeError(shared.limit)
 	}
-	output, err := p.askCall(ctx, min(limit, left), operation, items)
-	shared.spent += p.lastUsed
+	output, err := ask(p, min(limit, left))
+	shared.spent, shared.last = shared.spent+p.lastUsed, p.lastUsed
 	if left < limit && ranOut(ctx, err) {
 		err = TimeError(shared.limit)
 	}
 	return output, err
+}
+
+// refund gives the context's budget, if it has one, what its last request took.
+func refund(ctx context.Context) {
+	if shared, _ := ctx.Value(budgetKey{}).(*budget); shared != nil {
+		shared.spent, shared.last = shared.spent-shared.last, 0
+	}
 }
 
 // A metered is a process as its meter sees it.
@@ -65,14 +76,16 @@ type meter struct {
 	process metered
 	limit   time.Duration
 	brake   *brake.Brake
+	unwatch func()
 
 	mu    sync.Mutex
 	timer *time.Timer
 	// wait is what the timer was last set to, at setAt, and reading is the clock's last.
 	wait, reading, used, stalled time.Duration
 	setAt                        time.Time
-	stopped, frozen              bool
-	verdict                      error
+	// resting is set while the process waits for a back end.
+	stopped, frozen, resting bool
+	verdict                  error
 }
 
 func startMeter(p metered, limit time.Duration, b *brake.Brake) *meter {
@@ -81,13 +94,18 @@ func startMeter(p metered, limit time.Duration, b *brake.Brake) *meter {
 	defer m.mu.Unlock()
 	m.reading, _ = p.processorTime()
 	m.timer = time.AfterFunc(m.wait, m.check)
+	m.unwatch = b.Watch(func() { go m.check() })
+	if b.IsOn() {
+		go m.check()
+	}
 	return m
 }
 
-// count adds the time since the last reading, during which the worker was awake for at least so long.
-func (m *meter) count(awake time.Duration) {
+// count adds the time since the last reading. What passed beyond the timer's wait, the worker was not awake for.
+func (m *meter) count() {
+	awake := min(time.Since(m.setAt), m.wait)
 	switch now, ok := m.process.processorTime(); {
-	case m.frozen:
+	case m.frozen || m.resting:
 	case !ok:
 		m.used += awake
 	case now == m.reading:
@@ -100,10 +118,10 @@ func (m *meter) count(awake time.Duration) {
 func (m *meter) check() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.stopped {
+	if m.stopped || m.verdict != nil {
 		return
 	}
-	m.count(m.wait)
+	m.count()
 	switch {
 	case m.used >= m.limit:
 		m.verdict = TimeError(m.limit)
@@ -122,13 +140,31 @@ func (m *meter) check() {
 	m.process.kill()
 }
 
+// rest stops counting, and returns the time that is left.
+func (m *meter) rest() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.count()
+	m.resting = true
+	return max(m.limit-m.used, time.Millisecond)
+}
+
+// resume adds what a back end took meanwhile.
+func (m *meter) resume(charged time.Duration) {
+	m.mu.Lock()
+	m.used, m.resting, m.setAt = m.used+charged, false, time.Now()
+	m.mu.Unlock()
+	m.check()
+}
+
 // stop returns the time used, and why the meter has ended the process, if it has.
 func (m *meter) stop() (time.Duration, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.stopped = true
 	m.timer.Stop()
-	m.count(min(time.Since(m.setAt), m.wait))
+	m.unwatch()
+	m.count()
 	if m.frozen { // Its answer was on the way.
 		m.process.setFrozen(false)
 	}

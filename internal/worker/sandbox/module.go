@@ -44,9 +44,11 @@ type Module struct {
 	pool    *Pool
 	wasm    []byte
 	options Options
-	// code spares further processes the compiling. It and started are fixed once Open returns.
+	// code spares further processes the compiling. It, started and opening are fixed once Open returns.
 	code    machineCode
 	started started
+	// opening is nil unless the module has a workspace.
+	opening *opening
 	retired atomic.Bool
 }
 
@@ -62,8 +64,10 @@ func Check(ctx context.Context) error {
 // Open compiles a module and runs its start-up code, which may take as long as limit. It keeps wasm.
 func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit time.Duration) (*Module, error) {
 	m := &Module{pool: pool, wasm: wasm, options: options}
-	pool.take(m, ident.Job{})
-	p, err := m.start(ctx, limit, false, func(s started, codeDir string) { m.started, m.code = s, readMachineCode(codeDir) })
+	pool.take(m, ident.Job{}, nil)
+	record, done := m.recordOpening(ctx, limit)
+	p, err := m.start(ctx, limit, false, record, func(s started, codeDir string) { m.started, m.code = s, readMachineCode(codeDir) })
+	done()
 	pool.put(m, p)
 	if err != nil {
 		return nil, err
@@ -74,8 +78,11 @@ func (pool *Pool) Open(ctx context.Context, wasm []byte, options Options, limit 
 // Interface is Command or Reactor.
 func (m *Module) Interface() int { return m.started.Interface }
 
-// UsesTensors reports whether the module imports the tensor operations.
+// UsesTensors reports whether the module imports the first set of tensor operations.
 func (m *Module) UsesTensors() bool { return m.started.UsesTensors }
+
+// UsesWorkspace reports whether it imports those of the second set.
+func (m *Module) UsesWorkspace() bool { return m.started.UsesWorkspace }
 
 // Call runs one operation on the items, and returns what the module printed. Nothing of one call reaches another.
 // Should that ever fail, no process serves two jobs. A worker may pass a zero job only for a call that has no items.
@@ -83,20 +90,28 @@ func (m *Module) Call(ctx context.Context, job ident.Job, limit time.Duration, o
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	if m.opening != nil {
+		return m.callSeated(ctx, job, limit, operation, items)
+	}
+	return m.onProcess(ctx, job, limit, func(p *process, limit time.Duration) ([]byte, error) { return p.askCall(ctx, limit, operation, items) })
+}
+
+// onProcess finds or starts a sandbox, and makes a call's request of it.
+func (m *Module) onProcess(ctx context.Context, job ident.Job, limit time.Duration, ask request) ([]byte, error) {
 	call := func(p *process, oneCall bool) (_ []byte, err error) {
 		defer func() { m.pool.put(m, p) }()
 		if p != nil {
 			m.pool.watch(p, m)
-		} else if p, err = m.start(ctx, limit, oneCall, func(started, string) {}); err != nil {
+		} else if p, err = m.start(ctx, limit, oneCall, m.opening.replay(), func(started, string) {}); err != nil {
 			return nil, m.blameMachine(ctx, err)
 		}
 		p.job = job
 		if m.UsesTensors() {
 			writeHeader(p.in, kindCores, coresOf(ctx))
 		}
-		return p.call(ctx, limit, operation, items)
+		return p.call(ctx, limit, ask)
 	}
-	output, err := call(m.pool.take(m, job), false)
+	output, err := call(m.pool.take(m, job, nil), false)
 	if errors.Is(err, errCrowdedOut) {
 		// A call that writes much of a large image needs both in memory. A process that serves no other needs no image.
 		return call(nil, true)
@@ -113,18 +128,18 @@ func (m *Module) blameMachine(ctx context.Context, err error) error {
 }
 
 // start returns a new process that is ready for calls, after telling ready what it learned.
-func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, ready func(s started, codeDir string)) (*process, error) {
+func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, answerer answerer, ready func(s started, codeDir string)) (*process, error) {
 	dir, remove := m.codeDir()
 	defer remove()
 	o := m.options
 	p, err := startProcess(ctx, settings{
-		MemoryLimit: o.MemoryLimit, DataPath: o.DataPath, DataBytes: o.DataBytes, MachineMemory: uint64(m.pool.Memory),
+		MemoryLimit: o.MemoryLimit, DataPath: o.DataPath, DataBytes: o.DataBytes, MachineMemory: uint64(m.pool.memory()),
 		CodeDir: dir, MayInterpret: o.MayInterpret, MustInterpret: o.mustInterpret, OneCall: oneCall, Instructions: fastest().Name,
 	}, o.Stderr)
 	if err != nil {
 		return nil, err
 	}
-	p.overhead.Store(m.Overhead())
+	p.overhead.Store(m.ownOverhead())
 	m.pool.watch(p, m)
 	var answer []byte
 	var s started
@@ -135,7 +150,9 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 	case errors.Is(err, ErrBroken) && p.diedOfItself():
 		err = fmt.Errorf("%w: the compiler ran out of it", ErrNoRoom)
 	case err == nil:
+		p.answerer = answerer
 		answer, err = p.ask(ctx, limit, func() error { return writeFrame(p.in, kindStart, o.Params) })
+		p.answerer = nil
 	}
 	if err == nil && json.Unmarshal(answer, &s) != nil {
 		err = ErrBroken
@@ -146,7 +163,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, r
 		return nil, err
 	}
 	ready(s, dir)
-	p.overhead.Store(m.Overhead())
+	p.overhead.Store(m.ownOverhead())
 	p.imageBytes.Store(s.ImageBytes)
 	p.isStarted.Store(true)
 	return p, nil
@@ -163,8 +180,16 @@ func (m *Module) codeDir() (dir string, remove func()) {
 // LeastOverhead is about what Go's runtime and the program take in each process.
 const LeastOverhead = 16 << 20
 
-// Overhead estimates a process's memory apart from its module's.
+// Overhead estimates a call's memory apart from its module's and its workspace. It may have a back end to itself.
 func (m *Module) Overhead() int64 {
+	if m.opening != nil {
+		return m.ownOverhead() + backendOverhead(&m.opening.model, 1)
+	}
+	return m.ownOverhead()
+}
+
+// ownOverhead is that of a sandbox's process.
+func (m *Module) ownOverhead() int64 {
 	overhead := 2*m.code.size() + LeastOverhead
 	if m.UsesTensors() {
 		overhead += tensorhost.ScratchBytes(runtime.NumCPU())
@@ -173,7 +198,13 @@ func (m *Module) Overhead() int64 {
 }
 
 // Bytes is what the Module itself holds.
-func (m *Module) Bytes() int64 { return int64(cap(m.wasm)) + m.code.size() }
+func (m *Module) Bytes() int64 {
+	bytes := int64(cap(m.wasm)) + m.code.size()
+	if m.opening != nil {
+		bytes += m.opening.bytes
+	}
+	return bytes
+}
 
 // HasProcesses reports whether a pool with a Memory has any for it, busy or idle.
 func (m *Module) HasProcesses() bool {
@@ -191,4 +222,4 @@ func (m *Module) Retire() {
 }
 
 // idleBytes estimates the memory of a process between calls.
-func (m *Module) idleBytes() int64 { return m.started.MemoryBytes + m.Overhead() }
+func (m *Module) idleBytes() int64 { return m.started.MemoryBytes + m.ownOverhead() }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"capline/internal/proto/ident"
+	"capline/internal/worker/tensorop"
 )
 
 const (
@@ -41,14 +42,15 @@ type idleProcess struct {
 	since  time.Time
 }
 
-// take returns an idle process of the module that has served no other job. If there is none, it makes room for a new one.
-func (pool *Pool) take(m *Module, job ident.Job) *process {
+// take returns an idle process of the module that has served no other job: a model's back end, or for nil a sandbox.
+// If there is none, it makes room for a new one.
+func (pool *Pool) take(m *Module, job ident.Job, model *tensorop.Model) *process {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	pool.endIf(func(p idleProcess) bool { return !p.isUsable() })
 	var held int64
 	for i, p := range slices.Backward(pool.idle) {
-		if p.module == m && (p.job == job || p.job == ident.Job{}) {
+		if p.module == m && p.model == model && (p.job == job || p.job == ident.Job{}) {
 			pool.idle = slices.Delete(pool.idle, i, i+1)
 			return p.process
 		}
@@ -73,20 +75,29 @@ func (pool *Pool) put(m *Module, p *process) {
 	}
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if delete(pool.busy, p); !usable {
+	delete(pool.busy, p)
+	if !usable {
 		return
 	}
-	if pool.idle = append(pool.idle, idleProcess{p, m, time.Now()}); !pool.sweeping {
+	pool.idle = append(pool.idle, idleProcess{p, m, time.Now()})
+	if !pool.sweeping {
 		pool.sweeping = true
 		time.AfterFunc(idleTime, pool.sweep)
 	}
+}
+
+func (pool *Pool) endBackends(model *tensorop.Model) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.endIf(func(p idleProcess) bool { return p.model == model })
 }
 
 func (pool *Pool) sweep() {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
 	pool.endIf(func(p idleProcess) bool { return time.Since(p.since) >= idleTime })
-	if pool.sweeping = len(pool.idle) > 0; pool.sweeping {
+	pool.sweeping = len(pool.idle) > 0
+	if pool.sweeping {
 		time.AfterFunc(idleTime-time.Since(pool.idle[0].since), pool.sweep)
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"capline/internal/proto/ident"
 	"capline/internal/worker/brake"
+	"capline/internal/worker/tensorop"
 )
 
 // A process is the parent's hold on one sandbox. One goroutine uses it at a time.
@@ -31,6 +32,9 @@ type process struct {
 	exited chan struct{}
 	// job is the only one whose input it may see. It is zero until the process has been given to one.
 	job ident.Job
+	// model is set for a back end's process. answerer, if set, replies to a sandbox's questions.
+	model    *tensorop.Model
+	answerer answerer
 	// spent is set once it can take no more calls.
 	spent bool
 	// lastUsed is the time that its last request took.
@@ -112,7 +116,8 @@ func spawn(stderr io.Writer) (*process, error) {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := command.Start()
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = command.Wait() // ProcessState has the outcome.
 		}
 		close(exited)
@@ -175,12 +180,14 @@ func (p *process) ask(ctx context.Context, limit time.Duration, send func() erro
 	meter, unwatch := startMeter(p, limit, halt), context.AfterFunc(ctx, p.kill)
 	sendErr := send()
 	// A process that stopped reading may have said why.
-	kind, body, err := p.readAnswer()
+	kind, body, refusal, err := p.readAnswer(meter)
 	var late error
 	p.lastUsed, late = meter.stop()
 	abandoned := !unwatch()
 	p.spent = p.spent || late != nil || abandoned || err != nil || sendErr != nil
 	switch {
+	case err == nil && refusal != nil:
+		return nil, refusal
 	case err == nil && kind == kindDone:
 		return body, nil
 	case err == nil:
@@ -204,15 +211,27 @@ func ranOut(ctx context.Context, err error) bool {
 	return ctx.Err() == nil && errors.Is(err, ErrTimeLimit)
 }
 
-func (p *process) readAnswer() (kind byte, body []byte, err error) {
+// readAnswer also returns why it refused a question, if it did. The module has then been stopped.
+func (p *process) readAnswer(m *meter) (kind byte, body []byte, refusal, err error) {
 	for {
 		switch kind, body, err = readFrame(p.out, RunLongest.mostOutput()); {
 		case err == nil && kind == kindStderr && p.stderr != nil:
 			_, _ = p.stderr.Write(body) // The result must not depend on who listens.
 		case err == nil && kind == kindSpent:
 			p.spent = true
+		case err == nil && kind >= kindShape && p.answerer != nil:
+			var reply []byte
+			if refusal == nil {
+				reply, refusal = p.answerer(m, kind, body)
+			}
+			// A write fails only if the process has gone, which the next read finds.
+			if refusal != nil {
+				_ = writeFrame(p.in, kindFailed, nil)
+			} else {
+				_ = writeFrame(p.in, kindDone, reply)
+			}
 		default:
-			return kind, body, err
+			return kind, body, refusal, err
 		}
 	}
 }

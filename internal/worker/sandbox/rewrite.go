@@ -216,7 +216,8 @@ func (r *rewritten) exportGlobals(d *decoder) []byte {
 		d.byte()
 		d.number()
 	})
-	if r.reactor = slices.Contains(names, operationNames[Run]) && !slices.Contains(names, "_start"); !r.reactor {
+	r.reactor = slices.Contains(names, operationNames[Run]) && !slices.Contains(names, "_start")
+	if !r.reactor {
 		return whole.rest
 	}
 	var exports [][]byte
@@ -331,7 +332,8 @@ func (r *rewritten) takeData(d *decoder) []byte {
 		if d.byte() != opEnd {
 			d.fail()
 		}
-		if r.data = append(r.data, segment{uint64(offset), d.field()}); r.counted {
+		r.data = append(r.data, segment{uint64(offset), d.field()})
+		if r.counted {
 			kept, count = append(kept, active, opI32Const, 0, opEnd, 0), count+1
 		}
 	})

@@ -4,6 +4,8 @@
 // those checks would cost most of a module's time. A process serves one module and one call at a time, and goes back
 // to the same state after each. It runs the program that imports this package, whose init function takes it over.
 //
+// A module with a workspace has its arithmetic done in a further process, which it may share with other calls of its job.
+//
 // journal/sandbox.md has the measurements.
 package sandbox
 

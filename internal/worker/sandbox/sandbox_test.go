@@ -95,7 +95,7 @@ func TestNoCallDependsOnThoseBeforeIt(t *testing.T) {
 		first := map[string]string{}
 		for _, command := range commands {
 			first[command] = outcome(command)
-			m.pool.take(m, ident.Job{}).end() // The next command has a new process.
+			m.pool.take(m, ident.Job{}, nil).end() // The next command has a new process.
 		}
 		if first["runs"] != "1\n2\n" || !strings.HasSuffix(first["grow 5000000"], " 5000000\n1\n") || !strings.Contains(first["hoard"], "memory limit of 64 MiB") {
 			t.Fatalf("%.80q", first)
@@ -156,7 +156,7 @@ func TestACallersTimeLimitThatEndsWhileAProcessStartsIsNotTheMachinesFault(t *te
 	ctx, stop := context.WithCancelCause(t.Context())
 	cause := TimeError(time.Second)
 	stop(cause)
-	if _, err := m.start(ctx, patience, false, func(started, string) {}); !errors.Is(err, cause) {
+	if _, err := m.start(ctx, patience, false, nil, func(started, string) {}); !errors.Is(err, cause) {
 		t.Errorf("it gave %v", err)
 	}
 }
@@ -303,7 +303,7 @@ func TestModulesRunWithNoTemporaryFolder(t *testing.T) {
 		t.Setenv(name, filepath.Join(os.DevNull, "none"))
 	}
 	m := open(t, functiontest.Tiny{Text: "a"}.Assemble(), usual)
-	m.pool.take(m, ident.Job{}).end()
+	m.pool.take(m, ident.Job{}, nil).end()
 	if got := must(run(t.Context(), m)); got != "a" || len(m.code) != 0 {
 		t.Errorf("got %q", got)
 	}

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -22,7 +23,7 @@ const processName = "capline-sandbox"
 func init() {
 	if len(os.Args) == 1 && os.Args[0] == processName {
 		in, out := standardStreams()
-		s := server{in: bufio.NewReaderSize(in, pipeBytes), out: bufio.NewWriter(out)}
+		s := &server{in: bufio.NewReaderSize(in, pipeBytes), out: bufio.NewWriter(out)}
 		_ = s.serve() // It ends when the parent has gone, or has been told why.
 		os.Exit(1)
 	}
@@ -32,9 +33,12 @@ func init() {
 type server struct {
 	in  *bufio.Reader
 	out *bufio.Writer
+	// reply and input are used again for each.
+	reply []byte
+	input pulledInput
 }
 
-func (s server) serve() error {
+func (s *server) serve() error {
 	// A terminal or a service manager signals the whole family, and a worker that is told to stop finishes its work.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM)
 	runtime.GOMAXPROCS(2) // The module holds one without a break.
@@ -45,9 +49,12 @@ func (s server) serve() error {
 		return err
 	}
 	var m *machine
+	var backend *backendServer
 	var given settings
 	if err := s.answer(func(body []byte) (_ []byte, err error) {
-		if err = json.Unmarshal(body, &given); err == nil {
+		if err = json.Unmarshal(body, &given); err == nil && given.Backend != nil {
+			backend, err = newBackendServer(given)
+		} else if err == nil {
 			m, err = newMachine(given, s.stderr(given))
 		}
 		if err == nil && given.Trial {
@@ -57,6 +64,14 @@ func (s server) serve() error {
 	}); err != nil {
 		return err
 	}
+	if backend != nil {
+		return s.serveBackend(backend)
+	}
+	m.ask = s.ask
+	return s.serveModule(m, given)
+}
+
+func (s *server) serveModule(m *machine, given settings) error {
 	var garbage *collector
 	if err := s.answer(func(wasm []byte) ([]byte, error) {
 		if err := withinMemory(given.MachineMemory, func() error { return m.compile(wasm) }); err != nil {
@@ -64,7 +79,7 @@ func (s server) serve() error {
 		}
 		// The module's time limit runs from this answer on, so the sandbox's own chores come before it.
 		garbage = newCollector(m.space())
-		return nil, m.confine()
+		return nil, given.confine()
 	}); err != nil {
 		return err
 	}
@@ -72,7 +87,7 @@ func (s server) serve() error {
 		if err := m.start(params); err != nil {
 			return nil, err
 		}
-		return json.Marshal(started{m.interfaceVersion(), int64(m.memory.size - m.data.inMemory), m.imageBytes(), m.tensors != nil})
+		return json.Marshal(started{m.interfaceVersion(), int64(m.memory.size - m.data.inMemory), m.imageBytes(), m.tensors != nil, m.recorder != nil})
 	}); err != nil {
 		return err
 	}
@@ -85,7 +100,7 @@ func (s server) serve() error {
 }
 
 // answer serves one step of starting, and fails if the step does.
-func (s server) answer(step func(request []byte) ([]byte, error)) error {
+func (s *server) answer(step func(request []byte) ([]byte, error)) error {
 	_, request, err := readFrame(s.in, math.MaxInt32)
 	if err != nil {
 		return err
@@ -97,7 +112,7 @@ func (s server) answer(step func(request []byte) ([]byte, error)) error {
 	return failure
 }
 
-func (s server) serveCall(m *machine) error {
+func (s *server) serveCall(m *machine) error {
 	operation, size, err := readHeader(s.in)
 	if err != nil {
 		return err
@@ -107,7 +122,15 @@ func (s server) serveCall(m *machine) error {
 		return nil
 	}
 	input := &io.LimitedReader{R: s.in, N: int64(size)}
-	output, failure := m.call(Operation(operation), input)
+	read := io.Reader(input)
+	if m.recorder != nil && m.recorder.Bounds().Floats > 0 {
+		first := slices.Grow(s.input.part[:0], size)[:size]
+		if _, err := io.ReadFull(input, first); err != nil {
+			return err
+		}
+		s.input, read = pulledInput{m, first, first}, &s.input
+	}
+	output, failure := m.call(Operation(operation), read)
 	// An answer must never rest on input that was cut short.
 	if _, err := s.in.Discard(int(input.N)); err != nil {
 		return err
@@ -120,7 +143,7 @@ func (s server) serveCall(m *machine) error {
 	return writeAnswer(s.out, output, failure)
 }
 
-func (s server) stderr(given settings) io.Writer {
+func (s *server) stderr(given settings) io.Writer {
 	if !given.WantStderr {
 		return io.Discard
 	}

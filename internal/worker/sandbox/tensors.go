@@ -14,6 +14,7 @@ import (
 	"capline/guest/tensor"
 	"capline/internal/worker/tensorhost"
 	simd "capline/internal/worker/tensorhost/vector"
+	"capline/internal/worker/tensorop"
 )
 
 // fastest is the set of instructions that a parent has its processes use. They have no environment, so this is how
@@ -48,21 +49,26 @@ func (m *machine) useCores(cores int) {
 	m.tensors.UseCores(cores)
 }
 
-// openTensors maps the data outside the module's memory, where nothing can write to it. All processes share its pages.
-func (m *machine) openTensors() (err error) {
+func newTensorHost(s settings, data *dataFile) (*tensorhost.Host, error) {
 	sets := simd.Sets()
-	set := sets[max(0, slices.IndexFunc(sets, func(s *simd.Set) bool { return s.Name == m.settings.Instructions }))]
-	if err := checkSet(set, m.settings.MayInterpret); err != nil {
-		return fmt.Errorf("%w: %w", ErrBroken, err)
+	set := sets[max(0, slices.IndexFunc(sets, func(set *simd.Set) bool { return set.Name == s.Instructions }))]
+	if err := checkSet(set, s.MayInterpret); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
 	}
-	var weights []byte
-	if m.data.file != nil {
-		if weights, err = mmap.MapRegion(m.data.file, m.data.size, mmap.RDONLY, 0, 0); err != nil {
-			return refusal(uint64(m.data.size), err)
-		}
+	weights, err := data.mapped()
+	return tensorhost.NewWith(weights, set), err
+}
+
+// mapped returns the data outside the module's memory, where nothing can write to it. All processes share its pages.
+func (d *dataFile) mapped() ([]byte, error) {
+	if d.file == nil {
+		return nil, nil
 	}
-	m.tensors = tensorhost.NewWith(weights, set)
-	return nil
+	weights, err := mmap.MapRegion(d.file, d.size, mmap.RDONLY, 0, 0)
+	if err != nil {
+		return nil, refusal(uint64(d.size), err)
+	}
+	return weights, nil
 }
 
 // arguments reads those of one call of an import, in order. It checks only that each lies in the memory, and the host
@@ -85,14 +91,14 @@ func (a *arguments) float() float32 { return api.DecodeF32(a.offset()) }
 
 func (a *arguments) bytes(start, size uint64) []byte {
 	if start > uint64(a.memory.size) || size > uint64(a.memory.size)-start {
-		panic(tensorhost.ErrPlace)
+		panic(tensorop.ErrPlace)
 	}
 	return a.memory.space[start:][:size:size]
 }
 
 func (a *arguments) words(start, count uint64) []uint32 {
 	if start%4 != 0 || count > uint64(a.memory.size) {
-		panic(tensorhost.ErrPlace)
+		panic(tensorop.ErrPlace)
 	}
 	return simd.View[uint32](a.bytes(start, 4*count))
 }
@@ -147,15 +153,18 @@ var tensorImports = []struct {
 
 func (m *machine) exportTensors(host wazero.HostModuleBuilder) {
 	host.NewFunctionBuilder().WithFunc(func() uint64 { return m.tensors.DataSize() }).Export("data_size")
-	types, a := map[rune]api.ValueType{'i': api.ValueTypeI32, 'l': api.ValueTypeI64, 'f': api.ValueTypeF32}, new(arguments)
+	a := new(arguments)
 	for _, operation := range tensorImports {
-		var parameters []api.ValueType
-		for _, letter := range operation.parameters {
-			parameters = append(parameters, types[letter])
-		}
 		host.NewFunctionBuilder().WithGoFunction(api.GoFunc(func(_ context.Context, stack []uint64) {
 			*a = arguments{m.memory, stack}
 			operation.do(m.tensors, a)
-		}), parameters, nil).Export(operation.name)
+		}), valueTypes(operation.parameters), nil).Export(operation.name)
 	}
+}
+
+func valueTypes(letters string) (types []api.ValueType) {
+	for _, letter := range letters {
+		types = append(types, map[rune]api.ValueType{'i': api.ValueTypeI32, 'l': api.ValueTypeI64, 'f': api.ValueTypeF32}[letter])
+	}
+	return types
 }

@@ -16,6 +16,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/worker/tensorhost"
 	simd "capline/internal/worker/tensorhost/vector"
+	"capline/internal/worker/tensorop"
 )
 
 // withWeights puts them at the end of a sparse file. It also returns the label that they give outside a sandbox.
@@ -59,10 +60,10 @@ func TestAModuleUsesWeightsThatItsMemoryCouldNotHold(t *testing.T) {
 		}
 	})
 	t.Run("a misuse is the module's own fault", func(t *testing.T) {
-		for view, want := range map[string]tensorhost.Misuse{
-			"1 2 2 2": tensorhost.ErrPlace, "1 2 2 67108860": tensorhost.ErrPlace, "1 2 2 4294967292": tensorhost.ErrPlace,
-			"4294967295 4294967295 4294967295 0": tensorhost.ErrPlace, "2147483649 2 2147483648 0": tensorhost.ErrPlace,
-			"0 2 2 0": tensorhost.ErrShape, "4294967295 2 0 0": tensorhost.ErrShape, "1 0 0 0": tensorhost.ErrShape,
+		for view, want := range map[string]tensorop.Misuse{
+			"1 2 2 2": tensorop.ErrPlace, "1 2 2 67108860": tensorop.ErrPlace, "1 2 2 4294967292": tensorop.ErrPlace,
+			"4294967295 4294967295 4294967295 0": tensorop.ErrPlace, "2147483649 2 2147483648 0": tensorop.ErrPlace,
+			"0 2 2 0": tensorop.ErrShape, "4294967295 2 0 0": tensorop.ErrShape, "1 0 0 0": tensorop.ErrShape,
 		} {
 			if _, err := run(t.Context(), m, "view "+view); !errors.Is(err, ErrTrap) || !strings.HasSuffix(err.Error(), want.Error()) {
 				t.Errorf("%s: got %v, want %v", view, err, want)
@@ -106,7 +107,7 @@ func FuzzTensorImports(f *testing.F) {
 		must(binary.Decode(append(given[:len(given):len(given)], make([]byte, 64)...), binary.LittleEndian, a.stack))
 		defer func() {
 			if reason := recover(); reason != nil {
-				if _, is := reason.(tensorhost.Misuse); !is {
+				if _, is := reason.(tensorop.Misuse); !is {
 					panic(reason)
 				}
 			}

@@ -22,7 +22,7 @@ type Twins struct{ compiled, interpreted *Module }
 func (m *Module) Twins(ctx context.Context, limit time.Duration) (Twins, error) {
 	options := m.options
 	options.Stderr = nil
-	compiled := &Module{pool: m.pool, wasm: m.wasm, options: options, code: m.code, started: m.started}
+	compiled := &Module{pool: m.pool, wasm: m.wasm, options: options, code: m.code, started: m.started, opening: m.opening}
 	options.mustInterpret = true
 	interpreted, err := m.pool.Open(ctx, m.wasm, options, limit)
 	if ownFault(err) != nil && !isTooDeep(err) {

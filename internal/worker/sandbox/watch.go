@@ -16,6 +16,19 @@ const (
 
 var errCrowdedOut = fmt.Errorf("%w: its process took more than its limit, when the machine had none to spare", ErrNoRoom)
 
+// SetMemory changes Memory while the pool is in use.
+func (pool *Pool) SetMemory(memory int64) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.Memory = memory
+}
+
+func (pool *Pool) memory() int64 {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	return pool.Memory
+}
+
 // MakeWay notes how much of Memory the parent now holds, and ends the idle processes that do not fit beside that.
 func (pool *Pool) MakeWay(beside int64) {
 	pool.mu.Lock()
@@ -39,11 +52,11 @@ func (pool *Pool) Unused() int64 {
 
 // watch counts a process as busy, until it is put back.
 func (pool *Pool) watch(p *process, m *Module) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
 	if pool.Memory == 0 {
 		return
 	}
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
 	if pool.busy == nil {
 		pool.busy = map[*process]*Module{}
 	}
@@ -73,7 +86,8 @@ func (p *process) setFrozen(frozen bool) {
 func (pool *Pool) measure() {
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if pool.watching = !pool.isFrozen(); !pool.watching {
+	pool.watching = !pool.isFrozen()
+	if !pool.watching {
 		return
 	}
 	time.AfterFunc(watchEvery, pool.measure)

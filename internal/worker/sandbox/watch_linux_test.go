@@ -16,11 +16,11 @@ func TestASandboxStaysWithinTheMemoryThoughNobodyMeasuresIt(t *testing.T) {
 	skipIfRaced(t)
 	pool := &Pool{Memory: 384 << 20}
 	m := must(pool.Open(t.Context(), functiontest.Reactor(t, functiontest.Model), Options{MemoryLimit: 256 << 20}, patience))
-	p := pool.take(m, ident.Job{})
+	p := pool.take(m, ident.Job{}, nil)
 	defer p.end()
 	answered := make(chan error)
 	go func() {
-		_, err := p.call(t.Context(), patience, Run, [][]byte{[]byte(strings.Repeat("x", 235))})
+		_, err := p.askCall(t.Context(), patience, Run, [][]byte{[]byte(strings.Repeat("x", 235))})
 		answered <- err
 	}()
 	for peak := int64(0); ; peak = max(peak, p.memory()) {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"capline/guest/tensor"
+	"capline/guest/workspace"
 	"capline/internal/worker/tensorhost/vector"
 )
 
@@ -37,10 +38,7 @@ type attentionScratch struct {
 
 // Attend gives each query the values of the keys that it matches.
 func (h *Host) Attend(to, queries, keys, values tensor.Rows, a tensor.Attention) {
-	checkApart(to, queries, keys, values)
-	require(sameShape(to, queries) && sameShape(keys, values) && keys.Count <= tensor.MaxTokens, ErrShape)
-	require(a.HeadSize > 0 && a.HeadSize <= tensor.MaxHeadSize && keys.Width%a.HeadSize == 0 && queries.Width%keys.Width == 0, ErrShape)
-	require(!a.Causal || queries.Count <= keys.Count, ErrShape)
+	h.require(workspace.AttendStep(a), to, queries, keys, values)
 	sharers := queries.Width / keys.Width
 	h.attention = attention{a, h.set, to, queries, keys, values, sharers, count(queries.Count*sharers, lanes)}
 	work := int64(max(queries.Count*sharers, lanes/4)) * int64(keys.Width) * int64(keys.Count) * attentionWork
@@ -129,7 +127,8 @@ func (a *attention) transpose(c *core, lines []float32, rows tensor.Rows, q aske
 				head = rows.Data[row*rows.Pitch+(q.head*a.sharers+sharer)*size:][:size]
 			}
 			heads[i], strips[i] = head, lines[:cap(lines)][i*lanes+lane:]
-			if sharer++; sharer == a.sharers {
+			sharer++
+			if sharer == a.sharers {
 				row, sharer = row+1, 0
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"capline/guest/tensor"
 	"capline/internal/worker/tensorhost/vector"
+	"capline/internal/worker/tensorop"
 )
 
 func TestEverySetPassesTheSelfTest(t *testing.T) {
@@ -132,7 +133,7 @@ func newBench(t testing.TB) bench {
 }
 
 // try runs a trial on every set, and on a host that has run no other. It returns what they all left in the memory.
-func (b bench) try(t *testing.T, seed uint64, operate func(*trial, *Host)) (left []uint32, refused Misuse) {
+func (b bench) try(t *testing.T, seed uint64, operate func(*trial, *Host)) (left []uint32, refused tensorop.Misuse) {
 	filler := trial{Rand: rand.New(rand.NewPCG(seed, 0))}
 	filler.fill(b.memory)
 	filler.fill(b.data)
@@ -156,11 +157,11 @@ func (b bench) try(t *testing.T, seed uint64, operate func(*trial, *Host)) (left
 }
 
 // misuseOf lets any other panic through.
-func misuseOf(operation func()) (misuse Misuse) {
+func misuseOf(operation func()) (misuse tensorop.Misuse) {
 	defer func() {
 		if reason := recover(); reason != nil {
 			var is bool
-			if misuse, is = reason.(Misuse); !is {
+			if misuse, is = reason.(tensorop.Misuse); !is {
 				panic(reason)
 			}
 		}
@@ -176,7 +177,7 @@ func TestHostileArgumentsGiveTheSameBitsEverywhere(t *testing.T) {
 }
 
 func checkTrials(t *testing.T, operate func(*trial, *Host), trials, leastOutcomes int, want string) {
-	b, digest, outcomes := newBench(t), sha256.New(), map[Misuse]int{}
+	b, digest, outcomes := newBench(t), sha256.New(), map[tensorop.Misuse]int{}
 	for seed := range uint64(trials) {
 		left, refused := b.try(t, seed, operate)
 		digest.Write(vector.View[byte](left))
@@ -217,18 +218,18 @@ func TestOperandsMustMatchAndNotOverlap(t *testing.T) {
 		"values":           func(x tensor.Rows) { h.Attend(to, far, far, x, a) },
 	} {
 		for _, rows := range []int{1, 3} {
-			if got := misuseOf(func() { operation(tensor.Dense(memory, rows, lanes)) }); got != ErrShape {
+			if got := misuseOf(func() { operation(tensor.Dense(memory, rows, lanes)) }); got != tensorop.ErrShape {
 				t.Errorf("%s with %d rows: %q", name, rows, got)
 			}
 		}
-		for start, want := range map[int]Misuse{128: "", 129: ErrOverlap, 257: ErrOverlap, 383: ErrOverlap, 384: ""} {
+		for start, want := range map[int]tensorop.Misuse{128: "", 129: tensorop.ErrOverlap, 257: tensorop.ErrOverlap, 383: tensorop.ErrOverlap, 384: ""} {
 			if got := misuseOf(func() { operation(at(start)) }); got != want {
 				t.Errorf("%s at %d: %q, not %q", name, start, got, want)
 			}
 		}
 	}
 	clear(memory)
-	if got := misuseOf(func() { h.Lookup(to, vector.View[uint32](memory[255:257]), tensor.Table{Rows: 1, Bits: 32}) }); got != ErrOverlap {
+	if got := misuseOf(func() { h.Lookup(to, vector.View[uint32](memory[255:257]), tensor.Table{Rows: 1, Bits: 32}) }); got != tensorop.ErrOverlap {
 		t.Errorf("IDs that a lookup would overwrite: %q", got)
 	}
 }

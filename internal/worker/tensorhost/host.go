@@ -1,4 +1,4 @@
-// Package tensorhost does the operations of package tensor for a module.
+// Package tensorhost does the operations of packages tensor and workspace on this machine's processors.
 //
 // Their arguments are a stranger's. Each operation checks them all before it writes anything, and package vector
 // checks again before its assembly runs. A result owes nothing to the set of instructions, to the number of cores, or
@@ -18,7 +18,7 @@ import (
 
 const lanes = vector.Lanes
 
-// A Host is a tensor.Host for one goroutine. It panics with a Misuse if an argument breaks a rule.
+// A Host is a tensor.Host for one goroutine. It panics with a tensorop.Misuse if an argument breaks a rule.
 type Host struct {
 	data []byte
 	set  *vector.Set
@@ -30,6 +30,8 @@ type Host struct {
 	product   product
 	attention attention
 	norm      norm
+	storing   storing
+	recall    recall
 	task      task
 	pieces    int
 	next      atomic.Int64
@@ -60,7 +62,9 @@ type core struct {
 	productScratch
 	attentionScratch
 	bandScratch
-	tile     vector.Tile
+	tile vector.Tile
+	// recall is nil until it is needed.
+	recall   *recallScratch
 	to, from [vector.Side][]float32
 	// help is the body of its goroutine, made once.
 	help func()

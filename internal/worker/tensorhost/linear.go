@@ -1,10 +1,10 @@
 package tensorhost
 
 import (
-	"math/bits"
-
 	"capline/guest/tensor"
+	"capline/guest/workspace"
 	"capline/internal/worker/tensorhost/vector"
+	"capline/internal/worker/tensorop"
 )
 
 // A product is the task that multiplies a block of rows by a matrix, or by two. A piece is a panel, which stays in the
@@ -13,7 +13,7 @@ type product struct {
 	tensor.Matrix
 	set *vector.Set
 	// to and from are the block's rows.
-	to, from tensor.Rows
+	to, from someRows
 	gains    []float32
 	// panels are the matrix's, and ups those of the second, if there is one.
 	panels, ups        []byte
@@ -24,14 +24,37 @@ type product struct {
 	// A rounded input takes inputBytes, and a row of them pitch.
 	inputBytes, pitch int
 	aheadStep         int
+	// A block has whole units of rows, which go through a panel a strip at a time.
+	unit, strip int
+}
+
+// someRows are Rows, or if each is set those of several documents. Those have a Count and a Width, and no Data.
+type someRows struct {
+	tensor.Rows
+	each [][]float32
+}
+
+func (s someRows) row(i int) []float32 {
+	if s.each != nil {
+		return s.each[i]
+	}
+	return s.Row(i)
+}
+
+func (s someRows) slice(start, end int) someRows {
+	if s.each != nil {
+		return someRows{tensor.Rows{Count: end - start, Width: s.Width}, s.each[start:end]}
+	}
+	return someRows{Rows: s.Slice(start, end)}
 }
 
 // stripRows is how many rows go through a panel between two activations. Their outputs stay in the first cache beside it.
-const stripRows = 4 * vector.TileRows
+// A matrix unit takes more, since it scales each part's sums while it multiplies the next.
+const stripRows, matrixStripRows = 4 * vector.TileRows, 4 * vector.MatrixRows
 
 type productScratch struct {
 	group        [tensor.MaxWidth]float32
-	outputs, ups [stripRows * lanes]float32
+	outputs, ups [matrixStripRows * lanes]float32
 }
 
 // fetchRows is how many rows' products take as long as fetching their weights from memory.
@@ -39,34 +62,35 @@ const fetchRows = 16
 
 // Linear multiplies rows by a matrix.
 func (h *Host) Linear(to, from tensor.Rows, m tensor.Matrix, then tensor.Activation) {
-	h.prepare(to, from, m, then)
-	h.multiply(to, from)
+	s := workspace.LinearStep(m, then)
+	h.require(s, to, from)
+	h.multiply(s, someRows{Rows: to}, someRows{Rows: from})
 }
 
 // Gated multiplies rows by two matrices, and the results by each other.
 func (h *Host) Gated(to, from tensor.Rows, gate, up tensor.Matrix, then tensor.Activation) {
-	h.prepare(to, from, gate, then)
-	gate.Offset = up.Offset
-	require(gate == up, ErrOption)
-	h.product.ups = h.aligned(up.Offset, up.Bytes(from.Width, to.Width))[4*len(h.product.gains):]
-	h.multiply(to, from)
+	s := workspace.GatedStep(gate, up.Offset, then)
+	h.require(workspace.LinearStep(gate, then), to, from)
+	tensorop.Require(s.UpMatrix() == up, tensorop.ErrOption)
+	h.require(s, to, from)
+	h.multiply(s, someRows{Rows: to}, someRows{Rows: from})
 }
 
-func (h *Host) prepare(to, from tensor.Rows, m tensor.Matrix, then tensor.Activation) {
-	checkApart(to, from)
-	require(to.Count == from.Count, ErrShape)
-	require(m.Bits == 8 || m.Bits == 16, ErrOption)
-	require(m.Group > 0 && m.Group <= tensor.MaxWidth && m.Group%lanes == 0, ErrOption)
-	require(m.Rotation == 0 || m.Rotation >= lanes && bits.OnesCount(uint(m.Rotation)) == 1 && m.Group%m.Rotation == 0, ErrOption)
-	groups := count(from.Width, m.Group)
-	inputs := groups * m.Group
-	require(inputs <= tensor.MaxWidth, ErrShape)
-	matrix := h.aligned(m.Offset, m.Bytes(from.Width, to.Width))
+func (h *Host) prepare(s workspace.Step, width, outputs int) {
+	m := s.Matrix()
+	groups, size := count(width, m.Group), m.Bytes(width, outputs)
+	inputs, matrix := groups*m.Group, h.bytes(m.Offset, size)
 
 	p := &h.product
-	*p = product{Matrix: m, set: h.set, groups: groups, then: h.activation(then), block: p.block, inputBytes: m.Bits / 8}
+	*p = product{Matrix: m, set: h.set, groups: groups, then: h.activation(s.Then), block: p.block, inputBytes: m.Bits / 8, strip: stripRows, unit: vector.TileRows}
 	p.gains, p.panels = vector.View[float32](matrix[:4*inputs]), matrix[4*inputs:]
-	p.panelBytes = len(p.panels) / count(to.Width, lanes)
+	p.panelBytes = len(p.panels) / count(outputs, lanes)
+	if s.Kind == workspace.Gated {
+		p.ups = h.bytes(s.Up, size)[4*inputs:]
+	}
+	if h.set.HasMatrixUnit() && m.Bits == 8 && groups == 1 && inputs*vector.MatrixRows <= blockBytes/2 {
+		p.strip, p.unit = matrixStripRows, vector.MatrixRows
+	}
 	if h.set.Widens {
 		p.inputBytes = 2
 	}
@@ -81,18 +105,18 @@ func (h *Host) activation(a tensor.Activation) vector.Activation {
 	all := [...]vector.Activation{
 		tensor.GELU: h.set.GELU, tensor.GELUTanh: h.set.GELUTanh, tensor.SiLU: h.set.SiLU, tensor.ReLU: h.set.ReLU, tensor.Tanh: h.set.Tanh,
 	}
-	require(a < tensor.Activation(len(all)), ErrOption)
 	return all[a]
 }
 
 // multiply takes the rows in equal blocks.
-func (h *Host) multiply(to, from tensor.Rows) {
+func (h *Host) multiply(s workspace.Step, to, from someRows) {
+	h.prepare(s, from.Width, to.Width)
 	p := &h.product
-	tiles := count(from.Count, vector.TileRows)
-	most := count(tiles, count(tiles, blockBytes/(p.pitch*vector.TileRows))) * vector.TileRows
+	units := count(from.Count, p.unit)
+	most := count(units, count(units, blockBytes/(p.pitch*p.unit))) * p.unit
 	for top := 0; top < from.Count; top += most {
 		rows := min(most, from.Count-top)
-		p.to, p.from = to.Slice(top, top+rows), from.Slice(top, top+rows)
+		p.to, p.from = to.slice(top, top+rows), from.slice(top, top+rows)
 		p.aheadStep = min(64, count(p.panelBytes, p.tileSteps()*count(rows, vector.TileRows)))
 		h.run((*rounding)(p), count(rows, vector.TileRows), int64(rows*from.Width)*roundingWork)
 		h.run(p, count(to.Width, lanes), int64(max(rows, fetchRows))*int64(len(p.panels)+len(p.ups)))
@@ -103,13 +127,14 @@ func (p *product) tileSteps() int { return len(p.gains) * p.Bits / 32 * p.set.Pa
 
 func (p *product) do(c *core, panel int) {
 	columns := min(lanes, p.to.Width-panel*lanes)
-	for top := 0; top < p.to.Count; top += stripRows {
-		rows := min(stripRows, p.to.Count-top)
-		to, outputs, ups := p.to.Data[top*p.to.Pitch+panel*lanes:], c.outputs[:rows*lanes], c.ups[:rows*lanes]
-		// The last step writes whole lines, so where fewer columns are wanted it writes to the scratch.
-		last, pitch := to, p.to.Pitch
-		if columns < lanes {
-			last, pitch = outputs, lanes
+	// The last step writes whole lines at one pitch, so where that will not do it writes to the scratch.
+	direct := columns == lanes && p.to.each == nil
+	for top := 0; top < p.to.Count; top += p.strip {
+		rows := min(p.strip, p.to.Count-top)
+		outputs, ups := c.outputs[:rows*lanes], c.ups[:rows*lanes]
+		last, pitch := outputs, lanes
+		if direct {
+			last, pitch = p.to.Data[top*p.to.Pitch+panel*lanes:], p.to.Pitch
 		}
 		switch {
 		case p.ups != nil:
@@ -125,8 +150,8 @@ func (p *product) do(c *core, panel int) {
 		default:
 			p.tile(c, last, pitch, p.panels, panel, top)
 		}
-		for i := 0; i < rows && columns < lanes; i++ {
-			copy(to[i*p.to.Pitch:][:columns], outputs[i*lanes:])
+		for i := 0; i < rows && !direct; i++ {
+			copy(p.to.row(top + i)[panel*lanes:][:columns], outputs[i*lanes:])
 		}
 	}
 }
@@ -135,14 +160,19 @@ func (p *product) do(c *core, panel int) {
 func (p *product) tile(c *core, to []float32, pitch int, panels []byte, panel, top int) {
 	t, own := &c.tile, panels[panel*p.panelBytes:][:p.panelBytes]
 	numbers := vector.View[float32](own[:(1+p.groups)*vector.LineBytes])
-	t.To, t.ToPitch, t.Rows = to, pitch, min(stripRows, p.to.Count-top)
+	t.To, t.ToPitch, t.Rows = to, pitch, min(p.strip, p.to.Count-top)
 	t.Left, t.LeftPitch, t.Roundings = p.block.rows[top*p.pitch:], p.pitch, p.block.roundings[top*p.groups:]
 	t.Biases, t.Scales, t.Right = (*vector.Line)(numbers), numbers[lanes:], own[4*len(numbers):]
-	t.Groups, t.Steps = p.groups, p.Group*p.Bits/32
+	t.Groups, t.Steps, t.Columns = p.groups, p.Group*p.Bits/32, lanes
 
-	t.Home, t.HomePitch = address(p.to.Data[top*p.to.Pitch+panel*lanes:]), p.to.Pitch
+	t.Home, t.HomePitch = address(p.to.row(top)[panel*lanes:]), p.to.Pitch
 	t.Ahead = address(numbers) + uintptr(p.panelBytes+top/vector.TileRows*p.tileSteps()*p.aheadStep)
 	t.AheadStep = p.aheadStep
+	t.AheadLines = count(p.panelBytes/64, count(p.to.Count, p.strip))
+	t.AheadLine = address(numbers) + uintptr(p.panelBytes+top/p.strip*t.AheadLines*64)
+	if p.to.Count <= vector.MatrixRows/2 { // It passes the weights once, and needs them only just ahead.
+		t.AheadLine = address(t.Right) + 8<<10
+	}
 	if p.Bits == 8 {
 		p.set.MultiplyBytes(t)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"capline/guest/tensor"
+	"capline/guest/workspace"
 	"capline/internal/worker/tensorhost/vector"
 )
 
@@ -23,15 +24,7 @@ const (
 
 // Normalize adds a change to the state, and normalizes that.
 func (h *Host) Normalize(to, state, change tensor.Rows, n tensor.Norm) {
-	checkApart(state)
-	require(sameShape(to, state), ErrShape)
-	if inPlace := address(extent(to)) == address(state.Data) && to.Pitch == state.Pitch; !inPlace {
-		checkApart(to, state)
-	}
-	if change.Count != 0 {
-		require(sameShape(change, state), ErrShape)
-		checkApart(change, to, state)
-	}
+	h.require(workspace.NormalizeStep(n, 0), to, state, change)
 	both := h.floats(n.Offset, 2*state.Width)
 	h.norm = norm{n, h.set, to, state, change, both[:state.Width], both[state.Width:]}
 	h.run(&h.norm, count(state.Count, normRows), int64(state.Count)*int64(state.Width)*normWork)
@@ -48,7 +41,8 @@ func (n *norm) do(_ *core, piece int) {
 			add(n.set, x, n.change.Row(first+i))
 		}
 		if n.Centred {
-			if means[i] = n.set.Sum(x[:cut]); cut < len(x) {
+			means[i] = n.set.Sum(x[:cut])
+			if cut < len(x) {
 				means[i] += rest.Sum(x[cut:])
 			}
 			means[i] /= float32(len(x))

@@ -31,7 +31,7 @@ type rounding product
 
 func (p *rounding) do(c *core, tile int) {
 	for row := tile * vector.TileRows; row < min((tile+1)*vector.TileRows, p.from.Count); row++ {
-		from := p.from.Row(row)
+		from := p.from.row(row)
 		for g := range p.groups {
 			group := c.group[:p.Group]
 			peak := p.rotate(group, from[g*p.Group:], p.gains[g*p.Group:])
@@ -70,11 +70,16 @@ func (p *rounding) round(to []byte, group []float32, peak float32) vector.Roundi
 	if !(size > leastSize) {
 		size = leastSize
 	}
+	return roundTo(p.set, to, p.inputBytes, group, size, limit)
+}
+
+// roundTo writes integers of so many bytes each, such that size would become limit.
+func roundTo(set *vector.Set, to []byte, bytes int, from []float32, size, limit float32) vector.Rounding {
 	var sum float32
-	if p.inputBytes == 2 {
-		sum = p.set.RoundWords(vector.View[int16](to), group, lanes, limit/size, limit)
+	if bytes == 2 {
+		sum = set.RoundWords(vector.View[int16](to), from, lanes, limit/size, limit)
 	} else {
-		sum = p.set.RoundBytes(vector.View[int8](to), group, lanes, limit/size, limit)
+		sum = set.RoundBytes(vector.View[int8](to), from, lanes, limit/size, limit)
 	}
 	// Only bytes use the sum, which is exact for them.
 	const _ = uint(1<<24 - byteLimit*tensor.MaxWidth)

@@ -1,29 +1,39 @@
 package tensorhost
 
 import (
-	"math"
 	"slices"
 
 	"capline/guest/tensor"
+	"capline/guest/workspace"
 	"capline/internal/worker/tensorhost/vector"
+	"capline/internal/worker/tensorop"
 )
 
 // DataSize is the length of the data.
 func (h *Host) DataSize() uint64 { return uint64(len(h.data)) }
 
 // Read copies data.
-func (h *Host) Read(to []byte, offset uint64) { copy(to, h.bytes(offset, uint64(len(to)))) }
+func (h *Host) Read(to []byte, offset uint64) {
+	tensorop.RequireData(h.DataSize(), offset, uint64(len(to)))
+	copy(to, h.data[offset:])
+}
 
 // Lookup copies rows of a table. Its bits are copied, so a NaN among them is the same everywhere.
 func (h *Host) Lookup(to tensor.Rows, ids []uint32, t tensor.Table) {
-	require(!overlap(extent(to), vector.View[float32](ids)), ErrOverlap)
-	require(len(ids) == to.Count && t.Rows > 0 && t.Rows <= math.MaxInt32, ErrShape)
-	require(t.Bits == 16 || t.Bits == 32, ErrOption)
-	require(slices.Max(ids) < uint32(t.Rows), ErrID)
-	size := to.Width * (t.Bits / 8)
-	table := h.aligned(t.Offset, uint64(t.Rows)*uint64(size))
-	for i, id := range ids {
-		row, from := vector.View[uint32](to.Row(i)), table[int(id)*size:][:size]
+	h.require(workspace.LookupStep(t), to, tensor.Dense(vector.View[float32](ids), len(ids), 1))
+	tensorop.Require(slices.Max(ids) < uint32(t.Rows), tensorop.ErrID)
+	h.lookup(to, tensor.Dense(vector.View[float32](ids), len(ids), 1), t)
+}
+
+func (h *Host) lookup(to, ids tensor.Rows, t tensor.Table) {
+	size := uint64(to.Width * (t.Bits / 8))
+	for i := range to.Count {
+		id := vector.View[uint32](ids.Row(i))[0]
+		if id >= uint32(t.Rows) {
+			hide(to.Row(i))
+			continue
+		}
+		row, from := vector.View[uint32](to.Row(i)), h.bytes(t.Offset+uint64(id)*size, size)
 		if t.Bits == 32 {
 			copy(vector.View[byte](row), from)
 			continue
@@ -36,8 +46,7 @@ func (h *Host) Lookup(to tensor.Rows, ids []uint32, t tensor.Table) {
 
 // Add adds rows to as many, or to one.
 func (h *Host) Add(to, from tensor.Rows) {
-	checkApart(to, from)
-	require(to.Width == from.Width && (to.Count == from.Count || to.Count == 1), ErrShape)
+	h.require(workspace.Step{Kind: workspace.Add}, to, from)
 	for i := range from.Count {
 		add(h.set, to.Row(min(i, to.Count-1)), from.Row(i))
 	}
@@ -54,8 +63,7 @@ func add(set *vector.Set, to, from []float32) {
 
 // Rotate applies rotary position embeddings.
 func (h *Host) Rotate(x tensor.Rows, headSize int, turns uint64) {
-	checkApart(x)
-	require(headSize > 0 && headSize%2 == 0 && x.Width%headSize == 0, ErrShape)
+	h.require(workspace.RotateStep(headSize, turns), x)
 	table, half := h.floats(turns, x.Count*headSize), headSize/2
 	n := half / vector.TurnLanes * vector.TurnLanes
 	for i := range x.Count {
@@ -67,4 +75,21 @@ func (h *Host) Rotate(x tensor.Rows, headSize int, turns uint64) {
 			}
 		}
 	}
+}
+
+// hide fills numbers with negative infinity.
+func hide(numbers []float32) {
+	for len(numbers) > 0 {
+		numbers = numbers[copy(numbers, hidden[:]):]
+	}
+}
+
+// highest returns the place of the first highest number.
+func (h *Host) highest(row []float32) int {
+	n := whole(row)
+	top := max(h.set.Greatest(row[:n]), vector.Portable.Greatest(row[n:]))
+	if top == hidden[0] {
+		return 0
+	}
+	return slices.Index(row, top)
 }

@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -70,15 +71,20 @@ func readControl(dir string) (*control, error) {
 }
 
 // serve takes orders until ctx ends. It lets the last be answered, since that may be what ended the worker.
-func (c *control) serve(ctx context.Context, obey func(Order) Status) {
+func (c *control) serve(ctx context.Context, obey func(context.Context, Request) Status) {
 	mux := http.NewServeMux()
-	for _, order := range []Order{Report, Pause, Resume, Drain, Leave} {
+	for _, order := range []Order{Report, Pause, Resume, Set, Update, Drain, Leave} {
 		mux.HandleFunc("POST /"+string(order), func(w http.ResponseWriter, r *http.Request) {
 			if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.Password)) != 1 {
 				http.Error(w, "wrong password", http.StatusForbidden)
-			} else {
-				_ = json.NewEncoder(w).Encode(obey(order)) // The asker has gone.
+				return
 			}
+			request := Request{Order: order}
+			if err := json.NewDecoder(r.Body).Decode(&request); err != nil && !errors.Is(err, io.EOF) {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+				return
+			}
+			_ = json.NewEncoder(w).Encode(obey(ctx, request)) // The asker has gone.
 		})
 	}
 	server := &http.Server{Handler: mux, ReadTimeout: controlTimeout, WriteTimeout: controlTimeout}
@@ -89,12 +95,13 @@ func (c *control) serve(ctx context.Context, obey func(Order) Status) {
 }
 
 // send gives an order to the worker that holds the folder's lock.
-func send(ctx context.Context, dir string, order Order) (status Status, err error) {
+func send(ctx context.Context, dir string, order Request) (status Status, err error) {
 	c, err := readControl(dir)
 	if err != nil {
 		return status, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+"/"+string(order), nil)
+	details, _ := json.Marshal(order) // It has only numbers, booleans and text.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+"/"+string(order.Order), bytes.NewReader(details))
 	if err != nil {
 		return status, err
 	}

@@ -60,6 +60,7 @@ type record struct {
 	Identity agent.Identity `json:"identity"`
 	Settings Settings       `json:"settings"`
 	Totals   Totals         `json:"totals"`
+	Update   LastUpdate     `json:"last_update,omitzero"`
 }
 
 func (r record) joined() bool { return r.Identity.Machine != 0 }
@@ -112,10 +113,12 @@ func (f *folder) read() error {
 	} else if err != nil {
 		return err
 	}
-	if f.record, err = parseRecord(data); err != nil {
+	f.record, err = parseRecord(data)
+	if err != nil {
 		return fmt.Errorf("cannot use %s: %w", path, err)
 	}
 	f.Identity.Unsure = f.Identity.Unsure || f.isOutdated()
+	f.Settings.endPause(time.Now())
 	return nil
 }
 

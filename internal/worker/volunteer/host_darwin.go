@@ -9,11 +9,12 @@ import (
 )
 
 // lowerPriority covers the processes that this one starts.
-func lowerPriority() error {
-	if now, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err != nil || now >= niceness {
-		return err
+func lowerPriority() (restore func() error, _ error) {
+	before, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil || before >= niceness {
+		return func() error { return nil }, err
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
+	return func() error { return unix.Setpriority(unix.PRIO_PROCESS, 0, before) }, unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 }
 
 func onBattery() bool {

@@ -2,8 +2,15 @@
 
 package volunteer
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
-func lowerPriority() error { return errors.ErrUnsupported }
+func lowerPriority() (restore func() error, _ error) {
+	return func() error { return nil }, errors.ErrUnsupported
+}
+
+func unusedFor() (time.Duration, error) { return 0, errors.ErrUnsupported }
 
 func onBattery() bool { return false }

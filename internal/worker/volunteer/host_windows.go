@@ -7,11 +7,13 @@ import (
 )
 
 // lowerPriority picks a class that the processes which this one starts inherit.
-func lowerPriority() error {
-	if class, err := windows.GetPriorityClass(windows.CurrentProcess()); err != nil || class == windows.IDLE_PRIORITY_CLASS {
-		return err
+func lowerPriority() (restore func() error, _ error) {
+	self := windows.CurrentProcess()
+	before, err := windows.GetPriorityClass(self)
+	if err != nil || before == windows.IDLE_PRIORITY_CLASS {
+		return func() error { return nil }, err
 	}
-	return windows.SetPriorityClass(windows.CurrentProcess(), windows.BELOW_NORMAL_PRIORITY_CLASS)
+	return func() error { return windows.SetPriorityClass(self, before) }, windows.SetPriorityClass(self, windows.BELOW_NORMAL_PRIORITY_CLASS)
 }
 
 var getSystemPowerStatus = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetSystemPowerStatus")

@@ -21,14 +21,14 @@ func TestOrdersNeedThePasswordInTheFolder(t *testing.T) {
 	defer stop()
 	obeyed := make(chan Order, 2)
 	serving.Go(func() {
-		c.serve(ctx, func(order Order) Status { obeyed <- order; return Status{Owner: "alice"} })
+		c.serve(ctx, func(_ context.Context, r Request) Status { obeyed <- r.Order; return Status{Owner: "alice"} })
 	})
 
 	response, err := http.Post("http://"+c.Addr+"/leave", "", nil)
 	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusForbidden {
 		t.Fatalf("with no password: %v, %v", response, err)
 	}
-	if status, err := send(ctx, dir, Pause); err != nil || status.Owner != "alice" || <-obeyed != Pause {
+	if status, err := send(ctx, dir, Request{Order: Pause}); err != nil || status.Owner != "alice" || <-obeyed != Pause {
 		t.Errorf("with the password: %+v, %v", status, err)
 	}
 }

@@ -6,13 +6,20 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"capline/internal/base/build"
 	"capline/internal/base/safefile"
 	"capline/internal/base/sleep"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/agent"
+	"capline/internal/worker/datacache"
 	"capline/internal/worker/function"
+	"capline/internal/worker/gpu"
+	"capline/internal/worker/update"
 )
 
 const (
@@ -27,9 +34,13 @@ const (
 type Options struct {
 	Dir        string
 	Invitation string
-	// Choose, if set, changes the settings of the last start.
-	Choose func(*Settings)
-	Logger *slog.Logger
+	// Program is the path of this one, which an update replaces.
+	Program string
+	// Change is to the settings of the last start.
+	Change Change
+	// LimitMemory, if set, is told how much memory the worker gives, whenever that may have changed.
+	LimitMemory func(bytes int64)
+	Logger      *slog.Logger
 }
 
 // A Status describes a worker, running or not.
@@ -39,38 +50,75 @@ type Status struct {
 	Machine ident.Machine `json:"machine"`
 	Placer  string        `json:"placer,omitempty"`
 	Dir     string        `json:"dir"`
+	// Version is that of the running worker's program, or else of the one that is asked.
+	Version string `json:"version"`
+	// UpdateStep says how far an update has got, if one is under way.
+	UpdateStep string     `json:"update_step,omitempty"`
+	LastUpdate LastUpdate `json:"last_update,omitzero"`
 	// Trouble says why the machine cannot run customers' functions, if it cannot.
 	Trouble string `json:"trouble,omitempty"`
-	// Resting says why the machine's hours or battery keep it from work, if they do.
+	// Resting says why the worker stays out of the way, if it does.
 	Resting string `json:"resting,omitempty"`
+	// YieldedCores counts those of its Cores that it leaves to other programs for now, while it does not rest.
+	YieldedCores int `json:"yielded_cores,omitempty"`
+	// Lent describes its GPU, once it has tried that.
+	Lent *gpu.Status `json:"lent_gpu,omitempty"`
+	// StillLow tells that NormalPriority was chosen while it ran, and the system does not let it raise its priority again.
+	StillLow bool `json:"still_low_priority,omitempty"`
 	// Unsaved says why the settings and totals will not outlast this run, if they will not.
 	Unsaved string `json:"unsaved,omitempty"`
 	Settings
 	Contributed Totals `json:"contributed"`
+	// Credited is the cluster's count for all the owner's machines, if that was asked for and the cluster has answered.
+	Credited *api.Work `json:"credited,omitempty"`
 }
 
 func (f *folder) status(stats agent.Stats) Status {
 	return Status{
 		State: stats.State, Owner: f.Identity.Owner, Machine: f.Identity.Machine, Placer: stats.Placer, Dir: f.dir,
 		Trouble: stats.Trouble, Settings: f.Settings.here(), Contributed: f.Totals.plus(stats),
+		Version: build.Version(), LastUpdate: f.Update,
 	}
 }
 
 // A Worker is an enrolled machine that holds its folder.
 type Worker struct {
-	agent   *agent.Agent
-	log     *slog.Logger
-	control *control
-	// giving is the settings as they were fitted to the machine at the start.
-	giving Settings
+	agent       *agent.Agent
+	log         *slog.Logger
+	control     *control
+	data        *datacache.Cache
+	loader      *function.Loader
+	priority    priority
+	gpu         lentGPU
+	limitMemory func(bytes int64)
 	// abandon ends the agent at once.
 	abandon context.CancelFunc
+	// forgoUpdate ends any update, since the worker is to stop.
+	forgoUpdate context.CancelFunc
+	updater     updater
+	// overDisk is set while jobs' data could not be brought within its limit.
+	overDisk atomic.Bool
+	credit   knownCredit
+
+	// The lookout is keepLooking's own. That closes each channel from changes once it has looked again.
+	lookout  lookout
+	nextLook *time.Timer
+	changes  chan chan struct{}
 
 	// mu guards the rest. The folder's Totals stay those of earlier runs.
-	mu               sync.Mutex
-	folder           *folder
-	saved            Totals
-	resting, unsaved string
+	mu     sync.Mutex
+	folder *folder
+	// giving is the settings as they were fitted to the machine.
+	giving     Settings
+	conditions conditions
+	saved      Totals
+	unsaved    string
+}
+
+func (w *Worker) locked(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
 }
 
 // Start takes the folder, enrolls the machine if need be, and lowers the priority of this process. The caller must then call Run.
@@ -84,8 +132,14 @@ func Start(ctx context.Context, options Options) (*Worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{folder: f, log: options.Logger, saved: f.Totals}
+	w := &Worker{folder: f, log: options.Logger, saved: f.Totals, limitMemory: options.LimitMemory, nextLook: time.NewTimer(restCheckEvery)}
+	w.priority.log, w.changes = w.log, make(chan chan struct{}, controlConnections)
+	w.updater = updater{program: options.Program, wake: make(chan struct{}, 1), staged: make(chan *update.Staged, 1)}
+	f.removeTrial()
+	w.gpu.log, w.gpu.due = w.log, make(chan struct{}, 1)
+	w.gpu.faulted = func() { w.agent.Distrust(func(f spec.Spec) bool { return f.Needs&spec.Workspace != 0 }) }
 	if err := w.prepare(ctx, options); err != nil {
+		w.gpu.close()
 		return nil, errors.Join(err, f.close())
 	}
 	return w, nil
@@ -93,11 +147,14 @@ func Start(ctx context.Context, options Options) (*Worker, error) {
 
 func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	f := w.folder
-	if options.Choose != nil {
-		options.Choose(&f.Settings)
-	}
-	if w.giving = f.Settings.here(); w.giving.Memory < f.Settings.Memory {
-		w.log.Warn("giving less memory than was chosen, since the machine or its cgroup has no more", "bytes", w.giving.Memory)
+	options.Change.applyTo(&f.Settings)
+	w.fitSettings()
+	// A GPU that was just asked for must work. One that is only remembered may lack its driver today, and the worker goes on.
+	w.gpu.steer(f.Settings, f.Settings.Paused && options.Change.GPU == nil)
+	if options.Change.GPU == nil {
+		w.gpu.openOrWarn(ctx)
+	} else if err := w.gpu.open(ctx); err != nil {
+		return err
 	}
 	fresh := !f.joined()
 	if fresh && options.Invitation != "" {
@@ -107,68 +164,65 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	f.Identity.Unsure = f.Identity.Unsure || !fresh && f.write(f.record) != nil // as its last run's may have
-	data, loader := f.dataCache(), &function.Loader{Memory: w.giving.Memory}
-	data.Forget = loader.Forget
-	if err := data.Trim(); err != nil {
-		w.log.Warn("cannot bring the data of jobs within --disk", "error", err)
-	}
+	w.loader = &function.Loader{Memory: w.giving.Memory}
+	w.data = f.dataCache()
+	w.data.Forget = w.loader.Forget
+	w.trimData()
 	if err := f.savedWork().Trim(); err != nil {
 		w.log.Warn("cannot delete old saved work", "error", err)
 	}
 	w.agent, err = agent.New(f.Identity, agent.Config{
-		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: data, Saved: f.savedWork(), Collect: debug.FreeOSMemory,
-		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: loader, CheckSandbox: true,
+		Cores: w.giving.Cores, Memory: w.giving.Memory, DownloadRate: w.giving.DownloadRate, Data: w.data, Saved: f.savedWork(), Collect: debug.FreeOSMemory,
+		Logger: w.log, Fresh: fresh, Save: w.saveIdentity, Loader: w.loader, CheckSandbox: true,
+		Device: &w.gpu, GPU: w.gpu.name,
 	})
 	if err != nil {
 		return err
 	}
-	if !w.giving.NormalPriority {
-		if err := lowerPriority(); err != nil {
-			w.log.Warn("cannot lower the worker's priority", "error", err)
-		}
-	}
-	w.checkRest()
+	w.look()
 	w.save(true)
-	if w.control, err = listen(f.dir); err != nil {
+	w.control, err = listen(f.dir)
+	if err != nil {
 		w.log.Warn("the worker cannot take orders from another terminal; Ctrl-C still stops it", "error", err)
 	}
 	return nil
 }
 
-// Run works until the worker is drained, leaves or is revoked, or ctx ends, which drains it too.
+// Run works until the worker is drained, leaves or is revoked, or ctx ends, which drains it too. It also ends with ErrRestart.
 func (w *Worker) Run(ctx context.Context) error {
 	running, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	w.abandon = abandon
+	working, stopAgent := context.WithCancel(running)
+	defer stopAgent()
+	updating, forgoUpdate := context.WithCancel(ctx)
+	w.forgoUpdate = forgoUpdate
 	defer context.AfterFunc(ctx, func() {
 		w.log.Info("stopping: finishing the work in hand")
 		w.agent.Drain()
 		time.AfterFunc(stopGrace, abandon)
 	})()
 
-	if !w.giving.NormalPriority {
-		restore, err := lowerSession()
-		if err != nil {
-			w.log.Warn("cannot lower the priority of the worker's session", "error", err)
-		}
-		defer func() {
-			if err := restore(); err != nil {
-				w.log.Warn("cannot restore the priority of the worker's session", "error", err)
-			}
-		}()
-	}
+	defer w.priority.close()
+	defer w.gpu.close()
 
 	var helpers sync.WaitGroup
 	if w.control != nil {
 		helpers.Go(func() { w.control.serve(running, w.obey) })
 	}
-	helpers.Go(func() { w.keepRests(running) })
+	helpers.Go(func() { w.keepLooking(running) })
+	helpers.Go(func() { w.gpu.keepOpen(running) })
 	helpers.Go(func() { w.keepTotals(running) })
-	err := w.agent.Run(running)
-	if running.Err() != nil {
+	helpers.Go(func() { w.keepUpdated(updating, stopAgent) })
+	err := w.agent.Run(working)
+	if working.Err() != nil {
 		err = nil
 	} else if errors.Is(err, agent.ErrRevoked) {
 		err = errors.Join(err, w.folder.savedWork().Clear())
 	}
+	if w.finishUpdate(updating) {
+		err = ErrRestart
+	}
+	forgoUpdate()
 	abandon()
 	helpers.Wait()
 	w.save(false)
@@ -181,33 +235,80 @@ func (w *Worker) Status() Status {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	status := w.folder.status(stats)
-	status.Cores, status.Memory, status.Resting, status.Unsaved = w.giving.Cores, w.giving.Memory, w.resting, w.unsaved
+	status.Cores, status.Memory, status.Unsaved = w.giving.Cores, w.giving.Memory, w.unsaved
+	status.Resting, status.StillLow = w.conditions.resting(), w.priority.stuck.Load()
+	status.Lent = w.gpu.status()
+	if status.Resting == "" {
+		status.YieldedCores = w.giving.Cores - w.conditions.cores(w.giving.Cores)
+	}
 	if status.State == agent.Paused && !status.Paused {
 		status.State = Resting
+	}
+	status.UpdateStep = w.updater.step
+	switch {
+	case status.State == agent.Stopped && status.UpdateStep != "":
+		status.State = Updating
+	case stats.Outdated && status.State != agent.Stopped:
+		status.State = Outdated
 	}
 	return status
 }
 
-func (w *Worker) obey(order Order) Status {
-	switch order {
-	case Pause, Resume:
-		w.steer(func() { w.folder.Settings.Paused = order == Pause })
-		w.save(true)
-	case Drain:
+func (w *Worker) obey(ctx context.Context, request Request) Status {
+	switch {
+	case request.changesSettings():
+		w.change(request)
+	case request.Order == Update:
+		w.change(Request{Order: Set, Change: request.Change})
+		w.askForUpdate()
+	case request.Order == Drain:
+		w.forgoUpdate()
 		w.agent.Drain()
-	case Leave:
+	case request.Order == Leave:
+		w.forgoUpdate()
 		w.agent.Leave()
 		time.AfterFunc(stopGrace, w.abandon)
 	}
-	if order != Report {
-		w.log.Info("told to " + string(order))
+	if request.Order != Report {
+		w.log.Info("told to " + string(request.Order))
 	}
-	return w.Status()
+	if !request.Credit {
+		return w.Status()
+	}
+	credited := w.credit.get(ctx, w.agent.Identity(), w.agent.Stats().Placer != "")
+	status := w.Status()
+	status.Credited = credited
+	return status
 }
 
 func (w *Worker) keepTotals(ctx context.Context) {
 	for sleep.For(ctx, saveEvery) {
 		w.save(false)
+		if w.overDisk.Load() {
+			w.trimData()
+		}
+	}
+}
+
+// fitSettings follows a change to the folder's.
+func (w *Worker) fitSettings() {
+	before, chosen := w.giving, w.folder.Settings
+	w.giving = chosen.here()
+	if w.giving.Memory == before.Memory {
+		return
+	}
+	if w.giving.Memory < chosen.Memory {
+		w.log.Warn("giving less memory than was chosen, since the machine or its cgroup has no more", "bytes", w.giving.Memory)
+	}
+	if w.limitMemory != nil {
+		w.limitMemory(w.giving.Memory)
+	}
+}
+
+func (w *Worker) trimData() {
+	err := w.data.Trim()
+	if wasOver := w.overDisk.Swap(err != nil); err != nil && !wasOver {
+		w.log.Warn("cannot bring the data of jobs within --disk yet", "error", err)
 	}
 }
 

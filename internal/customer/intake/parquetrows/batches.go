@@ -65,7 +65,8 @@ func hasBytes(kind parquet.Kind) bool {
 
 func (b *batch) add(row parquet.Row) {
 	for i := range row {
-		if b.size += valueBytes; hasBytes(row[i].Kind()) {
+		b.size += valueBytes
+		if hasBytes(row[i].Kind()) {
 			b.size += len(row[i].ByteArray())
 		}
 	}
@@ -82,7 +83,8 @@ func (f *File) eachBatch(ctx context.Context, take func(*batch) error) (err erro
 		n, end := rows.ReadRows(read)
 		for _, row := range read[:n] {
 			b.add(row)
-			if count++; b.size < batchBytes {
+			count++
+			if b.size < batchBytes {
 				continue
 			} else if err := take(b); err != nil {
 				return err
@@ -113,7 +115,8 @@ func (s *speller) write(ctx context.Context, w io.Writer, f *File) (written int6
 			return written, err
 		}
 		n, err := w.Write(b.line.text)
-		if written += int64(n); err != nil {
+		written += int64(n)
+		if err != nil {
 			return written, err
 		}
 		b.free()
@@ -131,7 +134,8 @@ func (s *speller) spell(b *batch) (err error) {
 			l.leaves = append(l.leaves, values)
 		}
 		number := b.first + int64(i)
-		if l.addValue(s.root); l.problem != nil {
+		l.addValue(s.root)
+		if l.problem != nil {
 			return fmt.Errorf("in row %d, %w", number+1, l.problem)
 		}
 		l.text = append(s.index.appendTo(l.text[:len(l.text)-1], number), s.ending...)

@@ -84,7 +84,8 @@ func (c *column) Pages() parquet.Pages { return c }
 func (c *column) ReadPage() (page parquet.Page, err error) {
 	if len(c.run) == 0 {
 		var more bool
-		if c.run, err, more = c.nextRun(); err != nil {
+		c.run, err, more = c.nextRun()
+		if err != nil {
 			return nil, err
 		} else if !more {
 			return nil, io.EOF

@@ -141,8 +141,10 @@ func (l *line) addValue(n *node) {
 	switch start := len(l.text); n.shape {
 	case leaf:
 		var err error
-		if l.text, err = n.scalar(l.text, l.leaves[n.first][0]); err != nil {
-			if l.text = append(l.text[:start], opaque...); n.isNeeded {
+		l.text, err = n.scalar(l.text, l.leaves[n.first][0])
+		if err != nil {
+			l.text = append(l.text[:start], opaque...)
+			if n.isNeeded {
 				l.problem = fmt.Errorf("%q %w", strings.Join(n.Path(), "."), err)
 			}
 		}
@@ -152,7 +154,8 @@ func (l *line) addValue(n *node) {
 	case wrapper:
 		l.addField(n.children[0])
 	case pair:
-		if l.addField(n.children[0]); l.text[start] != '"' {
+		l.addField(n.children[0])
+		if l.text[start] != '"' {
 			l.text = appendText(l.text[:start], string(l.text[start:]))
 		}
 		l.text = append(l.text, ':')

@@ -74,7 +74,8 @@ func (c chunk) pageAt(start int64, buffer *bufio.Reader) (storedPage, error) {
 	}
 	read, _ := rest.Seek(0, io.SeekCurrent) // It cannot fail.
 	p.body = start + read - int64(buffer.Buffered())
-	if p.end = p.body + int64(p.header.CompressedPageSize); p.end < p.body || p.end > c.stored.Size() || p.header.UncompressedPageSize < 0 || p.values() < 0 {
+	p.end = p.body + int64(p.header.CompressedPageSize)
+	if p.end < p.body || p.end > c.stored.Size() || p.header.UncompressedPageSize < 0 || p.values() < 0 {
 		return p, damaged("a page has a size that cannot be")
 	}
 	return p, nil

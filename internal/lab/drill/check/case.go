@@ -14,6 +14,8 @@ type Case struct {
 	Fleet  *Fleet
 	Terms  job.Terms
 	Expect Expectation
+	// Slices may be empty for a job in one piece.
+	Slices []history.Slice
 
 	Log      history.Log
 	Merges   []history.Merge
@@ -84,7 +86,7 @@ type Closure struct {
 	Charged *Transcript
 }
 
-// An Upload says that a job's first so many groups were there by a time.
+// An Upload says that so many of a job's groups were there by a time. They are the first of each slice, in about equal parts.
 type Upload struct {
 	Groups uint32
 	At     int64

@@ -28,17 +28,25 @@ func taskOf(kind int, index uint32) ident.Task {
 	return ident.GroupTask(index)
 }
 
-// addPage holds a page against all that was read before it.
+// step is how far apart the numbers of one slice's tasks are.
+func (t *trial) step(kind int) uint32 {
+	if kind == combineKind {
+		return uint32(max(1, len(t.Slices)))
+	}
+	return 1
+}
+
+// addPage holds a page, which is of one slice, against all that was read before it.
 func (t *trial) addPage(page *history.Page) {
 	kind, next := kindOf(page.From), page.From.Index()
 	for _, result := range page.Results {
 		index := result.Task.Index()
-		if kindOf(result.Task) != kind || index < next || kind == groupKind && index >= t.Terms.Groups {
+		if kindOf(result.Task) != kind || index < next || (index-next)%t.step(kind) != 0 || kind == groupKind && index >= t.Terms.Groups {
 			t.breach(OneResult, "a page of results from %s has %s out of place", page.From, result.Task)
 			continue
 		}
 		t.checkNoneShown(kind, next, index)
-		next = index + 1
+		next = index + t.step(kind)
 		t.shown[kind] = grown(t.shown[kind], index)
 		seen := &t.shown[kind][index]
 		if seen.at == 0 {
@@ -52,7 +60,7 @@ func (t *trial) addPage(page *history.Page) {
 }
 
 func (t *trial) checkNoneShown(kind int, from, until uint32) {
-	for index := from; index < min(until, uint32(len(t.shown[kind]))); index++ {
+	for index := from; index < min(until, uint32(len(t.shown[kind]))); index += t.step(kind) {
 		if t.shown[kind][index].at != 0 {
 			t.breach(OneResult, "%s showed a result, and later none", taskOf(kind, index))
 		}

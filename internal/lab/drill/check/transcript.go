@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"capline/internal/lab/drill/history"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -20,24 +21,26 @@ type Charge struct {
 	Task       ident.Task
 }
 
-// ReadTranscript lists the charges in a transcript's records. places gives each enrollment's place in the Fleet.
-func ReadTranscript(records [][]byte, places map[ident.Enrollment]uint32) (*Transcript, error) {
-	t := &Transcript{Inputs: map[ident.Task][]uint32{}}
+// Read adds the charges in the records of one slice. places gives each enrollment's place in the Fleet.
+func (t *Transcript) Read(slice history.Slice, records [][]byte, places map[ident.Enrollment]uint32) error {
+	if t.Inputs == nil {
+		t.Inputs = map[ident.Task][]uint32{}
+	}
 	for _, record := range records {
 		err := transcript.Read(record, func(event transcript.Event) error {
 			switch event.Kind {
 			case transcript.Draw, transcript.Handover:
 				if place, ours := places[event.Enrollment]; ours {
-					t.Charges = append(t.Charges, Charge{place, event.Task})
+					t.Charges = append(t.Charges, Charge{place, slice.Task(event.Task)})
 				}
 			case transcript.Combine:
-				t.Inputs[event.Task] = slices.Clone(event.List)
+				t.Inputs[slice.Task(event.Task)] = slice.RenumberGroups(slices.Clone(event.List))
 			}
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return t, nil
+	return nil
 }

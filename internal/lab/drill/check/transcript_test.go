@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"capline/internal/lab/drill/history"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -23,7 +24,8 @@ func TestOnlyDrawsAndHandoversChargeAndNoneOutlastsItsCombine(t *testing.T) {
 		written.Append(event)
 	}
 	written.CloseRecord()
-	got, err := ReadTranscript(written.Records(), map[ident.Enrollment]uint32{7: 0, 8: 1})
+	got := new(Transcript)
+	err := got.Read(history.Slice{Count: 1}, written.Records(), map[ident.Enrollment]uint32{7: 0, 8: 1})
 	if err != nil || !slices.Equal(got.Charges, []Charge{{0, c(0)}, {1, c(1)}}) || !slices.Equal(got.Inputs[c(0)], []uint32{1, 2}) {
 		t.Errorf("got %v, %v", got, err)
 	}

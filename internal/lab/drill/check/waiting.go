@@ -80,7 +80,8 @@ func (t *trial) dealableSince() []int64 {
 				continue
 			}
 			t.verdict.Grants++
-			if cards++; cards > t.Terms.Quorum() {
+			cards++
+			if cards > t.Terms.Quorum() {
 				formed = retried
 			}
 			since[h] = min(since[h], formed)
@@ -94,7 +95,8 @@ func (t *trial) formedAt(task ident.Task) int64 {
 	formed := t.Ending.Opened
 	if uploads := t.Ending.Uploaded; !task.IsCombine() {
 		if len(uploads) > 0 {
-			first := sort.Search(len(uploads)-1, func(i int) bool { return uploads[i].Groups > task.Index() })
+			ahead := t.uploadedBefore(task.Index())
+			first := sort.Search(len(uploads)-1, func(i int) bool { return uploads[i].Groups > ahead })
 			formed = uploads[first].At
 		}
 		return formed
@@ -105,4 +107,14 @@ func (t *trial) formedAt(task ident.Task) int64 {
 		}
 	}
 	return formed
+}
+
+// uploadedBefore returns how many of the job's groups go up before one does.
+func (t *trial) uploadedBefore(group uint32) uint32 {
+	for _, s := range t.Slices {
+		if group < s.First+s.Groups {
+			return (group - s.First) * s.Count
+		}
+	}
+	return group
 }

@@ -1,6 +1,7 @@
 package customer
 
 import (
+	"bytes"
 	"context"
 	_ "embed"
 	"encoding/binary"
@@ -33,7 +34,8 @@ func MakeData(cast *scenario.Cast, dir string) ([]client.Data, error) {
 	files, named := make([]client.Data, len(cast.Work)), map[string]client.Data{}
 	for i, plan := range cast.Work {
 		class := cast.Jobs[plan.Class]
-		if files[i] = named[class.Data]; class.DataMB == 0 || !files[i].IsZero() {
+		files[i] = named[class.Data]
+		if class.DataMB == 0 || !files[i].IsZero() {
 			continue
 		}
 		var seed [32]byte
@@ -53,10 +55,13 @@ func MakeData(cast *scenario.Cast, dir string) ([]client.Data, error) {
 }
 
 // giveData gives a job some data, and a module that reads it. It returns the function, to run here.
-func giveData(ctx context.Context, job *client.JobOptions, data client.Data) (function.Function, error) {
+func giveData(ctx context.Context, job *client.JobOptions, data client.Data, each bool) (function.Function, error) {
 	job.Data, job.Module = data, lookup
 	if data.Bytes > mostInMemory {
 		job.Module = lookupLarge
+	}
+	if each { // The two have one length, so the module stays whole.
+		job.Module = bytes.Replace(job.Module, []byte(`"each":false`), []byte(`"each": true`), 1)
 	}
 	job.Function.Module, job.Function.MemoryMiB = function.ModuleSpec(job.Module).Module, 1
 	_, program, err := loader.LoadNew(ctx, job.Function, job.Module, job.Data, nil)

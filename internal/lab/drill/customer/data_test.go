@@ -29,7 +29,7 @@ func TestDataOfOverFourGiBIsNamedHeldAndRead(t *testing.T) {
 	data.Path = must.Get(cache.Hold(t.Context(), told, nil))
 
 	job := client.JobOptions{}
-	must.Get(giveData(t.Context(), &job, data))
+	must.Get(giveData(t.Context(), &job, data, false))
 	_, program, err := loader.LoadNew(t.Context(), job.Function, job.Module, data, nil)
 	records := must.Get(must.Get(program, err).Records(must.Get(program.Run(t.Context(), [][]byte{{0}, {0, 0}}))))
 	if records[0].Label != "a" || records[1].Label != "f" {

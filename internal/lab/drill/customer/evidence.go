@@ -27,9 +27,9 @@ func (j *Job) NoteCharges(ctx context.Context, closure check.Closure) (noted boo
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.charged == nil {
-		j.charged = map[int64][][]byte{}
+		j.charged = map[int64]client.Transcript{}
 	}
-	j.charged[closure.Since] = fetched.Records
+	j.charged[closure.Since] = fetched
 	return true
 }
 
@@ -38,8 +38,8 @@ func (j *Job) addCharges(places map[ident.Enrollment]uint32, evidence *check.Cas
 	defer j.mu.Unlock()
 	evidence.Closures = slices.Clone(evidence.Closures)
 	for i, closure := range evidence.Closures {
-		if records, noted := j.charged[closure.Since]; noted && closure.Enrollments != nil && err == nil {
-			evidence.Closures[i].Charged, err = check.ReadTranscript(records, places)
+		if fetched, noted := j.charged[closure.Since]; noted && closure.Enrollments != nil && err == nil {
+			evidence.Closures[i].Charged, err = j.chargesIn(fetched, places)
 		}
 	}
 	return err
@@ -48,6 +48,7 @@ func (j *Job) addCharges(places map[ident.Enrollment]uint32, evidence *check.Cas
 // Testify makes the last pass over the job, and adds what its customer knows to the evidence.
 // places gives each enrollment's place in the cast.
 func (j *Job) Testify(ctx context.Context, places map[ident.Enrollment]uint32, evidence *check.Case) error {
+	evidence.Slices = j.Slices()
 	if err := j.addCharges(places, evidence); err != nil {
 		return err
 	}
@@ -106,6 +107,8 @@ func (v View) Ending(places map[ident.Enrollment]uint32) check.Ending {
 
 // Audit runs the customer's own audit of the job.
 func (j *Job) Audit(ctx context.Context) (*audit.Report, error) {
+	began := time.Now()
 	report, _, err := audit.Job(ctx, j.client, audit.Known{Job: j.ID(), Manifests: j.reader.job.Manifests()})
+	j.Auditing = time.Since(began)
 	return report, err
 }

@@ -31,6 +31,8 @@ type Job struct {
 	*scenario.Job
 	// InputBytes is the size of its documents.
 	InputBytes int64
+	// Sealing is how long it took to seal and to list them, and Auditing how long its Audit took.
+	Sealing, Auditing time.Duration
 
 	client     *client.Client
 	reader     reader
@@ -38,8 +40,8 @@ type Job struct {
 
 	mu   sync.Mutex
 	view View
-	// charged has the transcript's records as they were read after each closure began.
-	charged map[int64][][]byte
+	// charged has the transcript as it was read after each closure began.
+	charged map[int64]client.Transcript
 }
 
 // A View is what the customer knows of a job. Times are Unix nanoseconds.
@@ -81,6 +83,8 @@ type Options struct {
 	NoSandbox bool
 	// Readers say who may read the job.
 	Readers client.Readers
+	// Cut lets the cluster cut the job into slices.
+	Cut bool
 }
 
 // Seal makes the job's documents, seals them, and computes the results that they should give.
@@ -95,14 +99,14 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	var program function.Function = classifier
 	if !options.Data.IsZero() {
 		var err error
-		if program, err = giveData(ctx, &terms, options.Data); err != nil {
+		if program, err = giveData(ctx, &terms, options.Data, class.Each); err != nil {
 			return nil, err
 		}
 	}
 	if recordBytes := uint32(class.ResultBytes.High); recordBytes > 0 && options.NoSandbox {
 		terms.Function.Large, terms.Function.ResultBytes, program = true, recordBytes, function.PaddedBuiltIn(recordBytes)
-	} else if recordBytes > 0 { // With data too, machines fetch that and this module leaves it unread.
-		terms.Module = embedder.Module(class.ResultBytes.Low, class.ResultBytes.High)
+	} else if recordBytes > 0 {
+		terms.Module = embedder.ModuleWith(class.ResultBytes.Low, class.ResultBytes.High, embedder.Traits{Each: class.Each, ReadsData: !options.Data.IsZero()})
 		terms.Function.Module, terms.Function.MemoryMiB = function.ModuleSpec(terms.Module).Module, 1
 		program = nil // The form of its results follows from the job's terms.
 	}
@@ -110,16 +114,20 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 	if err == nil && program == nil {
 		program, err = jobdir.Function{Spec: sealed.Terms().Function, Module: terms.Module, Data: terms.Data}.Load(ctx)
 	}
+	if err == nil && options.Cut {
+		err = options.Client.Cut(ctx, sealed)
+	}
 	if err != nil {
 		return nil, err
 	}
 	docs.arrangeFor(sealed)
 	j := &Job{
 		Job: plan, client: options.Client, rolledBack: options.RolledBack, view: View{State: scenario.Unsubmitted},
-		reader: reader{job: sealed, program: program, truth: truth{function: sealed.Terms().Function}, record: options.Record, wrong: map[uint32][]byte{}},
+		reader: reader{job: sealed, slices: SlicesOf(sealed), program: program, truth: truth{function: sealed.Terms().Function}, record: options.Record, wrong: map[uint32][]byte{}},
 	}
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {
+		defer func(began time.Time) { j.Sealing = time.Since(began) }(time.Now())
 		if err := sealed.Seal(ctx, in, nil); err != nil {
 			return err
 		}
@@ -134,6 +142,20 @@ func Seal(ctx context.Context, cast *scenario.Cast, corpus *scenario.Corpus, pla
 
 // ID names the job at the cluster.
 func (j *Job) ID() ident.Job { return j.reader.job.ID() }
+
+// Slices returns the job's, in order.
+func (j *Job) Slices() []history.Slice { return j.reader.slices }
+
+// SlicesOf returns those of a job that is sealed.
+func SlicesOf(j *client.Job) (all []history.Slice) {
+	parts := (*jobdir.Job)(j).Slices()
+	var first uint32
+	for i, s := range parts {
+		all = append(all, history.Slice{ID: s.ID, Index: uint32(i), Count: uint32(len(parts)), First: first, Groups: s.Groups, Total: j.Terms().Groups})
+		first += s.Groups
+	}
+	return all
+}
 
 // View returns what is known so far.
 func (j *Job) View() View {
@@ -206,7 +228,8 @@ func (j *Job) unserved(err error) bool { return client.CodeOf(err) == api.Rolled
 func (j *Job) saw(status client.JobStatus, refusal error, asked int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.view.Unserved = j.unserved(refusal); j.view.Unserved {
+	j.view.Unserved = j.unserved(refusal)
+	if j.view.Unserved {
 		status = j.view.Status
 		status.State, status.Reason = client.Held, refusal.Error()
 	}
@@ -234,7 +257,20 @@ func (j *Job) Transcript(ctx context.Context, places map[ident.Enrollment]uint32
 	if err != nil {
 		return nil, fmt.Errorf("fetching its transcript: %w", err)
 	}
-	return check.ReadTranscript(fetched.Records, places)
+	return j.chargesIn(fetched, places)
+}
+
+func (j *Job) chargesIn(fetched client.Transcript, places map[ident.Enrollment]uint32) (*check.Transcript, error) {
+	parts, charges := append([]client.Transcript{fetched}, fetched.Later...), new(check.Transcript)
+	if len(parts) != len(j.Slices()) {
+		return nil, fmt.Errorf("it has %d slices, and its transcript has %d", len(j.Slices()), len(parts))
+	}
+	for i, part := range parts {
+		if err := charges.Read(j.Slices()[i], part.Records, places); err != nil {
+			return nil, err
+		}
+	}
+	return charges, nil
 }
 
 // anyPlacer returns a caller that starts at a placer drawn at random, over the client's connections.

@@ -7,7 +7,7 @@
 
   ;; The first page has a call's buffer at 0 and its count at 8, a length at 12, texts from 16, and scratch from 1024. The data follows it.
   (memory (export "memory") 1)
-  (data (i32.const 16) "?\n{\"abi\": 2, \"result_bytes\": 1}")
+  (data (i32.const 16) "?\n{\"abi\": 2, \"result_bytes\": 1, \"each\":false}")
 
   (func $read (param $to i32) (param $size i32) (result i32)
     (i32.store (i32.const 0) (local.get $to))
@@ -24,7 +24,7 @@
     (drop (memory.grow (i32.add (i32.shr_u (call $data_size) (i32.const 16)) (i32.const 1))))
     (call $read_data (i32.const 65536)))
 
-  (func (export "describe") (call $print (i32.const 18) (i32.const 29)))
+  (func (export "describe") (call $print (i32.const 18) (i32.const 43)))
 
   (func (export "run") (local $left i32)
     (loop $documents

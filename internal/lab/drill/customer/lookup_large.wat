@@ -7,7 +7,7 @@
 
   ;; The first page has a call's buffer at 0 and its count at 8, a length at 12, texts from 16, and scratch from 1024. The data follows it.
   (memory (export "memory") 1)
-  (data (i32.const 16) "?\n{\"abi\": 2, \"result_bytes\": 1}")
+  (data (i32.const 16) "?\n{\"abi\": 2, \"result_bytes\": 1, \"each\":false}")
 
   (func $read (param $to i32) (param $size i32) (result i32)
     (i32.store (i32.const 0) (local.get $to))
@@ -22,7 +22,7 @@
 
   (func (export "_initialize"))
 
-  (func (export "describe") (call $print (i32.const 18) (i32.const 29)))
+  (func (export "describe") (call $print (i32.const 18) (i32.const 43)))
 
   (func (export "run") (local $left i32)
     (loop $documents

@@ -37,21 +37,42 @@ var classifier = function.BuiltIn(0)
 // A reader reads one job's results, one page at a time, and records what each showed.
 type reader struct {
 	job     *client.Job
+	slices  []history.Slice
 	program function.Function
 	truth   truth
 	record  func(history.Log)
 	// wrong holds the accepted results that differ from the truth.
 	wrong  map[uint32][]byte
-	recent []ident.Task
+	recent []place
+}
+
+// A place is a task of one slice, by that slice's own number.
+type place struct {
+	slice history.Slice
+	task  ident.Task
+}
+
+// placeOf takes the whole job's number.
+func (r *reader) placeOf(task ident.Task) place {
+	if count := uint32(len(r.slices)); task.IsCombine() {
+		return place{r.slices[task.Index()%count], ident.CombineTask(task.Index() / count)}
+	}
+	slice := r.slices[0]
+	for _, later := range r.slices[1:] {
+		if later.First <= task.Index() {
+			slice = later
+		}
+	}
+	return place{slice, ident.GroupTask(task.Index() - slice.First)}
 }
 
 // Sample reads one small page, through any placer: by turns a new one, and one that it has read lately.
 // It must not run beside itself or ReadAll.
 func (j *Job) Sample(ctx context.Context) error {
 	status, r := j.View().Status, &j.reader
-	from := ident.GroupTask(rand.Uint32N(j.Terms.Groups))
+	from := r.placeOf(ident.GroupTask(rand.Uint32N(j.Terms.Groups)))
 	if status.Combines > 0 && rand.N(4) == 0 {
-		from = ident.CombineTask(rand.Uint32N(status.Combines))
+		from = r.placeOf(ident.CombineTask(rand.Uint32N(status.Combines)))
 	}
 	if len(r.recent) > 0 && rand.N(2) == 0 {
 		from = r.recent[rand.N(len(r.recent))]
@@ -74,27 +95,33 @@ func (j *Job) Sample(ctx context.Context) error {
 // ReadAll is the final pass over every result.
 func (j *Job) ReadAll(ctx context.Context) error {
 	caller := j.client.Caller()
-	for _, from := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
-		for page := (api.ResultsPage{Next: from, More: true}); page.More; {
-			var err error
-			if page, err = j.reader.read(ctx, caller, page.Next, 0, true); err != nil {
-				return fmt.Errorf("reading its results: %w", err)
+	for _, first := range []ident.Task{ident.GroupTask(0), ident.CombineTask(0)} {
+		for _, slice := range j.Slices() {
+			for page := (api.ResultsPage{Next: first, More: true}); page.More; {
+				var err error
+				if page, err = j.reader.read(ctx, caller, place{slice, page.Next}, 0, true); err != nil {
+					return fmt.Errorf("reading its results: %w", err)
+				}
 			}
 		}
 	}
 	return nil
 }
 
-func (r *reader) read(ctx context.Context, caller *api.Caller, from ident.Task, size int, final bool) (api.ResultsPage, error) {
-	reply, err := api.Results.Call(ctx, caller, api.ResultsRequest{Job: r.job.ID(), From: from, MaxBytes: size})
+func (r *reader) read(ctx context.Context, caller *api.Caller, from place, size int, final bool) (api.ResultsPage, error) {
+	slice := from.slice
+	reply, err := api.Results.Call(ctx, caller, api.ResultsRequest{Job: slice.ID, From: from.task, MaxBytes: size})
 	if err != nil {
 		return reply, err
 	}
-	page := history.Page{At: time.Now().UnixNano(), From: from, Until: history.ToTheEnd, Final: final}
+	page := history.Page{At: time.Now().UnixNano(), From: slice.Task(from.task), Until: history.ToTheEnd, Final: final}
 	if reply.More {
-		page.Until = reply.Next.Index()
+		page.Until = slice.Task(reply.Next).Index()
 	}
-	opened, err := r.open(ctx, caller, reply.Page)
+	if end := slice.First + slice.Groups; !from.task.IsCombine() && end < slice.Total {
+		page.Until = min(page.Until, end)
+	}
+	opened, err := r.open(ctx, caller, slice, reply.Page)
 	if err != nil {
 		return reply, err
 	}
@@ -103,7 +130,7 @@ func (r *reader) read(ctx context.Context, caller *api.Caller, from ident.Task, 
 		if !right && !final {
 			// A combine may be the right one of a wrong input that has not been read yet.
 			for _, group := range result.Inputs {
-				if _, err := r.read(ctx, caller, ident.GroupTask(group), 1, false); err != nil {
+				if _, err := r.read(ctx, caller, r.placeOf(ident.GroupTask(group)), 1, false); err != nil {
 					return reply, err
 				}
 			}
@@ -116,10 +143,11 @@ func (r *reader) read(ctx context.Context, caller *api.Caller, from ident.Task, 
 }
 
 // open returns a page's accepted results, with a group's gist as its Plain. One that does not open has none. A large page takes several cores.
-func (r *reader) open(ctx context.Context, caller *api.Caller, page []byte) ([]client.Result, error) {
+func (r *reader) open(ctx context.Context, caller *api.Caller, slice history.Slice, page []byte) ([]client.Result, error) {
 	var accepted []job.Result
 	err := job.ReadResults(page, func(result job.Result) error {
 		if len(result.Sealed) > 0 {
+			result.Task, result.Inputs = slice.Task(result.Task), slice.RenumberGroups(result.Inputs)
 			accepted = append(accepted, result)
 		}
 		return nil
@@ -162,7 +190,8 @@ func (r *reader) isRight(ctx context.Context, result client.Result) bool {
 	}
 	inputs := make([][]byte, len(result.Inputs))
 	for i, group := range result.Inputs {
-		if inputs[i] = r.wrong[group]; inputs[i] == nil {
+		inputs[i] = r.wrong[group]
+		if inputs[i] == nil {
 			inputs[i] = r.truth.of(group)
 		}
 	}

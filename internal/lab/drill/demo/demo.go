@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 
 	"capline/client"
+	"capline/internal/lab/drill/customer"
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/lab/drill/stage"
-	"capline/internal/proto/ident"
 )
 
 const (
@@ -86,13 +86,16 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 			err = errors.Join(err, d.Close())
 		}
 	}()
-	if d.dir, err = os.MkdirTemp("", "capline-demo-"); err != nil {
+	d.dir, err = os.MkdirTemp("", "capline-demo-")
+	if err != nil {
 		return nil, err
 	}
-	if d.Job, err = client.NewJob(filepath.Join(d.dir, "jobs"), options.Input, options.Job); err != nil {
+	d.Job, err = client.NewJob(filepath.Join(d.dir, "jobs"), options.Input, options.Job)
+	if err != nil {
 		return nil, err
 	}
-	if d.Cast, err = castFor(d.Job.Terms()); err != nil {
+	d.Cast, err = castFor(d.Job.Terms())
+	if err != nil {
 		return nil, err
 	}
 	d.stage, err = stage.Open(ctx, d.Cast, stage.Options{
@@ -102,9 +105,10 @@ func Start(ctx context.Context, options Options) (_ *Demo, err error) {
 		return nil, err
 	}
 	if options.Paced {
-		d.stage.Fleet.Record([]ident.Job{d.Job.ID()})
+		d.stage.Fleet.Record(customer.SlicesOf(d.Job))
 	}
-	if d.Client, err = d.stage.Customer(ctx, "demo"); err != nil {
+	d.Client, err = d.stage.Customer(ctx, "demo")
+	if err != nil {
 		return nil, err
 	}
 	return d, d.stage.EnrollFirst(ctx, options.Enrolling)

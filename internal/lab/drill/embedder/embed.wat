@@ -1,8 +1,10 @@
 ;; The function of a drill's jobs that have result_bytes. A document's record is a letter, and a vector whose length and numbers follow from its hash.
 ;; It has no data section: embedder.go appends one, which fills the memory from 1024 to 3072.
+;; The lines that are marked "with data" are only in embed_data.wasm.
 (module
   (import "wasi_snapshot_preview1" "fd_read" (func $fd_read (param i32 i32 i32 i32) (result i32)))
   (import "wasi_snapshot_preview1" "fd_write" (func $fd_write (param i32 i32 i32 i32) (result i32)))
+  ;; with data: (import "capline_tensor_1" "read" (func $read_data (param i32 i32 i64)))
 
   ;; A call's buffer is at 0 and its count at 8, a length at 12, and three numbers at 16. At 1024 are 256 counts of numbers, at 2048 the digits of base64,
   ;; at 2112 the start and end of a line, and at 2128 the description's length and text. Scratch is from 4096.
@@ -30,6 +32,8 @@
 
   (func $hash (param $left i32) (local $got i32) (local $i i32)
     (global.set $state (i64.const 0))
+    ;; with data: (call $read_data (i32.const 16) (i32.const 8) (i64.const 0))
+    ;; with data: (global.set $state (i64.load (i32.const 16)))
     (loop $blocks
       (if (i32.eqz (local.get $left)) (then (return)))
       (local.set $got (call $read (i32.const 4096) (call $least (local.get $left) (i32.const 4096))))
@@ -69,6 +73,8 @@
         (call $print (i32.const 4096) (i32.sub (local.get $to) (i32.const 4096)))
         (local.set $to (i32.const 4096))))
       (br_if $triples (local.get $left))))
+
+  ;; with data: (func (export "_initialize"))
 
   (func (export "describe") (call $print (i32.const 2132) (i32.load (i32.const 2128))))
 

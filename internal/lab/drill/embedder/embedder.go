@@ -16,8 +16,21 @@ import (
 //go:embed embed.wasm
 var code []byte
 
+//go:generate sh -c "sed 's/;; with data: //' embed.wat | wat2wasm - -o embed_data.wasm"
+//go:embed embed_data.wasm
+var codeWithData []byte
+
+// Traits are what a module does besides.
+type Traits struct {
+	// Each declares that its documents stand alone, and ReadsData has its vectors depend on the job's data.
+	Each, ReadsData bool
+}
+
 // Module returns one whose field "embedding" has from low to high bytes for each document, log-uniformly, and rounded down to three numbers.
-func Module(low, high float64) []byte {
+func Module(low, high float64) []byte { return ModuleWith(low, high, Traits{}) }
+
+// ModuleWith is Module with some traits.
+func ModuleWith(low, high float64, traits Traits) []byte {
 	const sizes, tripleBytes, lineBytes = 256, 12, 16
 	var data []byte
 	var triples int
@@ -26,10 +39,13 @@ func Module(low, high float64) []byte {
 		data = binary.LittleEndian.AppendUint32(data, uint32(3*triples))
 	}
 	data = fmt.Appendf(data, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/%-16s", "[\"?\",\"\"]\n")
-	description := fmt.Sprintf(`{"abi": 2, "fields": ["embedding"], "vectors": ["embedding"], "result_bytes": %d, "varies": %t}`,
-		triples*tripleBytes+lineBytes, low != high)
+	description := fmt.Sprintf(`{"abi": 2, "fields": ["embedding"], "vectors": ["embedding"], "result_bytes": %d, "varies": %t, "each": %t}`,
+		triples*tripleBytes+lineBytes, low != high, traits.Each)
 	data = append(binary.LittleEndian.AppendUint32(data, uint32(len(description))), description...)
-
+	module := code
+	if traits.ReadsData {
+		module = codeWithData
+	}
 	const dataSection, oneSegmentAt1024 = 11, "\x01\x00\x41\x80\x08\x0b"
-	return codec.AppendBytes(append(slices.Clip(code), dataSection), codec.AppendBytes([]byte(oneSegmentAt1024), data))
+	return codec.AppendBytes(append(slices.Clip(module), dataSection), codec.AppendBytes([]byte(oneSegmentAt1024), data))
 }

@@ -99,7 +99,8 @@ func (c *diskCopy) link(source string) (err error) {
 	if err := os.MkdirAll(c.dir, 0o700); err != nil {
 		return err
 	}
-	if c.files, err = list(source); err != nil {
+	c.files, err = list(source)
+	if err != nil {
 		return err
 	}
 	for i, file := range c.files {

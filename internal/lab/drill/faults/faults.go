@@ -57,7 +57,7 @@ func New(cluster *localcluster.Cluster, network *Network, events []scenario.Even
 
 // Supported reports an event that this system cannot make happen.
 func Supported(event scenario.Event) error {
-	if event.Do == scenario.Pause && stopSignal == nil {
+	if (event.Do == scenario.Pause || event.Target.HasStore()) && stopSignal == nil {
 		return fmt.Errorf("%s: this system cannot pause a process", event)
 	}
 	if event.Do == scenario.Starve && !canConfine {
@@ -71,7 +71,7 @@ func Supported(event scenario.Event) error {
 func (in *Injector) KeepCopies(ctx context.Context) error {
 	every, oldest, wanted := time.Second, time.Duration(0), false
 	for _, event := range in.events {
-		if event.Do == scenario.Rollback {
+		if event.Do == scenario.Rollback && !event.Target.HasStore() {
 			age := event.Age.Duration()
 			every, oldest, wanted = min(every, max(age/20, 100*time.Millisecond)), max(oldest, age), true
 		}
@@ -130,14 +130,18 @@ func (in *Injector) Inflict(ctx context.Context, event scenario.Event, shard ide
 			return fault, fmt.Errorf("%s: %w", s.Name, err)
 		}
 		fault.Detail += " " + s.Name + note
-		fault.undo = append(fault.undo, func() error {
-			in.mu.Lock()
-			defer in.mu.Unlock()
-			return undo()
-		})
+		fault.undo = append(fault.undo, in.locked(undo))
 	}
 	fault.Detail = fault.Detail[1:]
 	return fault, nil
+}
+
+func (in *Injector) locked(do func() error) func() error {
+	return func() error {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		return do()
+	}
 }
 
 func (in *Injector) hit(s *server, event scenario.Event) (note string, undo func() error, err error) {
@@ -204,14 +208,16 @@ func (s *server) pause() error {
 }
 
 func (s *server) resume() error {
-	if s.pauses--; s.pauses > 0 {
+	s.pauses--
+	if s.pauses > 0 {
 		return nil
 	}
 	return s.signal(continueSignal)
 }
 
 func (s *server) revive() error {
-	if s.kills--; s.kills > 0 {
+	s.kills--
+	if s.kills > 0 {
 		return nil
 	}
 	if err := s.Start(); err != nil || s.pauses == 0 {

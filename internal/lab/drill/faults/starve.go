@@ -54,7 +54,8 @@ func (in *Injector) starve(ctx context.Context, servers []*server, event scenari
 			sleep.For(ctx, running)
 		}
 		each(func(s *server) error {
-			if s.starvations--; s.starvations > 0 || s.PID() == 0 {
+			s.starvations--
+			if s.starvations > 0 || s.PID() == 0 {
 				return nil
 			}
 			return release(s.PID())

@@ -12,6 +12,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
 	"capline/internal/worker/agent"
+	"capline/internal/worker/brake"
 )
 
 const (
@@ -49,7 +50,7 @@ func (m *machine) roll() uint64 {
 var unpaced scenario.Pace
 
 func (m *machine) pace(job ident.Job) *scenario.Pace {
-	if recorded := m.slice.job(job); recorded != nil {
+	if recorded := m.subfleet.job(job); recorded != nil {
 		return &recorded.Pace
 	}
 	return &unpaced
@@ -63,14 +64,37 @@ func (m *machine) piece(ctx context.Context, job ident.Job, task ident.Task, doc
 
 // spend waits for as long as some work takes this machine, and then runs the real function, unless ctx has ended.
 func (m *machine) spend(ctx context.Context, work time.Duration, run func()) {
-	if !m.frozen.Spend(ctx, time.Duration(float64(work)/m.Speed)) {
+	for left := time.Duration(float64(work) / m.Speed); left > 0; left = m.spendUntilHalted(ctx, left) {
+		if brake.Of(ctx).Wait(ctx) != nil {
+			return
+		}
+	}
+	if !m.frozen.Wait(ctx) {
 		return
 	}
-	if throttle := m.slice.throttle; throttle != nil {
+	if throttle := m.subfleet.throttle; throttle != nil {
 		throttle <- struct{}{}
-		defer func() { <-throttle }()
+		// Work that is halted must give up its place, since the work that it was halted for needs one.
+		halt, leave := brake.Of(ctx), sync.OnceFunc(func() { <-throttle })
+		defer leave()
+		defer halt.Watch(leave)()
+		if halt.IsOn() {
+			leave()
+		}
 	}
 	run()
+}
+
+// spendUntilHalted stops when the runner takes the work's core for something else, as real work would. It returns the time that is left.
+func (m *machine) spendUntilHalted(ctx context.Context, work time.Duration) time.Duration {
+	halt := brake.Of(ctx)
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	defer halt.Watch(stop)()
+	if halt.IsOn() {
+		return work
+	}
+	return m.frozen.SpendSome(running, work)
 }
 
 // attempt runs the real function, and adds what the drill file says about the machine and the job.
@@ -98,12 +122,12 @@ func (m *machine) attempt(ctx context.Context, job ident.Job, task ident.Task, r
 	if m.conduct.Collude {
 		return SharedLie(result, pace.Dice.Stream(uint64(m.Class)).Stream(uint64(task))), failure, true
 	}
-	return OwnLie(len(result), m.slice.nextLie(job, task)), failure, true
+	return OwnLie(len(result), m.subfleet.nextLie(job, task)), failure, true
 }
 
 // sent counts a request, and may send it a second time through another placer.
 func (s *spell) sent(placer string, request wire.Request) {
-	s.slice.requests.Add(1)
+	s.subfleet.requests.Add(1)
 	if request.Bid.Want > 0 {
 		s.cores.ask()
 	}

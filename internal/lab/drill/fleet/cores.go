@@ -9,7 +9,7 @@ import (
 // cores keeps account of what one machine's cores do while it is not paused.
 type cores struct {
 	count int
-	// total is the busy time of a whole slice, in nanoseconds.
+	// total is the busy time of a whole subfleet, in nanoseconds.
 	total *atomic.Int64
 
 	mu              sync.Mutex
@@ -38,6 +38,12 @@ func (c *cores) change(apply func()) {
 	}
 	c.settled = now
 	apply()
+}
+
+func (c *cores) state() (running int, paused, asking bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.running, c.pauses > 0, c.asking
 }
 
 // occupy sets how many cores have a task.

@@ -19,7 +19,7 @@ import (
 	"capline/internal/worker/datacache"
 )
 
-// dataFiles are one copy of each job's data for a whole slice, since no disk has room for one for each machine.
+// dataFiles are one copy of each job's data for a whole subfleet, since no disk has room for one for each machine.
 type dataFiles struct {
 	mu    sync.Mutex
 	files map[spec.Data]*dataFile
@@ -30,19 +30,19 @@ type dataFiles struct {
 
 // A DataOffer tells the machines, before they enroll, where jobs' data is to be had.
 type DataOffer struct {
-	// OnHost has the files that slices need not write again.
+	// OnHost has the files that subfleets need not write again.
 	OnHost map[spec.DataID]HostFile
 	// MirrorCertificate is in PEM, and empty if there is no mirror.
 	MirrorCertificate []byte
 }
 
-// A HostFile is data on the slices' own host. Its Name, if any, is the drill's.
+// A HostFile is data on the subfleets' own host. Its Name, if any, is the drill's.
 type HostFile struct{ Name, Path string }
 
-// OfferData passes an offer to every slice.
+// OfferData passes an offer to every subfleet.
 func (f *Fleet) OfferData(offer *DataOffer) { f.sendAll(func(int) order { return order{Data: offer} }) }
 
-func (s *slice) noteFetched(bytes int, mirrored bool) {
+func (s *subfleet) noteFetched(bytes int, mirrored bool) {
 	s.data.firstNs.CompareAndSwap(0, time.Now().Add(s.ClockOffset).UnixNano())
 	if mirrored {
 		s.data.fromMirror.Add(int64(bytes))
@@ -54,7 +54,7 @@ func (s *slice) noteFetched(bytes int, mirrored bool) {
 // mirrorTransport goes over the machine's link, and trusts only the drill's own mirror.
 func (s *spell) mirrorTransport() *http.Transport {
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(s.slice.data.offer.Load().MirrorCertificate)
+	roots.AppendCertsFromPEM(s.subfleet.data.offer.Load().MirrorCertificate)
 	return &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, MaxIdleConnsPerHost: datacache.PartsAtOnce,
 		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -113,10 +113,10 @@ func (m *machine) downloadOf(data spec.Data) *download {
 
 // atHand returns the path of data that the machine has had from the start.
 func (m *machine) atHand(data spec.Data) string {
-	if file := m.slice.data.offer.Load().OnHost[data.ID()]; slices.Contains(m.conduct.HasData, file.Name) {
+	if file := m.subfleet.data.offer.Load().OnHost[data.ID()]; slices.Contains(m.conduct.HasData, file.Name) {
 		return file.Path
 	}
-	return m.slice.DataAtHand
+	return m.subfleet.DataAtHand
 }
 
 // Hold implements fetcher.Store. The machine downloads and checks every part for itself, unless the data is at hand.
@@ -130,12 +130,12 @@ func (m *machine) Hold(ctx context.Context, data spec.Data, get datacache.Get) (
 		so.held = make(pack.Index, data.Parts())
 	}
 	err := datacache.Download(ctx, data, so.held, get, func(offset, size int64, fill func(datacache.Place, int64) error) (err error) {
-		part := datacache.Buffer{Expected: size} // The slice's machines share the file, so it gets only what has been checked.
+		part := datacache.Buffer{Expected: size} // The subfleet's machines share the file, so it gets only what has been checked.
 		if err := fill(&part, 0); err != nil {
 			return err
 		}
-		if so.path = m.slice.data.offer.Load().OnHost[data.ID()].Path; so.path == "" {
-			so.path, err = m.slice.data.put(data, part.Bytes, offset)
+		if so.path = m.subfleet.data.offer.Load().OnHost[data.ID()].Path; so.path == "" {
+			so.path, err = m.subfleet.data.put(data, part.Bytes, offset)
 		}
 		if err == nil {
 			so.bytes.Add(size)
@@ -156,7 +156,7 @@ func (m *machine) Lacks(data spec.Data) int64 {
 	return int64(data.Bytes) - m.downloadOf(data).bytes.Load()
 }
 
-// Intact implements fetcher.Store. Only the slice writes its files.
+// Intact implements fetcher.Store. Only the subfleet writes its files.
 func (m *machine) Intact(spec.Data) bool { return true }
 
 // Verify implements fetcher.Store, in the same trust.

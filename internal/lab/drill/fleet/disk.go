@@ -59,3 +59,9 @@ func (d *Disk) Delete(task saved.Task) error {
 	d.files = slices.DeleteFunc(d.files, func(f savedFile) bool { return f.task == task })
 	return nil
 }
+
+func (d *Disk) empty() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.files = nil
+}

@@ -34,7 +34,7 @@ type liedOn struct {
 }
 
 // nextLie numbers a task's lies across the whole fleet. Random ones would agree by chance on a group of few documents.
-func (s *slice) nextLie(job ident.Job, task ident.Task) uint64 {
+func (s *subfleet) nextLie(job ident.Job, task ident.Task) uint64 {
 	s.liesMu.Lock()
 	defer s.liesMu.Unlock()
 	told := s.lies[liedOn{job, task}]

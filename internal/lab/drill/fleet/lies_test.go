@@ -9,10 +9,10 @@ import (
 	"capline/internal/worker/function"
 )
 
-func TestLiesOnOneDocumentDifferAcrossSlices(t *testing.T) {
+func TestLiesOnOneDocumentDifferAcrossSubfleets(t *testing.T) {
 	told := map[string]bool{}
 	for number := range 8 {
-		s := newSlice(setup{Slices: 8, Number: number})
+		s := newSubfleet(setup{Slices: 8, Number: number})
 		for range 16 {
 			told[string(OwnLie(1, s.nextLie(ident.Job{}, 0)))] = true
 		}

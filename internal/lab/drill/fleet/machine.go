@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"capline/internal/base/sleep"
@@ -27,13 +28,15 @@ const (
 
 // A machine is one volunteer's computer, across its restarts.
 type machine struct {
-	slice *slice
+	subfleet *subfleet
 	scenario.Machine
 	conduct *conduct
 
 	frozen, gone latch.Latch
 	link         *link.Link
 	cores        cores
+	// running is its agent, while it is online.
+	running atomic.Pointer[agent.Agent]
 	// downloads has a *download for each spec.Data.
 	downloads sync.Map
 	disk      Disk
@@ -41,7 +44,9 @@ type machine struct {
 	// mu guards the dice and all below.
 	mu     sync.Mutex
 	vanish context.CancelFunc
-	reply  history.Reply
+	// rolledBack is set until its next spell.
+	rolledBack bool
+	reply      history.Reply
 	// unanswered holds reports until they are acknowledged.
 	unanswered []sentReport
 }
@@ -59,6 +64,7 @@ func (m *machine) suffer(fault Fault, undo bool) {
 	default:
 		m.mu.Lock()
 		defer m.mu.Unlock()
+		m.rolledBack = m.rolledBack || fault == RolledBack
 		if m.gone.Hold(); m.vanish != nil {
 			m.vanish()
 		}
@@ -73,11 +79,11 @@ func (m *machine) live(ctx context.Context, invitation string) error {
 	arrived := func() {}
 	if !m.conduct.AtOnce {
 		select {
-		case m.slice.arriving <- struct{}{}:
+		case m.subfleet.arriving <- struct{}{}:
 		case <-ctx.Done():
 			return nil
 		}
-		arrived = sync.OnceFunc(func() { <-m.slice.arriving })
+		arrived = sync.OnceFunc(func() { <-m.subfleet.arriving })
 	}
 	defer arrived()
 	identity, err := enroll(ctx, invitation)
@@ -88,9 +94,13 @@ func (m *machine) live(ctx context.Context, invitation string) error {
 	defer time.AfterFunc(time.Second, arrived).Stop()
 	online := sync.OnceFunc(func() {
 		arrived()
-		m.slice.ready.Add(1)
+		m.subfleet.ready.Add(1)
 	})
-	for fresh := true; m.gone.Wait(ctx) && ctx.Err() == nil; fresh = false {
+	for fresh, enrolled := true, identity; m.gone.Wait(ctx) && ctx.Err() == nil; fresh = false {
+		if m.takeRollback() {
+			identity = enrolled
+			m.disk.empty()
+		}
 		if err := m.run(ctx, &identity, fresh, online); err != nil {
 			return fmt.Errorf("the agent of machine %d stopped: %w", m.Index, err)
 		}
@@ -99,6 +109,13 @@ func (m *machine) live(ctx context.Context, invitation string) error {
 		}
 	}
 	return nil
+}
+
+func (m *machine) takeRollback() (due bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	due, m.rolledBack = m.rolledBack, false
+	return due
 }
 
 func enroll(ctx context.Context, invitation string) (agent.Identity, error) {
@@ -137,7 +154,7 @@ func (m *machine) run(ctx context.Context, identity *agent.Identity, fresh bool,
 	defer toMirror.CloseIdleConnections()
 	var err error
 	connected := make(chan struct{})
-	s.agent, err = agent.New(*identity, agent.Config{Cores: m.Cores, Loader: &m.slice.loader, Data: m, Saved: &m.disk, Fresh: fresh, MirrorTransport: toMirror, Hooks: agent.Hooks{
+	s.agent, err = agent.New(*identity, agent.Config{Cores: m.Cores, Loader: &m.subfleet.loader, Data: m, Saved: &m.disk, Fresh: fresh, MirrorTransport: toMirror, Hooks: agent.Hooks{
 		WrapConn: func(conn net.Conn) net.Conn { return &freezable{m.link.Carry(conn), s} },
 		Online: func() {
 			if !s.wasOnline {
@@ -148,13 +165,15 @@ func (m *machine) run(ctx context.Context, identity *agent.Identity, fresh bool,
 			}
 		},
 		Granted: s.recordRead, Unread: m.recordUnread, Reporting: m.noteReports, Acknowledged: m.recordReports,
-		Busy: m.cores.occupy, Attempt: m.attempt, Each: m.each, Piece: m.piece, Sent: s.sent, Fetched: m.slice.noteFetched,
-		Messages: func(count int) { m.slice.messages.Add(int64(count)) },
+		Busy: m.cores.occupy, Attempt: m.attempt, Each: m.each, Piece: m.piece, Sent: s.sent, Fetched: m.subfleet.noteFetched,
+		Messages: func(count int) { m.subfleet.messages.Add(int64(count)) },
 	}})
 	if err != nil {
 		return err
 	}
 	defer func() { *identity = s.agent.Identity() }()
+	m.running.Store(s.agent)
+	defer m.running.Store(nil)
 	if m.conduct.On > 0 {
 		s.helpers.Go(func() {
 			// The drill starts once every machine has connected, so one that left before that would hold it up for a whole absence.
@@ -191,7 +210,7 @@ func (c *freezable) thawed() bool { return c.spell.frozen.Wait(c.spell.ctx) }
 func (c *freezable) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.thawed() // if the machine vanishes instead, the keys in these bytes must still be recorded
-	c.spell.slice.bytes.Add(int64(n))
+	c.spell.subfleet.bytes.Add(int64(n))
 	return n, err
 }
 

@@ -16,15 +16,15 @@ import (
 
 const (
 	greetTimeout = 10 * time.Second
-	// silenceLimit is how long a slice may neither take an order nor send news.
+	// silenceLimit is how long a subfleet may neither take an order nor send news.
 	silenceLimit = 3 * time.Minute
 )
 
-// A member is the fleet's connection to one slice.
+// A member is the fleet's connection to one subfleet.
 type member struct {
 	conn net.Conn
 	in   *gob.Decoder
-	// offset turns the slice's clock into ours, give or take doubt.
+	// offset turns the subfleet's clock into ours, give or take doubt.
 	offset, doubt time.Duration
 	tally         atomic.Pointer[Tally]
 	complete      bool
@@ -33,7 +33,7 @@ type member struct {
 	out *gob.Encoder
 }
 
-// admit returns the first slices that show the secret, and turns away whatever else connects.
+// admit returns the first subfleets that show the secret, and turns away whatever else connects.
 func admit(ctx context.Context, options Options) ([]*member, error) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
@@ -54,7 +54,7 @@ func admit(ctx context.Context, options Options) ([]*member, error) {
 		}
 	}()
 	var members []*member
-	for len(members) < options.Slices {
+	for len(members) < options.Subfleets {
 		select {
 		case m := <-greeted:
 			members = append(members, m)
@@ -62,7 +62,7 @@ func admit(ctx context.Context, options Options) ([]*member, error) {
 			for _, m := range members {
 				_ = m.conn.Close()
 			}
-			return nil, fmt.Errorf("only %d of %d slices joined: %w", len(members), options.Slices, context.Cause(ctx))
+			return nil, fmt.Errorf("only %d of %d slices joined: %w", len(members), options.Subfleets, context.Cause(ctx))
 		}
 	}
 	return members, nil
@@ -85,7 +85,7 @@ func greet(conn net.Conn, options Options) (*member, error) {
 	return m, m.findClock()
 }
 
-// findClock keeps the quickest of a few round trips, since the slice read its clock somewhere within each.
+// findClock keeps the quickest of a few round trips, since the subfleet read its clock somewhere within each.
 func (m *member) findClock() error {
 	for sample := range clockSamples {
 		var answer news
@@ -100,7 +100,7 @@ func (m *member) findClock() error {
 	return nil
 }
 
-// send hangs up if it fails, which makes listen report the slice as lost.
+// send hangs up if it fails, which makes listen report the subfleet as lost.
 func (m *member) send(next order) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

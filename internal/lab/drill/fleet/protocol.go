@@ -1,6 +1,6 @@
 // Package fleet simulates volunteers. Every machine runs the real agent over a connection of its own.
 //
-// Machines live in slices: processes, on this host or others, that a Fleet steers with a few fixed orders
+// Machines live in subfleets: processes, on this host or others, that a Fleet steers with a few fixed orders
 // and that stream back what their machines saw.
 package fleet
 
@@ -10,19 +10,20 @@ import (
 
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/lab/drill/timeline"
 	"capline/internal/proto/ident"
 )
 
-// SecretVariable names the environment variable with the word that a slice must show to join a fleet.
+// SecretVariable names the environment variable with the word that a subfleet must show to join a fleet.
 const SecretVariable = "CAPLINE_DRILL_SECRET"
 
-// greeting opens a slice's connection, followed by the SHA-256 of the secret. Messages in gob follow.
-const greeting = "capline drill slice 3\n"
+// greeting opens a subfleet's connection, followed by the SHA-256 of the secret. Messages in gob follow.
+const greeting = "capline drill slice 5\n"
 
-// clockSamples is how many round trips go into finding a slice's clock.
+// clockSamples is how many round trips go into finding a subfleet's clock.
 const clockSamples = 8
 
-// An order goes from the fleet to a slice. One of its fields is set.
+// An order goes from the fleet to a subfleet. One of its fields is set.
 type order struct {
 	// TellTime asks for news with only the Clock.
 	TellTime bool
@@ -37,10 +38,10 @@ type order struct {
 }
 
 type setup struct {
-	// Number is the slice's own, among so many Slices.
+	// Number is the subfleet's own, among so many Slices.
 	Number, Slices int
 	Classes        []conduct
-	// ClockOffset turns the slice's clock into the fleet's.
+	// ClockOffset turns the subfleet's clock into the fleet's.
 	ClockOffset time.Duration
 	NewsEvery   time.Duration
 	Throttle    bool
@@ -58,7 +59,8 @@ type conduct struct {
 }
 
 type pace struct {
-	Job int
+	Job  int
+	Part history.Slice
 	scenario.Pace
 }
 
@@ -77,6 +79,8 @@ const (
 	Paused Fault = iota + 1
 	// Dropped machines vanish, and come back as after a restart.
 	Dropped
+	// RolledBack machines are Dropped, and come back on their folders as they were at enrollment, with no stamp or saved work.
+	RolledBack
 )
 
 type change struct {
@@ -85,7 +89,7 @@ type change struct {
 	Machines []uint32
 }
 
-// news goes from a slice to the fleet.
+// news goes from a subfleet to the fleet.
 type news struct {
 	Clock   int64
 	Records []chunk
@@ -115,11 +119,15 @@ type Tally struct {
 	Busy time.Duration
 	// So many bytes of jobs' data have come from each source, the first at FirstFetchNs by the fleet's clock.
 	DataFromPlacers, DataFromMirror, FirstFetchNs int64
+	// Spent is what the cores were seen to do.
+	Spent timeline.Spent
 }
 
 func (t *Tally) add(more Tally) {
+	t.Spent.Add(more.Spent)
 	*t = Tally{
 		t.Ready + more.Ready, t.Requests + more.Requests, t.Tasks + more.Tasks, t.Messages + more.Messages, t.Bytes + more.Bytes, t.Busy + more.Busy,
 		t.DataFromPlacers + more.DataFromPlacers, t.DataFromMirror + more.DataFromMirror, cmp.Or(min(t.FirstFetchNs, more.FirstFetchNs), t.FirstFetchNs, more.FirstFetchNs),
+		t.Spent,
 	}
 }

@@ -28,21 +28,22 @@ func (m *machine) recordUnread(asked time.Time, id ident.Job, grants []exchange.
 }
 
 func (m *machine) recordReply(asked time.Time, id ident.Job, grants []exchange.Grant, waited time.Duration, unread bool) {
-	m.slice.tasks.Add(int64(len(grants)))
-	job := m.slice.job(id)
+	m.subfleet.tasks.Add(int64(len(grants)))
+	job := m.subfleet.job(id)
 	if job == nil {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	got := m.slice.now()
-	m.reply = history.Reply{Machine: m.Index, Idle: got - int64(waited), Asked: m.slice.stamp(asked), Got: got, Unread: unread, Keys: history.AppendKeys(m.reply.Keys[:0], grants)}
+	got := m.subfleet.now()
+	m.reply = history.Reply{Machine: m.Index, Idle: got - int64(waited), Asked: m.subfleet.onFleetClock(asked), Got: got, Unread: unread, Keys: job.Part.RenumberKeys(history.AppendKeys(m.reply.Keys[:0], grants))}
 	job.add(&m.reply)
 }
 
 func (m *machine) noteReports(id ident.Job, reports []exchange.Report) {
-	sent := sentReport{m.slice.job(id), history.Report{Machine: m.Index, Sent: m.slice.now(), Results: history.ResultsOf(reports)}}
+	sent := sentReport{m.subfleet.job(id), history.Report{Machine: m.Index, Sent: m.subfleet.now(), Results: history.ResultsOf(reports)}}
 	if sent.job != nil && len(sent.Results) > 0 {
+		sent.job.Part.RenumberResults(sent.Results)
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.unanswered = append(m.unanswered, sent)
@@ -55,12 +56,12 @@ func (m *machine) recordReports(id ident.Job, reports []exchange.Report) {
 	if first < 0 {
 		return
 	}
-	job := m.slice.job(id)
+	job := m.subfleet.job(id)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for i := len(m.unanswered) - 1; i >= 0; i-- {
-		if sent := &m.unanswered[i]; sent.job == job && sent.Results[0].Task == reports[first].Task {
-			sent.Acked = m.slice.now()
+		if sent := &m.unanswered[i]; sent.job == job && sent.Results[0].Task == job.Part.Task(reports[first].Task) {
+			sent.Acked = m.subfleet.now()
 			job.add(&sent.Report)
 			m.unanswered = slices.Delete(m.unanswered, i, i+1)
 			return

@@ -41,7 +41,8 @@ func (s *Store) Add(job int, records Log) {
 	spill := &s.jobs[job]
 	spill.mu.Lock()
 	defer spill.mu.Unlock()
-	if spill.pending = append(spill.pending, records...); len(spill.pending) >= spillAt {
+	spill.pending = append(spill.pending, records...)
+	if len(spill.pending) >= spillAt {
 		s.flush(job)
 	}
 }
@@ -53,7 +54,8 @@ func (s *Store) flush(job int) {
 		_, err = file.Write(spill.pending)
 		err = errors.Join(err, file.Close())
 	}
-	if spill.pending = spill.pending[:0]; spill.err == nil {
+	spill.pending = spill.pending[:0]
+	if spill.err == nil {
 		spill.err = err
 	}
 }
@@ -63,7 +65,8 @@ func (s *Store) Load(job int) (Log, error) {
 	spill := &s.jobs[job]
 	spill.mu.Lock()
 	defer spill.mu.Unlock()
-	if s.flush(job); spill.err != nil {
+	s.flush(job)
+	if spill.err != nil {
 		return nil, fmt.Errorf("saving the drill's history: %w", spill.err)
 	}
 	data, err := os.ReadFile(s.path(job))

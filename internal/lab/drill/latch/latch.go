@@ -25,7 +25,8 @@ type Latch struct {
 func (l *Latch) Hold() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.holds++; l.holds == 1 {
+	l.holds++
+	if l.holds == 1 {
 		l.since = time.Now()
 		l.reopened.Store(new(make(chan struct{})))
 	}
@@ -35,7 +36,8 @@ func (l *Latch) Hold() {
 func (l *Latch) Release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.holds--; l.holds == 0 {
+	l.holds--
+	if l.holds == 0 {
 		l.total += time.Since(l.since)
 		close(*l.reopened.Swap(nil))
 	}
@@ -58,14 +60,19 @@ func (l *Latch) Wait(ctx context.Context) bool {
 
 // Spend returns true once the latch has been open for d in all, or false if ctx ends first.
 func (l *Latch) Spend(ctx context.Context, d time.Duration) bool {
-	for d > 0 && l.Wait(ctx) {
-		before := l.heldFor()
+	return l.SpendSome(ctx, d) == 0 && l.Wait(ctx)
+}
+
+// SpendSome waits until the latch has been open for d in all, or ctx ends, and returns what is left of d.
+func (l *Latch) SpendSome(ctx context.Context, d time.Duration) time.Duration {
+	for d > 0 && ctx.Err() == nil && l.Wait(ctx) {
+		began, before, slept := time.Now(), l.heldFor(), d
 		if !sleep.For(ctx, d) {
-			return false
+			slept = min(d, time.Since(began))
 		}
-		d = min(d, l.heldFor()-before)
+		d -= max(0, slept-(l.heldFor()-before))
 	}
-	return l.Wait(ctx)
+	return max(0, d)
 }
 
 func (l *Latch) heldFor() time.Duration {

@@ -26,7 +26,8 @@ type lingering struct {
 func (c *lingering) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		if c.ended.Store(true); c.hungUp.Load() {
+		c.ended.Store(true)
+		if c.hungUp.Load() {
 			_ = c.Conn.Close()
 		}
 	}
@@ -35,7 +36,8 @@ func (c *lingering) Read(p []byte) (int, error) {
 
 func (c *lingering) Close() (err error) {
 	c.hangUp.Do(func() {
-		if c.hungUp.Store(true); c.ended.Load() {
+		c.hungUp.Store(true)
+		if c.ended.Load() {
 			err = c.Conn.Close()
 			return
 		}

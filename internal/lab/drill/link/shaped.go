@@ -70,7 +70,8 @@ func (c *shaped) receive() {
 		if !c.hungUp {
 			next.due = c.link.down.Send(time.Now(), n).Add(c.link.delay)
 		}
-		if c.incoming, c.queued = append(c.incoming, next), c.queued+n; len(c.incoming) == 1 {
+		c.incoming, c.queued = append(c.incoming, next), c.queued+n
+		if len(c.incoming) == 1 {
 			c.wakeReader()
 		}
 		for c.queued > window && !c.hungUp {
@@ -114,7 +115,8 @@ func (c *shaped) take(p []byte) (n int, err error) {
 	for n < len(p) && len(c.incoming) > 0 && (c.hungUp || !now.Before(c.incoming[0].due)) {
 		first := &c.incoming[0]
 		copied := copy(p[n:], first.bytes)
-		if n, first.bytes = n+copied, first.bytes[copied:]; len(first.bytes) > 0 {
+		n, first.bytes = n+copied, first.bytes[copied:]
+		if len(first.bytes) > 0 {
 			break
 		}
 		if err = first.err; err != nil {
@@ -159,7 +161,8 @@ func (c *shaped) Write(p []byte) (int, error) {
 // send queues a burst. The caller holds the lock.
 func (c *shaped) send(next burst) {
 	next.due = later(c.link.up.Send(time.Now(), len(next.bytes)), c.opened).Add(c.link.delay)
-	switch c.outgoing = append(c.outgoing, next); {
+	c.outgoing = append(c.outgoing, next)
+	switch {
 	case c.writable == nil:
 		c.writable = time.AfterFunc(time.Until(next.due), c.deliver)
 	case len(c.outgoing) == 1:

@@ -18,14 +18,15 @@ type task struct {
 	// waiting has the times of the pieces that no core has, the longest last.
 	waiting              []time.Duration
 	running, bytes       int
-	prompt               bool
+	prompt, first        bool
 	came                 time.Duration
 	total, longest, done time.Duration
 }
 
 func newTask(j *Job, held kernel.Held, speed float64) *task {
 	t := &task{job: j, number: held.Job, id: held.Task, total: time.Duration(float64(j.Pace.Of(held.Task))/speed) + 1}
-	if _, t.bytes = j.Pace.Contents.Measure(t.id.Index()); j.Pace.InPieces(t.id) {
+	_, t.bytes = j.Pace.Contents.Measure(t.id.Index())
+	if j.Pace.InPieces(t.id) {
 		for length := range j.Pace.Contents.Documents(t.id.Index()) {
 			t.waiting = append(t.waiting, time.Duration(float64(t.total)*float64(length)/float64(max(1, t.bytes))))
 		}
@@ -42,7 +43,8 @@ type piece struct {
 	takes, ends time.Duration
 }
 
-// cores run a machine's tasks in order, each one's longest piece first. A combine takes the next core, and a task of a job that is ending the next turn.
+// cores run a machine's tasks in order, each one's longest piece first. One combine at a time pauses a piece, a task that is
+// to go first takes the next core, and a task of a job that is ending the next turn.
 type cores struct {
 	count  int
 	tasks  []*task
@@ -59,10 +61,17 @@ func (c *cores) take(t *task) {
 	if !t.id.IsCombine() {
 		at, c.width = len(c.tasks), len(t.waiting)
 	}
-	for at > 0 && t.prompt && !c.tasks[at-1].prompt && c.tasks[at-1].running == 0 && t.came-c.tasks[at-1].came < 2*exchange.ResultsWait {
+	for at > 0 && t.passes(c.tasks[at-1]) {
 		at--
 	}
 	c.tasks = slices.Insert(c.tasks, at, t)
+}
+
+func (t *task) passes(other *task) bool {
+	if t.first && !other.first {
+		return !other.id.IsCombine()
+	}
+	return t.prompt && !other.prompt && other.running == 0 && t.came-other.came < 2*exchange.ResultsWait
 }
 
 func (c *cores) drop(test func(*task) bool) {
@@ -117,6 +126,14 @@ func (c *cores) start(at time.Duration) {
 			c.pieces = append(c.pieces, piece{t, t.waiting[last], at + t.waiting[last]})
 			t.waiting, t.running = t.waiting[:last], t.running+1
 		}
+		if len(t.waiting) == 0 {
+			continue
+		}
+		if !t.id.IsCombine() || len(c.pieces) > c.count {
+			return
+		}
+		c.pieces[0].ends += t.total
+		c.pieces, t.waiting, t.running = append(c.pieces, piece{t, t.total, at + t.total}), nil, 1
 	}
 }
 
@@ -130,17 +147,18 @@ func (c *cores) queued() (n int) {
 	return n
 }
 
-// need is a task for the idle cores, and a batch of up to ten seconds.
-func (c *cores) need() bid {
-	idle, ahead := (max(0, c.count-len(c.pieces))+max(1, c.width)-1)/max(1, c.width), 0
+// need is a task for the idle cores, and a batch of up to ten seconds, less so many that are on their way.
+func (c *cores) need(arriving int, roundTrip time.Duration) bid {
+	idle, ahead, low := (max(0, c.count-len(c.pieces))+max(1, c.width)-1)/max(1, c.width), 0, 0
 	if gap := c.usual / time.Duration(c.count); gap > 0 && gap <= exchange.ResultsWait {
-		ahead = min(int(2*exchange.ResultsWait/gap), max(8, c.count/2, int(time.Second/2/gap)))
+		low = int(2 * roundTrip / gap)
+		ahead = min(low+min(int(2*exchange.ResultsWait/gap), max(8, c.count/2, int(time.Second/2/gap))), 31*c.count)
 	}
 	if c.width == 0 {
-		idle = min(idle, 2) // as an agent that has yet to see a record
+		idle = min(idle, 1) // as an agent that has yet to see a record
 	}
-	want := min(exchange.MaxGrants, idle+max(0, ahead-c.queued()))
-	return bid{want: want, idle: min(idle, want), drained: len(c.tasks) == 0}
+	want := min(exchange.MaxGrants, max(0, idle+max(0, ahead-c.queued())-arriving))
+	return bid{want: want, idle: min(max(0, idle-arriving), want), low: c.queued()+arriving <= min(low, ahead/2), drained: len(c.tasks)+arriving == 0}
 }
 
 // progress foresees the end of each of a shard's tasks. Until a piece has ended it goes by the last group's bytes, as the agent does.
@@ -165,7 +183,8 @@ func (c *cores) progress(s *shard, now time.Duration) (all []exchange.Progress) 
 			continue
 		}
 		p := exchange.Progress{Name: exchange.Name{Job: t.job.id, Task: t.id}, WorkedMillis: uint32(worked.Milliseconds())}
-		if p.Done = uint16(exchange.AllDone * t.done.Seconds() / t.total.Seconds()); t.done > 0 {
+		p.Done = uint16(exchange.AllDone * t.done.Seconds() / t.total.Seconds())
+		if t.done > 0 {
 			p.LeftMillis = exchange.Millis(ends - now)
 		} else if c.perByte > 0 && !t.id.IsCombine() {
 			mistake := time.Duration(float64(c.perByte*time.Duration(t.bytes)-t.total) * t.longest.Seconds() / t.total.Seconds())

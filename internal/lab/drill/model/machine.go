@@ -7,6 +7,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/lab/drill/scenario"
 	"capline/internal/placer/bids"
+	"capline/internal/policy"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/wire"
@@ -24,6 +25,8 @@ type machine struct {
 	bidder bids.Bidder
 	lanes  []lane
 	pace   exchange.Pace
+	// arriving has the tasks whose input is on the link, the soonest first.
+	arriving []*task
 	// bid is the last that it placed, and left what has not been dealt of that. seen counts this session's tasks.
 	bid, left bid
 	seen      uint32
@@ -36,20 +39,24 @@ type machine struct {
 
 type bid struct {
 	want, idle int
-	drained    bool
+	// low is set when the queue would run dry unless it were topped up now.
+	low, drained bool
 }
 
 // A lane is a machine's business with one shard.
 type lane struct {
-	reports           []exchange.Report
-	held              int
-	reportBy, writeBy time.Duration
-	prompt, greets    bool
+	reports                       []exchange.Report
+	held                          int
+	reportBy, heardAt, quietUntil time.Duration
+	// hurried is set while it has a report that must go at once, and unlisted until it has asked for the list of what it holds.
+	hurried, greets, unlisted bool
 }
+
+func (l *lane) writeBy() time.Duration { return max(l.heardAt, l.quietUntil) + exchange.StillEvery }
 
 func newMachine(w *world, cast *scenario.Machine) *machine {
 	m := &machine{Machine: cast, cores: cores{count: cast.Cores}, world: w, book: w.books[int(cast.Index)%len(w.books)], lanes: make([]lane, len(w.shards))}
-	if class := m.class(); class.Off > 0 && w.random.Float64() < float64(class.Off/(class.On+class.Off)) {
+	if class := m.class(); class.Off > 0 && !w.AllOnline && w.random.Float64() < float64(class.Off/(class.On+class.Off)) {
 		m.changesAt = m.after(class.Off)
 	}
 	return m
@@ -83,7 +90,8 @@ func (m *machine) join() {
 }
 
 func (m *machine) leave(until time.Duration) {
-	if m.changesAt = until; !m.online {
+	m.changesAt = until
+	if !m.online {
 		return
 	}
 	for _, s := range m.world.shards {
@@ -99,7 +107,14 @@ func (m *machine) leave(until time.Duration) {
 
 func (m *machine) pause(until time.Duration) {
 	m.delay(until - m.world.now)
-	m.pausedUntil = until
+	m.pausedUntil, m.world.frozen = until, append(m.world.frozen, frozen{m, m.world.now})
+}
+
+// summon ends a machine's quiet at a shard, and may have it ask for its list at once.
+func (m *machine) summon(s *shard, atOnce bool) {
+	if l := m.lane(s.id); m.online {
+		l.quietUntil, l.unlisted, s.wakeAt[m.Index] = min(l.quietUntil, s.now), l.unlisted || atOnce, s.now
+	}
 }
 
 // wake does what is due, and returns when something next is.
@@ -116,7 +131,7 @@ func (m *machine) wake() time.Duration {
 	if !m.online {
 		return m.changesAt
 	}
-	next := min(m.changesAt, m.work(w.now, m.finish))
+	next := min(m.changesAt, m.unload(), m.work(w.now, m.finish))
 	if w.isDown() {
 		return min(next, w.downUntil)
 	}
@@ -124,17 +139,26 @@ func (m *machine) wake() time.Duration {
 }
 
 func (m *machine) finish(t *task) {
-	l := m.lane(t.job.shard.id)
 	report := exchange.Report{Job: t.job.id, Task: t.id, Sealed: sealed, WorkedMicros: uint64(t.total.Microseconds()), LongestMicros: uint64(t.longest.Microseconds())}
-	if l.reports = append(l.reports, report); len(l.reports) == 1 {
+	if m.suffers(m.class().Lie) {
+		report.Sealed = m.lie()
+	}
+	m.file(report, t.prompt)
+}
+
+// file keeps a report for the next letter.
+func (m *machine) file(report exchange.Report, hurried bool) {
+	l := m.lane(m.world.jobOf(report.Job).shard.id)
+	l.reports, l.hurried = append(l.reports, report), l.hurried || hurried
+	if len(l.reports) == 1 {
 		l.reportBy = m.world.now + exchange.ResultsWait
 	}
 }
 
 // ask sends a request if one is due, and returns when the next is.
 func (m *machine) ask() (next time.Duration) {
-	now, need := m.world.now, m.need()
-	due := m.stale || need.idle > 0 && m.left.idle == 0 || need.want > 0 && m.left.want == 0 && m.queued() == 0
+	now, need := m.world.now, m.need(len(m.arriving), m.roundTrip())
+	due := m.stale || need.idle > 0 && m.left.idle == 0 || need.want > 0 && m.left.want == 0 && need.low
 	next = never
 	for i := range m.lanes {
 		if at := m.letterDue(&m.lanes[i]); at > now {
@@ -158,12 +182,13 @@ func (m *machine) ask() (next time.Duration) {
 			continue
 		}
 		var offer bids.Offer
-		if s.id == m.bidder.Last() {
+		listing := l.unlisted || len(l.reports) == 0 && !l.greets
+		if s.id == m.bidder.Last() && !listing {
 			offer = m.book.Accompany(&m.bidder, s.id, now)
 		}
 		m.bidder.Occupy(s.id)
-		s.send(m, exchange.Request{Reports: l.reports, Progress: m.progress(s, now)}, offer, false)
-		l.reports, l.greets, l.writeBy = nil, false, now+exchange.StillEvery
+		s.send(m, exchange.Request{Reports: l.reports, Progress: m.progress(s, now)}, offer, false).listing = listing
+		l.reports, l.hurried, l.greets, l.unlisted, l.heardAt = nil, false, false, false, now
 	}
 	m.book.Stand(&m.bidder, now)
 	return now + step
@@ -171,35 +196,41 @@ func (m *machine) ask() (next time.Duration) {
 
 func (m *machine) letterDue(l *lane) time.Duration {
 	switch {
-	case l.greets || len(l.reports) > 0 && (l.prompt || len(m.tasks) == 0):
+	case l.greets || l.unlisted || len(l.reports) > 0 && (l.hurried || len(m.tasks) == 0):
 		return 0
 	case len(l.reports) > 0:
-		return min(l.reportBy, l.writeBy)
+		return min(l.reportBy, l.writeBy())
 	case l.held > 0:
-		return l.writeBy
+		return l.writeBy()
 	}
 	return never
 }
 
 // receive takes a reply. A machine drops the tasks that it no longer holds.
-func (m *machine) receive(s *shard, advice exchange.Advice, grants []kernel.Grant, held []kernel.Held) {
+func (m *machine) receive(s *shard, a *policy.Ask, grants []kernel.Grant, held []kernel.Held) {
 	l := m.lane(s.id)
-	m.pace, l.prompt, l.held, l.writeBy = advice.Pace, advice.Prompt, len(held), min(l.writeBy, s.now+exchange.StillEvery)
 	if len(held) == len(grants) {
-		l.writeBy = s.now + exchange.StillEvery
+		l.heardAt = s.now
 	}
-	m.drop(func(t *task) bool {
+	m.pace, l.held, l.quietUntil, l.unlisted = a.Pace, len(held), 0, l.unlisted || a.CalledOff > 0
+	if a.Quiet > 0 {
+		l.quietUntil = s.now + a.Quiet
+	}
+	isOver := func(t *task) bool {
 		return t.job.shard == s && !slices.Contains(held, kernel.Held{Job: t.number, Task: t.id})
-	})
+	}
+	m.drop(isOver)
+	m.arriving = slices.DeleteFunc(m.arriving, isOver)
 	for i := range grants {
 		j := s.jobOf(grants[i].Order().ID)
 		t := newTask(j, grants[i].Held(), m.Speed)
-		t.prompt, t.came = advice.Prompt || t.id.IsCombine(), s.now
-		m.take(t)
+		t.prompt, t.first = a.Hurries(j.id) || t.id.IsCombine(), a.IsFirst(j.id)
+		m.download(t)
 	}
 	for _, t := range m.tasks {
-		t.prompt = t.prompt || advice.Prompt && t.job.shard == s
+		t.prompt = t.prompt || t.job.shard == s && a.Hurries(t.job.id)
 	}
+	l.hurried = l.hurried || slices.ContainsFunc(l.reports, func(r exchange.Report) bool { return a.Hurries(r.Job) })
 	m.seen += uint32(len(grants))
 	m.left.want, m.left.idle = max(0, m.left.want-len(grants)), max(0, m.left.idle-len(grants))
 }

@@ -1,7 +1,8 @@
 // Package model plays a drill file in simulated time, on one core, to show what a rule of scheduling gains.
 //
 // The kernels, their policies and the placers' books of bids are the real ones. Machines are modelled, servers cost nothing,
-// and each message takes one step. Of the events it plays those on machines, and takes any on servers for an outage and elections.
+// and each message takes one step. Lies, failures, abandoned tasks and links are played on request.
+// Of the events it plays those on machines, and takes any on servers for an outage and elections.
 package model
 
 import (
@@ -18,9 +19,13 @@ import (
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/wire"
 )
 
 const step, newsEvery, never = 50 * time.Millisecond, 500 * time.Millisecond, 1000 * time.Hour
+
+// compression is how many times smaller a group is as stored.
+const compression = 2
 
 // An Outcome is what came of a drill.
 type Outcome struct {
@@ -45,6 +50,7 @@ type Job struct {
 
 type world struct {
 	Outcome
+	Options
 	cast     *scenario.Cast
 	random   *rand.Rand
 	now      time.Duration
@@ -56,11 +62,44 @@ type world struct {
 	presence       []roster.Presence
 	downUntil      time.Duration
 	version        uint64
+	// frozen has the paused machines that their placers have yet to miss.
+	frozen []frozen
+}
+
+type frozen struct {
+	*machine
+	since time.Duration
+}
+
+// missedAfter is how long a placer takes to miss a machine's heartbeats.
+const missedAfter = 20 * time.Second
+
+func (w *world) missFrozen() {
+	for ; len(w.frozen) > 0 && w.now-w.frozen[0].since >= missedAfter; w.frozen = w.frozen[1:] {
+		m := w.frozen[0]
+		if w.now >= m.pausedUntil || !m.online {
+			continue
+		}
+		m.bidder.Lapse()
+		for _, s := range w.shards {
+			s.policy.Missed(m.id(), missedAfter)
+			m.summon(s, false)
+		}
+	}
+}
+
+// Options add what a drill on real processes has.
+type Options struct {
+	// With Faults, machines also lie, fail and abandon tasks as their classes do, and wait for their links.
+	Faults bool
+	// AllOnline starts every machine online, as a drill does, which so has more of them at first than the online floor counts.
+	// It is off since a fleet in service has no such start. Turn it on to compare with real processes: see journal/model-and-real.md.
+	AllOnline bool
 }
 
 // Play runs a drill until the jobs that should finish have, or to its deadline.
-func Play(cast *scenario.Cast) Outcome {
-	w := newWorld(cast)
+func Play(cast *scenario.Cast, options Options) Outcome {
+	w := newWorld(cast, options)
 	awaited := func(j *Job) bool {
 		return j.Ended == 0 && !slices.Contains(cast.Jobs[j.Class].Expect, scenario.Held)
 	}
@@ -77,8 +116,8 @@ func Play(cast *scenario.Cast) Outcome {
 	return w.Outcome
 }
 
-func newWorld(cast *scenario.Cast) *world {
-	w := &world{cast: cast, random: rand.New(rand.NewPCG(uint64(cast.Seed), 1)), wakeAt: make([]time.Duration, len(cast.Machines))}
+func newWorld(cast *scenario.Cast, options Options) *world {
+	w := &world{Options: options, cast: cast, random: rand.New(rand.NewPCG(uint64(cast.Seed), 1)), wakeAt: make([]time.Duration, len(cast.Machines))}
 	w.presence, w.seenAt = make([]roster.Presence, 1+len(cast.Enrollments)), make([]time.Duration, 1+len(cast.Enrollments))
 	for id := range ident.Shard(2 * cast.Cluster.Ledgers) {
 		w.shards = append(w.shards, &shard{world: w, id: id + 1, kernel: new(kernel.Kernel)})
@@ -87,19 +126,23 @@ func newWorld(cast *scenario.Cast) *world {
 	for range cast.Cluster.Placers {
 		w.books = append(w.books, bids.New())
 		w.books[len(w.books)-1].SetPlacers(cast.Cluster.Placers)
+		// A book lines its machines up in any order for a shard that is new to it, and a seed must give the same play each time.
+		for _, s := range w.shards {
+			w.books[len(w.books)-1].Post(s.id, wire.Offer{}, 0)
+		}
 	}
 	for i := range cast.Machines {
 		w.machines = append(w.machines, newMachine(w, &cast.Machines[i]))
 	}
 	for i := range cast.Work {
 		j := &Job{Job: &cast.Work[i], shard: w.shards[i%len(w.shards)], Opened: moment(&cast.Jobs[cast.Work[i].Class].SubmitAt)}
-		binary.BigEndian.PutUint32(j.id[:], uint32(i+1))
+		binary.LittleEndian.PutUint32(j.id[:], uint32(i+1))
 		w.Jobs = append(w.Jobs, j)
 	}
 	return w
 }
 
-func (w *world) jobOf(id ident.Job) *Job { return w.Jobs[binary.BigEndian.Uint32(id[:])-1] }
+func (w *world) jobOf(id ident.Job) *Job { return w.Jobs[binary.LittleEndian.Uint32(id[:])-1] }
 
 // moment knows only those that are given in seconds.
 func moment(m *scenario.Moment) time.Duration {
@@ -123,6 +166,7 @@ func (w *world) tick() {
 		return
 	}
 	if w.now%newsEvery == 0 {
+		w.missFrozen()
 		w.spreadNews()
 	}
 	for _, s := range w.shards {
@@ -145,7 +189,8 @@ func (j *Job) follow(state *kernel.Job, now time.Duration) {
 	if j.Accepted == 0 && state.Counts().Accepted == j.Terms.Groups {
 		j.Accepted = now
 	}
-	if j.ReadsPerGroup = float64(state.Counts().Reads) / float64(j.Terms.Groups); state.Ended() {
+	j.ReadsPerGroup = float64(state.Counts().Reads) / float64(j.Terms.Groups)
+	if state.Ended() {
 		j.Ended = now
 	}
 }
@@ -206,14 +251,16 @@ func (w *world) spreadNews() {
 	w.version++
 	for _, s := range w.shards {
 		update := feed.Update{From: s.kernel.Version(), Enrollments: changed, Backlogs: backlogs, Shares: map[ident.Job]float64{}}
-		if update.To, update.Whole = update.From, !s.policy.Informed(); update.Whole {
+		update.To, update.Whole = update.From, !s.policy.Informed()
+		if update.Whole {
 			update.Enrollments = all
 		}
 		for _, j := range live {
 			if j.shard != s {
 				continue
 			}
-			if update.Shares[j.id] = 1 / ofCustomer[j.Class]; !j.isOpen {
+			update.Shares[j.id] = 1 / ofCustomer[j.Class]
+			if !j.isOpen {
 				j.isOpen, update.To, update.Open = true, w.version, append(update.Open, w.order(j))
 			}
 		}
@@ -226,7 +273,6 @@ func (w *world) order(j *Job) job.Order {
 	binary.BigEndian.PutUint64(order.Seed[:], w.random.Uint64())
 	for group := range j.Terms.Groups {
 		documents, bytes := j.Pace.Contents.Measure(group)
-		const compression = 2
 		order.Terms.Documents, order.InputBytes = order.Terms.Documents+uint64(documents), order.InputBytes+uint64(bytes/compression)
 	}
 	return order

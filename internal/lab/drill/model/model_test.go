@@ -13,6 +13,8 @@ import (
 var (
 	drillFile = flag.String("drill", "../../../../drills/laptops.json", "the file that BenchmarkDrill plays")
 	seed      = flag.Int("seed", 0, "added to the file's seed")
+	faults    = flag.Bool("faults", false, "BenchmarkDrill also plays lies, failures, abandoned tasks and links")
+	allOnline = flag.Bool("all-online", false, "BenchmarkDrill starts with every machine online, as a drill on real processes does")
 )
 
 func draw(t testing.TB, text []byte) *scenario.Cast {
@@ -36,7 +38,7 @@ func BenchmarkDrill(b *testing.B) {
 		b.Fatal(err)
 	}
 	for cast := draw(b, text); b.Loop(); {
-		outcome := Play(cast)
+		outcome := Play(cast, Options{Faults: *faults, AllOnline: *allOnline})
 		var last Job
 		var late []time.Duration
 		for _, j := range outcome.Jobs {
@@ -88,12 +90,47 @@ func TestJobsEndSoonAfterTheirLastCardsInUnlikeFleets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, j := range Play(draw(t, []byte(c.drill))).Jobs {
+			for _, j := range Play(draw(t, []byte(c.drill)), Options{}).Jobs {
 				t.Logf("it ended at %v, after %.3f reads a group", j.Ended, j.ReadsPerGroup)
 				if j.Ended == 0 || j.Ended-j.Opened > c.within || j.ReadsPerGroup > c.reads {
 					t.Fail()
 				}
 			}
 		})
+	}
+}
+
+// mixed has a few hundred cards among processors that are a hundred times slower.
+const mixed = `{"name": "card", "owners": 300, "speed": [80, 300], "rtt_ms": [15, 150]}, {"name": "home", "owners": 1500, "cores": [2, 8], "speed": [0.5, 3]}`
+
+// The limit binds the cards, so processors have the last fresh cards, and some are ten times longer than most. The limits are well above
+// what this takes, and well below what it took when the cards had no room left for copies, and a processor with no pace passed for a card.
+func TestCardsKeepRoomForTheEndOfAJobThatProcessorsMustShare(t *testing.T) {
+	t.Parallel()
+	outcome := Play(draw(t, []byte(`{"fleet": [`+mixed+`], "deadline_s": 2000, "jobs": [{"name": "j", "groups": 16000, "cap": 0.008, "doc_bytes": [16, 160],
+		"work_ms": [50000, 250000], "each": true, "combine_ms": 50, "slow_share": 0.002, "slow_ms": [500000, 1500000]}]}`)), Options{})
+	j := outcome.Jobs[0]
+	if t.Logf("it was dealt at %v and ended at %v, after %.3f reads a group", j.Dealt, j.Ended, j.ReadsPerGroup); j.Ended == 0 || j.Ended-j.Dealt > 120*time.Second || j.ReadsPerGroup > 4.3 {
+		t.Fail()
+	}
+}
+
+func TestTrialsEndInSecondsBesideALargeJobOnAnotherShard(t *testing.T) {
+	t.Parallel()
+	const work = `"doc_bytes": [16, 160], "work_ms": [40000, 200000], "each": true, "combine_ms": 50`
+	const faulty = `{"name": "faulty", "owners": 10, "speed": 200, "lie": 0.1, "fail": 0.1, "abandon": 0.05}`
+	drill := `{"fleet": [` + mixed + `, ` + faulty + `], "deadline_s": 90, "jobs": [{"name": "large", "groups": 30000, "cap": 0.02, ` + work + `},
+		{"name": "trial", "count": 3, "groups": 200, "cap": 0.04, "submit_at": "30s", ` + work + `}]}`
+	reads := map[bool]float64{}
+	for faults, within := range map[bool]time.Duration{false: 20 * time.Second, true: 55 * time.Second} {
+		for _, j := range Play(draw(t, []byte(drill)), Options{Faults: faults}).Jobs[1:] {
+			reads[faults] += j.ReadsPerGroup
+			if t.Logf("with faults %v, it took %v", faults, j.Ended-j.Opened); j.Ended == 0 || j.Ended-j.Opened > within {
+				t.Fail()
+			}
+		}
+	}
+	if reads[true] <= reads[false] {
+		t.Errorf("faults cost no reads: %v", reads)
 	}
 }

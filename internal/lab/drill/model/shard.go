@@ -33,6 +33,10 @@ type forward struct {
 	from    *machine
 	session int
 	offer   bids.Offer
+	// A listing has a spent number, and so draws nothing.
+	listing bool
+	// sent has the reports as they were before the scribe heard them.
+	sent []exchange.Report
 }
 
 // elect lets the entry that is on its way commit first.
@@ -61,7 +65,10 @@ func (s *shard) round() {
 	s.scribe.Reset()
 	for i, f := range forwards {
 		spent, _ := s.kernel.Seq(f.Machine)
-		asks[i], f.Request.Seq = &f.Ask, spent+1
+		asks[i], f.sent = &f.Ask, slices.Clone(f.Request.Reports)
+		if !f.listing {
+			f.Request.Seq = spent + 1
+		}
 		s.scribe.Hear(s.kernel, f.Machine, f.Enrollment, &f.Request)
 	}
 	conditions := policy.Conditions{Elapsed: step, Wall: time.Unix(1_800_000_000, 0).Add(s.now), Serving: true, Placers: len(s.books)}
@@ -76,7 +83,10 @@ func (s *shard) round() {
 	}
 	s.apply()
 	s.news, s.flying, s.planned = nil, entry, forwards
-	offer := s.policy.Offer()
+	offer, summons := s.policy.Offer(), s.policy.Summons()
+	for i, id := range slices.Concat(summons.Now, summons.Soon) {
+		s.machines[id-1].summon(s, i < len(summons.Now))
+	}
 	for _, book := range s.books {
 		book.Post(s.id, offer, s.now)
 	}
@@ -95,6 +105,9 @@ func (s *shard) apply() {
 		var reply kernel.Reply
 		if f.Planned {
 			reply, outcome.Replies = outcome.Replies[0], outcome.Replies[1:]
+			if reply.Again { // A modelled machine forgets no task.
+				reply.Grants = nil
+			}
 			s.Turns, s.Grants = s.Turns+1, s.Grants+len(reply.Grants)
 		} else {
 			s.HandedBack++
@@ -109,12 +122,10 @@ func (s *shard) answer(f *forward, grants []kernel.Grant) {
 	if f.Planned {
 		_, held := s.kernel.Holdings(f.Machine)
 		verdict.Sealed, verdict.Cores = sealed, uint16(min(len(held), m.Cores))
-		m.receive(s, f.Advice, grants, held)
+		m.receive(s, &f.Ask, grants, held)
 	} else {
-		l := m.lane(s.id)
-		for _, report := range f.Request.Reports {
-			report.Sealed = sealed
-			l.reports = append(l.reports, report)
+		for _, report := range f.sent {
+			m.file(report, true)
 		}
 	}
 	if f.session == m.session {
@@ -130,13 +141,14 @@ func (s *shard) answer(f *forward, grants []kernel.Grant) {
 }
 
 // send queues a machine's request.
-func (s *shard) send(m *machine, q exchange.Request, offer bids.Offer, onlyBid bool) {
+func (s *shard) send(m *machine, q exchange.Request, offer bids.Offer, onlyBid bool) *forward {
 	f := &forward{from: m, session: m.session, offer: offer}
-	q.Cores, q.MemoryMiB, q.Pace, q.Reports = uint16(m.Cores), 4096, m.pace, slices.Clip(q.Reports)
+	q.Summonable, q.Cores, q.MemoryMiB, q.Pace, q.Reports = true, uint16(m.Cores), 4096, m.pace, slices.Clip(q.Reports)
 	if taken := int(offer.Taken); offer.Made() {
 		q.Want, q.Idle, q.Drained = uint8(max(0, m.bid.want-taken)), uint8(max(0, m.bid.idle-taken)), m.bid.drained && taken == 0
 		f.Urgent, f.NoFresh = m.bid.want+exchange.UrgentRoom-taken-int(q.Want), offer.NoFresh
 	}
 	f.Machine, f.Enrollment, f.Request, f.OnlyBid = m.id(), m.enrollment(), q, onlyBid
 	s.waiting = append(s.waiting, f)
+	return f
 }

@@ -24,7 +24,8 @@ type object struct {
 func (o object) etag() string { return strconv.Quote(o.name) }
 
 func (s *Store) identify(w http.ResponseWriter, o object) {
-	if w.Header().Set("ETag", o.etag()); s.rules.Load().ObjectLock {
+	w.Header().Set("ETag", o.etag())
+	if s.rules.Load().ObjectLock {
 		w.Header().Set("X-Amz-Version-Id", o.name)
 	}
 }
@@ -99,7 +100,8 @@ func (s *Store) commit(r *http.Request, key string, o object) error {
 	if i, listed := slices.BinarySearch(s.keys, key); !listed {
 		s.keys = slices.Insert(s.keys, i, key)
 	}
-	if s.objects[key], unwanted = o, old; exists && s.rules.Load().ObjectLock {
+	s.objects[key], unwanted = o, old
+	if exists && s.rules.Load().ObjectLock {
 		s.replaced[old.name] = key
 	}
 	return nil
@@ -139,7 +141,8 @@ func (s *Store) get(w http.ResponseWriter, r *http.Request, key string) error {
 	s.identify(w, o)
 	w.Header().Set("Last-Modified", o.written.UTC().Format(http.TimeFormat))
 	w.Header().Set("Content-Length", fmt.Sprint(last+1-first))
-	if w.WriteHeader(status); r.Method == http.MethodHead {
+	w.WriteHeader(status)
+	if r.Method == http.MethodHead {
 		return nil
 	}
 	// A client that hangs up early was still served this much.

@@ -1,5 +1,5 @@
 // Package scenario reads a drill file, and draws from its seed everything that the file leaves to chance:
-// the machines, the jobs and their documents. It also works out the ideal time. See docs/drills.md for the format.
+// the machines, the jobs and their documents. It also works out the ideal time. See drills/README.md for the format.
 package scenario
 
 import (
@@ -38,6 +38,11 @@ type Cluster struct {
 	Mirror bool `json:"mirror,omitempty"`
 	// StoreMs, if set, puts the blobs behind an S3 interface that takes so long to answer.
 	StoreMs *float64 `json:"store_ms,omitempty"`
+	// Witness gives the cluster one: a second store that is as slow, or with no StoreMs a folder.
+	Witness bool `json:"witness,omitempty"`
+	// SliceGroups and SliceMachines change the rule by which it cuts jobs into slices. Zero leaves a part as it is.
+	SliceGroups   uint32 `json:"slice_groups,omitempty"`
+	SliceMachines uint32 `json:"slice_machines,omitempty"`
 }
 
 // ReplicaCount is Replicas, or by default 5 in a cluster of five ledgers and 3 in any other.
@@ -101,6 +106,8 @@ type JobClass struct {
 	Weight       float64 `json:"weight"`
 	SubmitAt     Moment  `json:"submit_at"`
 	Expect       []State `json:"expect"`
+	// Audit has the customer audit the job at the end, which must not fail.
+	Audit bool `json:"audit,omitempty"`
 	// These are nil for no limit.
 	UploadMbit       *float64 `json:"upload_mbit,omitempty"`
 	FinishWithin     *Seconds `json:"finish_within_s,omitempty"`
@@ -174,6 +181,7 @@ const (
 	SlowStore     Action = "slow_store"
 	Wipe          Action = "wipe"
 	Rollback      Action = "rollback"
+	LoseLogs      Action = "lose_logs"
 )
 
 // A Target names the servers that a fault hits.
@@ -187,7 +195,13 @@ const (
 	OnePlacer  Target = "placer"
 	AllPlacers Target = "placers"
 	Zone       Target = "zone"
+	// LedgersAndStore is only for a rollback. So is Everything, which has the machines too.
+	LedgersAndStore Target = "ledgers_and_store"
+	Everything      Target = "everything"
 )
+
+// HasStore reports whether the blob store is among the target.
+func (t Target) HasStore() bool { return t == LedgersAndStore || t == Everything }
 
 // GoesByLeader reports whether the target depends on who leads the busiest shard.
 func (t Target) GoesByLeader() bool { return t == Leader || t == Follower || t == Zone }

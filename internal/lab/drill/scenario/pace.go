@@ -44,10 +44,15 @@ type Pace struct {
 	Each               bool
 	Contents           Contents
 	Dice               Dice
+	// First is the number in the whole job of what its holder calls group 0, which is not zero for a later slice.
+	First uint32
 }
 
 // Of returns how long the task keeps a core of speed 1.
 func (p *Pace) Of(task ident.Task) time.Duration {
+	if !task.IsCombine() {
+		task = ident.GroupTask(p.First + task.Index())
+	}
 	dice := p.Dice.Stream(uint64(task))
 	if task.IsCombine() {
 		return time.Duration(p.CombineMs.At(dice.Float()) * float64(time.Millisecond))

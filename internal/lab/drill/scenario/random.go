@@ -89,7 +89,8 @@ func (s *schedule) lostDisks() (events []Event) {
 	s.now = max(s.now, s.calm)
 	for range 1 + s.IntN(s.disksAtOnce) {
 		event := s.event(pick(s, Wipe, Rollback))
-		if event.Target = pick(s, Leader, Follower); event.Do == Rollback {
+		event.Target = pick(s, Leader, Follower)
+		if event.Do == Rollback {
 			event.Age = new(s.between(1, 10))
 		}
 		s.calm = max(s.calm, s.now+*event.For+repairSeconds)

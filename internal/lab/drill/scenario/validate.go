@@ -90,6 +90,7 @@ func (f *File) Validate() error {
 		c.where = fmt.Sprintf("events[%d]: ", i)
 		event.validate(&c)
 		c.unless(f.Cluster.StoreMs != nil || !event.OnStore(), "%s needs cluster.store_ms", event.Do)
+		c.unless(f.Cluster.Witness || !event.Target.HasStore(), "a rollback of %s needs cluster.witness", event.Target)
 		c.unless(f.Cluster.Zones != 0 || event.Target != Zone, "the target zone needs cluster.zones")
 		c.unless(event.Class == "" || classes[event.Class], "the fleet has no class %q", event.Class)
 		for _, name := range event.Owners {
@@ -157,12 +158,17 @@ func (j JobClass) validate(c *complaints) {
 // OnStore reports whether the event is a fault of the blob store.
 func (e Event) OnStore() bool { return e.Do == ThrottleStore || e.Do == SlowStore }
 
+// HarmsACopy reports whether the event takes away one whole copy of the logs, and leaves the other.
+func (e Event) HarmsACopy() bool {
+	return e.Do == LoseLogs || e.Target == AllLedgers && (e.Do == Wipe || e.Do == Rollback)
+}
+
 func (e Event) validate(c *complaints) {
 	onMachines := e.Do == PauseMachines || e.Do == DropMachines
 	onServers := slices.Contains([]Action{Kill, Pause, Starve, Isolate, Wipe, Rollback}, e.Do)
 	onOwners := e.Do == Merge || e.Do == Suspend
-	if !onMachines && !onServers && !onOwners && !e.OnStore() {
-		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, suspend, kill, pause, starve, isolate, wipe, rollback, throttle_store or slow_store", e.Do)
+	if !onMachines && !onServers && !onOwners && !e.OnStore() && e.Do != LoseLogs {
+		c.unless(false, "do is %q, but must be pause_machines, drop_machines, merge, suspend, kill, pause, starve, isolate, wipe, rollback, lose_logs, throttle_store or slow_store", e.Do)
 		return
 	}
 	field := func(name string, given, wanted bool) {
@@ -177,7 +183,7 @@ func (e Event) validate(c *complaints) {
 	field("target", e.Target != "", onServers)
 	field("age_s", e.Age != nil, e.Do == Rollback)
 	field("period_s", e.Period != nil, e.Period != nil && e.Do == Starve)
-	field("for_s", e.For != nil, e.For != nil && e.Do != Merge)
+	field("for_s", e.For != nil, e.For != nil && e.Do != Merge && e.Do != LoseLogs)
 
 	c.unless(e.At == nil || e.At.Kind != AtOverrun || e.Do == Merge, `only a merge can be at "overrun"`)
 	c.unless(e.Share == nil || *e.Share >= 0 && *e.Share <= 1, "share must be from 0 to 1")
@@ -186,9 +192,9 @@ func (e Event) validate(c *complaints) {
 	c.unless(e.DelayMs == nil || *e.DelayMs >= 0 && *e.DelayMs <= maxDelayMs, "delay_ms must be from 0 to %d", maxDelayMs)
 	c.unless(e.For == nil || *e.For >= 0 && *e.For <= maxSeconds, "for_s must be from 0 to %d", maxSeconds)
 	c.unless(e.Age == nil || *e.Age >= 0 && *e.Age <= maxSeconds, "age_s must be from 0 to %d", maxSeconds)
-	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers, Zone}, e.Target),
-		"target is %q, but must be leader, follower, ledgers, placer, placers or zone", e.Target)
-	c.unless(e.Target != AllLedgers || e.Do != Wipe, "wipe cannot hit all ledgers: no disk would be left")
+	c.unless(e.Target == "" || slices.Contains([]Target{Leader, Follower, AllLedgers, OnePlacer, AllPlacers, Zone, LedgersAndStore, Everything}, e.Target),
+		"target is %q, but must be leader, follower, ledgers, placer, placers, zone, ledgers_and_store or everything", e.Target)
+	c.unless(!e.Target.HasStore() || e.Do == Rollback, "only a rollback can hit %s", e.Target)
 }
 
 // enrollmentNamed returns the place of NAME-n among all the fleet's enrollments.

@@ -37,7 +37,8 @@ func (r *Range) UnmarshalJSON(data []byte) error {
 	if json.Unmarshal(data, &two) != nil || len(two) != 2 {
 		return fmt.Errorf("%.40s is not a range: write a number or [low, high]", data)
 	}
-	if *r = (Range{two[0], two[1]}); r.Low > r.High || r.Low <= 0 && r.Low != r.High {
+	*r = (Range{two[0], two[1]})
+	if r.Low > r.High || r.Low <= 0 && r.Low != r.High {
 		return fmt.Errorf("%.40s cannot be drawn log-uniformly: low must be above 0 and at most high", data)
 	}
 	return nil

@@ -93,7 +93,7 @@ func openScene(b *testing.B, binary string, groups int) *scene {
 	s.customer = must.Get(s.Customer(s.ctx, "large"))
 	b.Cleanup(s.customer.Close)
 	s.job = must.Get(client.NewJob(b.TempDir(), s.input, client.JobOptions{Cap: client.DefaultCap, DiscardIDs: true}))
-	s.Fleet.Record([]client.JobID{s.job.ID()})
+	s.Fleet.Record(customer.SlicesOf(s.job))
 	return s
 }
 

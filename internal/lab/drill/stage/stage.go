@@ -1,7 +1,8 @@
-// Package stage sets up what a drill or the demo runs on: a cluster, a fleet in its slices, and their accounts.
+// Package stage sets up what a drill or the demo runs on: a cluster, a fleet in its subfleets, and their accounts.
 package stage
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -23,6 +24,7 @@ import (
 	"capline/internal/lab/drill/history"
 	"capline/internal/lab/drill/s3front"
 	"capline/internal/lab/drill/scenario"
+	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/pack"
 )
@@ -42,13 +44,15 @@ type Options struct {
 	Dir string
 	// Blobs is the blob store. The default is a folder in Dir.
 	Blobs string
+	// Witness, if set, is the cluster's, whatever the drill says.
+	Witness string
 	// Attach, if set, is the operator's token of a running cluster to use in place of a local one.
 	Attach string
 	// Patience is that of the operator's and the customers' clients.
 	Patience time.Duration
-	// Listen, if set, is where Slices slices from other hosts join, showing the Secret.
+	// Listen, if set, is where so many Subfleets from other hosts join, showing the Secret.
 	Listen, Secret string
-	Slices         int
+	Subfleets      int
 	// Throttle, DataAtHand and Records are the fleet's.
 	Throttle   bool
 	DataAtHand string
@@ -59,12 +63,16 @@ type Options struct {
 
 // A Stage is a cluster and a fleet.
 type Stage struct {
+	// Slicing is the rule by which the cluster cuts jobs.
+	Slicing api.Slicing
 	// Cluster is nil when attached to another. Network is nil unless the drill isolates servers, and Store unless it has store_ms.
 	Store    *s3front.Store
 	Cluster  *localcluster.Cluster
 	Network  *faults.Network
 	Fleet    *fleet.Fleet
 	Operator *client.Client
+	// Blobs is where the blob store is, and Witness any witness. Both are empty when attached to another cluster.
+	Blobs, Witness string
 	// Places gives each enrollment's place in the cast.
 	Places map[ident.Enrollment]uint32
 
@@ -77,12 +85,14 @@ type Stage struct {
 	closing     chan struct{}
 	// mirror is nil unless the drill has one.
 	mirror *httptest.Server
+	// witness is nil unless the drill has one, and store_ms.
+	witness *s3front.Store
 }
 
 // Fits reports why a drill cannot run with these options, before anything is started.
 func Fits(cast *scenario.Cast, options Options) error {
 	for _, event := range cast.Events {
-		if (event.Target != "" || event.OnStore()) && options.Attach != "" {
+		if (event.Target != "" || event.OnStore() || event.Do == scenario.LoseLogs) && options.Attach != "" {
 			return fmt.Errorf("%s: the drill did not start these servers, so take the event out and make the fault from outside", event)
 		}
 		if err := faults.Supported(event); err != nil {
@@ -101,11 +111,11 @@ func Fits(cast *scenario.Cast, options Options) error {
 	if options.Listen != "" {
 		return nil
 	}
-	_, err := localSlices(cast, OpenFileLimit(), options.Attach == "")
+	_, err := localSubfleets(cast, OpenFileLimit(), options.Attach == "")
 	return err
 }
 
-// Open starts the cluster and the slices, and invites the owners. No machine has enrolled yet.
+// Open starts the cluster and the subfleets, and invites the owners. No machine has enrolled yet.
 func Open(ctx context.Context, cast *scenario.Cast, options Options) (_ *Stage, err error) {
 	if err := Fits(cast, options); err != nil {
 		return nil, err
@@ -130,6 +140,13 @@ func Open(ctx context.Context, cast *scenario.Cast, options Options) (_ *Stage, 
 	if s.Operator, err = client.New(token, client.Options{Patience: options.Patience}); err != nil {
 		return nil, err
 	}
+	asked := api.Slicing{Groups: cast.Cluster.SliceGroups, Machines: cast.Cluster.SliceMachines}
+	if options.Attach != "" { // Its rule is its operator's.
+		asked = api.Slicing{}
+	}
+	if s.Slicing, err = api.SetSlicing.Call(ctx, s.Operator.Caller(), asked); err != nil {
+		return nil, fmt.Errorf("setting the rule for slices: %w", err)
+	}
 	if err := s.invite(ctx); err != nil {
 		return nil, fmt.Errorf("inviting the owners: %w", err)
 	}
@@ -138,18 +155,17 @@ func Open(ctx context.Context, cast *scenario.Cast, options Options) (_ *Stage, 
 
 func (s *Stage) startCluster(ctx context.Context) (token string, err error) {
 	shape := s.cast.Cluster
-	options := localcluster.Options{
-		Binary: s.options.Binary, Dir: s.options.Dir, Blobs: s.options.Blobs,
-		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(), Zones: shape.Zones, CacheMiB: shape.CacheMiB, Env: s.serverEnv,
+	if s.Store, s.Blobs, err = s.startStore(s.options.Blobs, "blobs"); err != nil {
+		return "", err
 	}
-	if shape.StoreMs != nil {
-		s.Store, err = s3front.Start(s3front.Options{
-			Dir: filepath.Join(s.options.Dir, "blobs"), Delay: scenario.Seconds(*shape.StoreMs / 1000).Duration(), Counted: isInput,
-		})
-		if err != nil {
+	if shape.Witness || s.options.Witness != "" {
+		if s.witness, s.Witness, err = s.startStore(s.options.Witness, "witness"); err != nil {
 			return "", err
 		}
-		options.Blobs = s.Store.URL()
+	}
+	options := localcluster.Options{
+		Binary: s.options.Binary, Dir: s.options.Dir, Blobs: s.Blobs, Witness: s.Witness,
+		Ledgers: shape.Ledgers, Placers: shape.Placers, Replicas: shape.ReplicaCount(), Zones: shape.Zones, CacheMiB: shape.CacheMiB, Env: s.serverEnv,
 	}
 	if slices.ContainsFunc(s.cast.Events, func(e scenario.Event) bool { return e.Do == scenario.Isolate }) {
 		s.Network = faults.NewNetwork()
@@ -161,6 +177,19 @@ func (s *Stage) startCluster(ctx context.Context) (token string, err error) {
 	s.Cluster = cluster
 	go s.watchServers()
 	return cluster.OperatorToken, nil
+}
+
+// startStore returns the location that was given, or else that of a folder of this name, which store_ms puts behind an S3 interface.
+func (s *Stage) startStore(given, name string) (_ *s3front.Store, location string, _ error) {
+	dir, ms := filepath.Join(s.options.Dir, name), s.cast.Cluster.StoreMs
+	if given != "" || ms == nil {
+		return nil, cmp.Or(given, dir), nil
+	}
+	store, err := s3front.Start(s3front.Options{Dir: dir, Delay: scenario.Seconds(*ms / 1000).Duration(), Counted: isInput})
+	if err != nil {
+		return nil, "", err
+	}
+	return store, store.URL(), nil
 }
 
 // isInput reports whether a blob is under some job's prefix, where all that customers upload goes.
@@ -295,7 +324,9 @@ func (s *Stage) Close() {
 	if s.Network != nil {
 		s.Network.Close()
 	}
-	if s.Store != nil {
-		s.Store.Close()
+	for _, store := range []*s3front.Store{s.Store, s.witness} {
+		if store != nil {
+			store.Close()
+		}
 	}
 }

@@ -14,7 +14,11 @@ import jobs
 import losses
 import readers
 import rewinds
-from history import Event, Findings, History
+import rotation
+import slices
+import usage
+import witness
+from history import Event, Findings, History, join_slices
 from plant import PLANTS
 
 
@@ -23,7 +27,7 @@ def judge(events: list[Event]) -> Findings:
     findings.check("the run came to its end", any(e["k"] == "end" for e in events), events[-1])
     for branch in rewinds.branches(events):
         history = History(branch, findings)
-        for area in budgets, accounts, jobs, losses, data, readers:
+        for area in budgets, accounts, jobs, losses, data, readers, rotation, slices, usage, witness:
             for check in area.CHECKS:
                 check(history)
     rewinds.check_across(events, findings)
@@ -65,6 +69,7 @@ def main() -> int:
     args = parser.parse_args()
     with args.record.open() as lines:
         events = [json.loads(line) for line in lines if line.endswith("\n")]
+    join_slices(events)
     return 0 if report(events, args.verbose) and (not args.plants or try_plants(events)) else 1
 
 

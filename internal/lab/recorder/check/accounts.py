@@ -111,7 +111,7 @@ def check_barred_customers(h: History) -> None:
 
 
 def check_tokens(h: History) -> None:
-    """A customer's tokens are numbered `n`, from 0 for its invitation's."""
+    """A customer's later tokens have higher numbers `n`, and its invitation's has 0."""
     asked, reissued, invited = h.by("reissue?", "c"), h.by("reissue", "c"), h.by("cinvited", "c")
     for e in h.of["token"]:
         c, code = e["c"], e.get("code")

@@ -3,14 +3,38 @@
 from history import NEVER, Event, History, succeeded
 
 
+def stated_limit(h: History, upload: str) -> int | None:
+    margin = max(j["terms"].get("merge_margin", 0) for j in h.jobs.values() if j["in"] == upload)
+    return h.cap(upload) // margin if margin else None
+
+
+def is_taken_over(h: History, upload: str, name: str, group: int) -> bool:
+    """Whether an enrollment's key may be to a task that another had drawn before the two were merged. That shows the owner nothing new."""
+    keys = h.read[upload]
+    return any(group in keys.get(other, ()) for other in h.maybe(name, keys[name][group]) - {name})
+
+
 def check_cap(h: History, promise: str = "the cap") -> None:
     for upload, by_owner in h.read.items():
-        job, cap = h.jobs[upload], h.cap(upload)
-        margin = max(j["terms"].get("merge_margin", 0) for j in h.jobs.values() if j["in"] == upload)
+        job, cap, limit = h.jobs[upload], h.cap(upload), stated_limit(h, upload)
         for o, groups in by_owner.items():
             h.check(promise, len(groups) <= cap, job, o, len(groups), cap)
-            if margin:
-                h.check("the margin", len(groups) <= cap // margin, job, o, len(groups), cap)
+            if limit is not None:
+                drawn = sum(not is_taken_over(h, upload, o, g) for g in groups)
+                h.check("the margin", drawn <= limit, job, o, drawn, limit)
+
+
+def check_merged_margin(h: History) -> None:
+    """From a list of what a merged owner was charged, until its next merge, its keys add nothing past the limit."""
+    for e in h.of["given"]:
+        upload, members = h.jobs[e["j"]]["in"], h.surely(e["o"], e["t0"])
+        if len(members) > 1 and not e["partial"] and (limit := stated_limit(h, upload)) is not None:
+            grown = (t for t in h.maybe.times if h.maybe(e["o"], t + 1) != members and t > e["t0"] or h.maybe(e["o"], e["t0"]) != members)
+            until = min([*grown, *(t for t in h.restores if t > e["t0"])], default=NEVER)
+            if until > e["t"]:
+                listed = set(e["g"] or ())
+                got = listed.union(h.exposure(upload, members, until))
+                h.check("the margin after a merge", len(got) <= max(limit, len(listed)), e, sorted(members), len(listed), len(got), limit)
 
 
 def check_texts(h: History) -> None:
@@ -100,4 +124,4 @@ def check_dry_runs(h: History) -> None:
                 h.check("a dry run", said.get(j, 0) >= len(h.exposure(upload, members, e["t0"])), e, j, said.get(j))
 
 
-CHECKS = [check_cap, check_texts, check_keys, check_combines, check_statuses, check_lists, check_dry_runs]
+CHECKS = [check_cap, check_merged_margin, check_texts, check_keys, check_combines, check_statuses, check_lists, check_dry_runs]

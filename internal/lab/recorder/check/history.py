@@ -22,11 +22,31 @@ def has_ended(e: Event) -> bool:
     return e["s"]["state"] in ("finished", "cancelled")
 
 
-def goes_with(key: str, job: str) -> bool:
-    """Whether a blob must go when a job is deleted. Lists, and a rerun's charges, outlive it on purpose."""
+def is_blob_of(key: str, part: str) -> bool:
+    """Whether a blob must go when a job or a slice is deleted. Lists, and a rerun's charges, outlive it on purpose."""
     if key.startswith("p/archives/charges/"):
-        return key.startswith("p/archives/charges/" + job)
-    return job in key and not key.startswith(("p/uploads/", "p/archives/sent/"))
+        return key.startswith("p/archives/charges/" + part)
+    if "/deposits/" + part in key:
+        return True
+    return part in key and not key.startswith(("p/uploads/", "p/archives/sent/"))
+
+
+def join_slices(events: list[Event]) -> None:
+    """Gives keys and reports the whole job and its numbers, and keeps their slice as `part`. The slices' combines take turns."""
+    cuts = {e["j"]: e["list"] for e in events if e["k"] == "slices"}
+    places = {part["j"]: (j, index, part) for j, parts in cuts.items() for index, part in enumerate(parts)}
+    for e in events:
+        if e["k"] == "job" and e["j"] in cuts:
+            e["parts"] = [part["j"] for part in cuts[e["j"]]]
+        elif e["k"] in ("key", "report") and e["j"] in places:
+            e["part"] = e["j"]
+            e["j"], index, part = places[e["part"]]
+            own = e["task"] // 2
+            if not all(g < part["groups"] for g in e.get("g", ())):
+                raise ValueError(f"a key opens a group that its slice lacks: {e}")
+            e["task"] = 2 * (own * len(cuts[e["j"]]) + index) + 1 if e["task"] % 2 else 2 * (part["first"] + own)
+            if "g" in e:
+                e["g"] = [part["first"] + g for g in e["g"]]
 
 
 class Findings:
@@ -72,7 +92,7 @@ class History:
         self.jobs = {e["j"]: e for e in self.of["job"]}
         self.number = {a["name"]: a["id"] for e in self.of["owners"] for a in e["list"]}  # An invitation that failed tells none.
         self.number |= {e["o"]: e["e"] for e in self.of["invited"] if e["e"] or e["o"] not in self.number}
-        self.restores = self._lossy_restores()
+        self.restores = [e["t"] for e in self.of["restoring"] + self.of["restored"]]  # The old ledgers stop between the two.
         self.statuses = self.by("status", "j")
         self.delete_asked, self.deleted = self.first("delete?"), self.first("delete", succeeded)
         self.ended = self.first("status", has_ended)
@@ -82,13 +102,6 @@ class History:
         self.votes: dict[tuple[str, int, str], dict[str, int]] = defaultdict(dict)
         for e in self.of["report"]:
             self.votes[e["j"], e["task"], e["h"]].setdefault(e["o"], e["t"])
-
-    def _lossy_restores(self) -> list[int]:
-        """The old ledgers stop between a restore's two events. One that said that every job goes on excuses nothing."""
-        def resumed(e: Event) -> bool:
-            return next((bool(end["resumed"]) for end in self.of["restored"] if end["t"] >= e["t"]), False)
-
-        return [e["t"] for e in self.of["restoring"] + self.of["restored"] if not resumed(e)]
 
     def _count_ended_results_as_archived(self) -> None:
         """Results that were read after their job was seen to have ended are as safe as an archive."""
@@ -119,6 +132,13 @@ class History:
 
     def first(self, kind: str, fits: Callable[[Event], object] = lambda e: True) -> dict[str, float]:
         return {e["j"]: e["t"] for e in reversed(self.of[kind]) if fits(e)}
+
+    def parts(self, job: str) -> list[str]:
+        """A job's slices. One in one piece is its own."""
+        return list(self.jobs.get(job, {}).get("parts", [job]))
+
+    def goes_with(self, key: str, job: str) -> bool:
+        return any(is_blob_of(key, part) for part in self.parts(job))
 
     def followed(self) -> list[tuple[str, list[Event]]]:
         return [(j, some) for j, some in self.statuses.items() if j in self.jobs and some]
@@ -177,6 +197,10 @@ class History:
     def stop_of(self, rewound: Event) -> float:
         """When the ledgers that a rewind took back had been stopped for good."""
         return min((e["t"] for e in self.of["restored"] if e["t"] > rewound["t"]), default=NEVER)
+
+    def meets_rotation(self, e: Event) -> bool:
+        """Whether a call was refused for a token that a rotation had ended, and began before the next was handed out."""
+        return "has been rotated since this token" in e.get("err", "") and any(r["t0"] < e["t"] and e["t0"] < r["t"] for r in self.of["logins"])
 
     def may_be_rolled_back(self, e: Event) -> bool:
         spans = [(old["t0"], old["t"]) for old in self.of["olddisks"]] + [(r["t"], self.stop_of(r)) for r in self.of["rewound"]]

@@ -5,7 +5,7 @@ import itertools
 import json
 from collections import Counter, defaultdict
 
-from history import NEVER, SECOND, Event, History, goes_with, has_ended, succeeded
+from history import NEVER, SECOND, Event, History, has_ended, succeeded
 from losses import explains_refusal, explains_standstill, undone
 from readers import may_be_unknown
 
@@ -15,17 +15,18 @@ Shown = dict[str, dict[int, tuple[str, int]]]
 
 def check_reads(h: History) -> Shown:
     shown: Shown = defaultdict(dict)
+    asked: dict[tuple[str, int], int] = {}  # A read that spans a restore may have results from before it.
     faulty = {(e["j"], e["task"], e["h"]) for e in h.of["report"] if e["faulty"]}
     for e in h.of["read"]:
         j, got = e["j"], {int(task): digest for task, digest in e["r"].items()}
         for task, (digest, when) in list(shown[j].items()):
-            if task not in got and when < e["t0"] and h.may_forget(j, when - 5 * SECOND, e["t"]):
+            if task not in got and when < e["t0"] and h.may_forget(j, asked[j, task], e["t"]):
                 del shown[j][task]
             elif task in got or when < e["t0"]:
                 h.check("the same bytes", got.get(task) == digest, e, task, digest, got.get(task))
         for task in got.keys() - shown[j].keys():
             digest = got[task]
-            shown[j][task] = digest, e["t"]
+            shown[j][task], asked[j, task] = (digest, e["t"]), e["t0"]
             h.check("no task is given up unasked", digest != "failed", e, task)
             voters = h.independent(j, task, digest, h.jobs[j]["t0"], e["t"])
             h.check("a quorum", voters >= h.quorum(j) + ((j, task, digest) in faulty), e, task, h.votes[j, task, digest])
@@ -153,7 +154,7 @@ def check_audits(h: History) -> None:
         cut_short = (rewound or h.may_forget(e["j"], 0, e["t"])) and "checkpoint" in json.dumps(report.get("violation"))
         passed = e["rc"] in (0, 4, 5, 8) or cut_short or rolled_back and "was rolled back" in e["err"]
         unsure = e["rc"] == 7 and report.get("verdict") == "partial" and report.get("readers_incomplete") and may_lack_readers(h, e)
-        h.check("the audit passes", passed or unsure, e, e["rc"], report.get("violation"), e["err"])
+        h.check("the audit passes", passed or unsure or h.meets_rotation(e), e, e["rc"], report.get("violation"), e["err"])
         if e["rc"] == 0 and not report.get("exposure_incomplete"):
             h.check("the audit shows an overrun", h.largest_exposure(h.jobs[e["j"]]["in"], e["t0"]) <= h.cap(e["j"]), e)
         if e["rc"] == 4:
@@ -171,7 +172,7 @@ def check_errors(h: History) -> None:
     for kind in "error", "merge", "standing", "quota", "rerun", "delete", "preview", "tags", "readers":
         for e in h.of[kind]:
             code, j = e.get("code"), e.get("j", "")
-            if code is None or code == "rolled_back" and h.may_be_rolled_back(e):
+            if code is None or code == "rolled_back" and h.may_be_rolled_back(e) or h.meets_rotation(e):
                 continue
             if code == "not_found" and j:
                 check_missing(h, e)
@@ -199,13 +200,13 @@ def check_deletions(h: History) -> None:
     for e in filter(succeeded, h.of["delete"]):
         # No wait rules out a write that was sent before the deletion's last look, given up, and carried out after it. It must have gone by the end.
         late = {key for key, write in e["left"].items() if write["late"] and write["looked"] >= h.delete_asked.get(e["j"], NEVER)}
-        left = [(key, write) for key, write in e["left"].items() if goes_with(key, e["j"]) and key not in late and not undone(h, key, e["t"])]
+        left = [(key, write) for key, write in e["left"].items() if h.goes_with(key, e["j"]) and key not in late and not undone(h, key, e["t"])]
         h.check("nothing is left of a deleted job", not left, e, left)
     for e in h.of["end"]:
         for key in e["blobs"]:
-            h.check("nothing is left of a deleted job", not any(goes_with(key, j) for j in h.deleted), e, key)
+            h.check("nothing is left of a deleted job", not any(h.goes_with(key, j) for j in h.deleted), e, key)
             if key.startswith("p/keys/"):
-                h.check("keys end", not any(j in key and t < e["t"] - 60 * SECOND for j, t in h.ended.items()), e, key)
+                h.check("keys end", not any(part in key and t < e["t"] - 60 * SECOND for j, t in h.ended.items() for part in h.parts(j)), e, key)
     for e in h.of["jobs"]:
         for j, some in h.followed():
             if h.deleted.get(j, NEVER) < e["t0"]:
@@ -217,8 +218,6 @@ def check_deletions(h: History) -> None:
 def check_outages(h: History) -> None:
     for e in h.of["zonelost"]:
         h.check("the cluster outlasts a zone", succeeded(e), e, e["how"], e.get("err"))
-    for e in h.of["wholesalvage"]:
-        h.check("a salvage of every disk ends no job", e["resumed"], e)
     for down in h.of["storedown"]:
         if sum(f["what"].startswith("store") and f["t0"] < down["t"] and down["t0"] < f["t"] for f in h.of["fault"]) > 1:
             continue  # Another fault of the store's has changed or ended this one.

@@ -3,9 +3,9 @@
 A loss excuses only what is named here. Results, statuses and decisions meet the same checks as without one.
 """
 
-from history import NEVER, Event, History, goes_with
+from history import NEVER, Event, History
 
-WRITTEN_AGAIN = ("p/archives/", "p/register/", "p/clusters/claims/")
+WRITTEN_AGAIN = ("p/archives/", "p/clusters/claims/")
 
 
 def lost_input(h: History, job: str, by: float) -> bool:
@@ -41,17 +41,18 @@ def undone(h: History, key: str, by: float) -> bool:
 
 
 def superseded(h: History, key: str, stored: list[str], recorded: list[str]) -> bool:
-    """A later run's charges include an earlier one's. A piece of the register is named TO-FROM, and one from zero includes those before it."""
+    """A later run's charges include an earlier one's."""
     blob, is_note, _ = key.partition("~uploading")
     if is_note:  # A deletion must still find the parts: by the blob itself, or by the ledgers' own note of its key.
         return any(other == blob or other.endswith("/begun/" + blob.removeprefix("p/")) for other in stored)
     folder, _, name = key.rpartition("/")
     others = [other.rpartition("/")[2] for other in stored if other.rpartition("/")[0] == folder]
+    jobs = {part: job for j, job in h.jobs.items() for part in h.parts(j)}
     if folder.startswith("p/archives/charges/"):
-        return any(h.jobs[other[:10]]["t"] > h.jobs[name[:10]]["t"] for other in others)
-    if folder.removeprefix("p/archives/")[:10] in h.jobs:  # A ledger that died before it recorded an archive writes another.
+        return any(jobs[other[:10]]["t"] > jobs[name[:10]]["t"] for other in others)
+    if folder.removeprefix("p/archives/")[:10] in jobs:  # A ledger that died before it recorded an archive writes another.
         return key not in recorded and any(f"{folder}/{other}" in recorded for other in others)
-    return folder.startswith("p/register/") and any(other.endswith("-" + 20 * "0") and other[:-20] >= name[:-20] for other in others)
+    return False
 
 
 def check_mending(h: History) -> None:
@@ -59,16 +60,14 @@ def check_mending(h: History) -> None:
         unwanted = [j for j, t in h.delete_asked.items() if t < e["t"]]
         untouched = e["untouched"] or []
         for key in e["lost"]:
-            if key.startswith("p/archives/manifests/") and not h.statuses.get(key.split("/")[3][:10]):
+            if key.startswith("p/archives/manifests/") and not any(key.split("/")[3][:10] in h.parts(j) for j, some in h.statuses.items() if some):
                 continue  # That job never opened.
-            if key in (e.get("covered") or []):
-                continue  # The register's pieces have every account of this annex. One whose write was cut off has no copy.
             if key in (e.get("unused") or []):
                 continue  # A list of all the job's results, taken after the loss, had none in this segment.
-            if key.startswith(WRITTEN_AGAIN) and not any(goes_with(key, j) for j in unwanted):
-                h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"], e["recorded"]), e, key)
+            if key.startswith(WRITTEN_AGAIN) and not any(h.goes_with(key, j) for j in unwanted):
+                h.check("a lost blob is written again", key not in untouched or superseded(h, key, e["stored"], e["recorded"] or []), e, key)
         for key in e["undeleted"]:
-            if key.startswith("p/keys/") or any(goes_with(key, j) and h.deleted.get(j, NEVER) < e["t"] for j in unwanted):
+            if key.startswith("p/keys/") or any(h.goes_with(key, j) and h.deleted.get(j, NEVER) < e["t"] for j in unwanted):
                 h.check("a lost deletion is made again", key not in untouched, e, key)
 
 

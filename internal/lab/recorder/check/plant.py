@@ -2,11 +2,14 @@
 
 from collections.abc import Callable
 
+from budgets import stated_limit
 from data import COPIES, USERS, in_copies
 from history import NEVER, SECOND, Event, History, succeeded
 from losses import WRITTEN_AGAIN, lost_input
 from readers import forbidden_readers, required
 from rewinds import Rewind
+from slices import cuts
+from usage import reports
 
 # A plant changes events in place, and returns any that it adds.
 Plant = Callable[[History], list[Event] | None]
@@ -41,6 +44,81 @@ def head_starts(h: History) -> list[tuple[Rewind, Event]]:
 @breaks("the cap")
 def cap(h: History) -> list[Event]:
     return keys_like(h.keys[0], range(h.cap(h.keys[0]["j"]) + 1))
+
+
+@breaks("the margin")
+def margin(h: History) -> list[Event]:
+    key, limit = [(e, limit) for e in h.keys if (limit := stated_limit(h, e["in"]))][0]
+    return keys_like(key, range(10**6, 10**6 + limit + 1))
+
+
+@breaks("the margin after a merge")
+def merged_margin(h: History) -> list[Event]:
+    """Neither enrollment passes the limit by itself."""
+    lists = [e for e in h.of["given"] if not e["partial"] and h.surely(e["o"], e["t0"]) == h.maybe(e["o"], e["t"] + 3) != {e["o"]}]
+    e, limit = [(e, limit) for e in lists if (limit := stated_limit(h, h.jobs[e["j"]]["in"]))][-1]
+    names = sorted(h.surely(e["o"], e["t0"]))
+    return [just_after(e["t"], h.keys[0], j=e["j"], o=names[g % len(names)], task=2 * g, g=[g]) for g in range(10**6, 10**6 + limit + 1)]
+
+
+@breaks("a slice's share")
+def past_share(h: History) -> list[Event]:
+    known = cuts(h)
+    key = [e for e in h.keys if e["in"] in known][0]
+    return keys_like(key, range(known[key["in"]][0]["cap_groups"] + 1))
+
+
+@breaks("shares sum to at most the cap, and never move")
+def moved_share(h: History) -> None:
+    [e["s"]["slices"] for e in h.of["status"] if e["j"] in cuts(h)][-1][0]["cap_groups"] += 1
+
+
+@breaks("no key to an owner who is over a share")
+def key_after_share(h: History) -> list[Event]:
+    """Each of two enrollments reads a whole share before their merge."""
+    known, merge = cuts(h), list(filter(succeeded, h.of["merge"]))[-1]
+    key = [e for e in h.keys if e["in"] in known][0]
+    size = known[key["in"]][0]["cap_groups"]
+    keys = [k for i, name in enumerate(merge["names"]) for k in keys_like(key | {"o": name}, range(i * size, (i + 1) * size))]
+    return [*keys, just_after(max(merge["t"], key["t"]) + 1, keys[0])]
+
+
+@breaks("nothing is served under an earlier secret")
+def key_after_rotation(h: History) -> list[Event]:
+    return [just_after(h.of["rotated"][0]["t0"], h.keys[0])]
+
+
+@breaks("no earlier token or config works")
+def earlier_token(h: History) -> None:
+    h.of["earlier"][0]["works"] = True
+
+
+@breaks("usage has every archived job")
+def unbilled(h: History) -> None:
+    reports(h, "customer")[-1]["rows"] = []
+
+
+@breaks("usage lasts")
+def forgotten_bill(h: History) -> list[Event]:
+    e = [e for e in reports(h, "customer") if e["rows"]][-1]
+    return [just_after(e["t"], e, rows=e["rows"][1:])]
+
+
+@breaks("usage counts only agreed work, once")
+def billed_twice(h: History) -> None:
+    for row in reports(h, "customer")[-1]["rows"]:
+        row["groups"] *= 2
+
+
+@breaks("an owner is credited only with what it sent")
+def credited_twice(h: History) -> None:
+    for row in reports(h, "owner")[-1]["rows"]:
+        row["results"] *= 2
+
+
+@breaks("owners' results are customers'")
+def uncredited(h: History) -> None:
+    reports(h, "owner")[-1]["rows"] = []
 
 
 @breaks("the same bytes")
@@ -96,10 +174,9 @@ def data_stays(h: History) -> None:
 
 
 @breaks("no job is cancelled unasked")
-def resumed_salvage_ends_jobs(h: History) -> None:
-    ended = [e for e in h.of["status"] if "restored" in e["s"].get("reason", "")][-1]
-    for e in h.of["restored"]:
-        e["resumed"] = e["t"] < ended["t"]
+def jobs_end_with_no_restore(h: History) -> None:
+    for e in h.of["restoring"] + h.of["restored"]:
+        e["t"] = 0
 
 
 @breaks("a quorum")
@@ -412,3 +489,38 @@ def cap_in_each_branch(h: History) -> list[Event]:
     lost, later = just_after(rewind.rewound["t0"] - SECOND, key), just_after(rewind.stop, key)
     invited = h.of["invited"][0] | {"o": "planted", "e": -1, "acked": False}
     return [invited, *keys_like(lost, range(most)), *keys_like(later, range(most, most + 1))]
+
+
+@breaks("the witness shows a rollback")
+def witness_says_nothing(h: History) -> None:
+    h.of["refusing"][0]["said"] = "The cluster is whole."
+
+
+@breaks("no key after a rollback that the witness shows")
+def key_in_the_past(h: History) -> list[Event]:
+    return [just_after(h.of["refusing"][0]["t0"], h.keys[0])]
+
+
+@breaks("no answer after a rollback that the witness shows")
+def answer_in_the_past(h: History) -> list[Event]:
+    return [just_after(h.of["refusing"][0]["t0"], h.of["status"][0])]
+
+
+@breaks("nothing while the witness is down")
+def key_without_witness(h: History) -> list[Event]:
+    return [just_after(h.of["witnessdown"][0]["t0"] + SECOND, h.keys[0])]
+
+
+@breaks("an unproven cluster asks the operator")
+def nobody_is_asked(h: History) -> None:
+    h.of["unproven"][0]["asked"] = False
+
+
+@breaks("an unproven cluster deals nothing")
+def deal_before_vouch(h: History) -> list[Event]:
+    return [just_after(h.of["unproven"][0]["t0"], h.keys[0], task=-2)]
+
+
+@breaks("the ledgers and the store heal each other")
+def never_healed(h: History) -> None:
+    h.of["healed"][0]["whole"] = False

@@ -1,4 +1,4 @@
-"""Who may read, as docs/readers.md has it."""
+"""Who may read, as docs/customer.md has it."""
 
 import itertools
 import re
@@ -105,9 +105,10 @@ def end_of(h: History, job: str) -> tuple[float, float]:
     return since, min((e["t"] for e in h.statuses.get(job, ()) if has_ended(e) and e["t"] > since), default=NEVER)
 
 
-def surely_untagged(h: History, tags: Tags, job: str, members: Names, merge: Event) -> bool:
-    """An enrollment counts with the tags that it has at the merge, and those that it had when the job ended."""
+def surely_untagged(h: History, tags: Tags, job: str, members: Names, merge: Event, keys: list[Event]) -> bool:
+    """An enrollment counts with the tags that it has at the merge, and those that it had between the owner's last key and the job's end."""
     since, until = end_of(h, job)
+    since = min(since, max((k["floor"] for k in keys if k["o"] in members and k["t"] < merge["t0"]), default=since))
     spans = [(merge["t0"], merge["t"])] + [(since, min(until, merge["t"]))] * (since < merge["t"])
     return any(all(True not in tags.possible(name, tag, *span) for span in spans) for name in members for tag in required(h, job))
 
@@ -120,7 +121,7 @@ def forbidden_readers(h: History) -> Iterator[tuple[Event, str, Names, set[int]]
             continue  # They may have been one already.
         members = h.surely(merge["names"][0], merge["t"] + 1)
         for j in h.jobs:
-            if excludes(h, j, members) or surely_untagged(h, tags, j, members, merge):
+            if excludes(h, j, members) or surely_untagged(h, tags, j, members, merge, keys[j]):
                 if groups := {g for k in keys[j] if k["o"] in members and k["t"] < merge["t0"] for g in k["g"]}:
                     yield merge, j, members, groups
 

@@ -11,7 +11,7 @@ from budgets import check_cap, check_texts
 from history import SECOND, Event, Findings, History, succeeded
 
 DECISIONS = {"merge", "tags", "standing", "quota", "cstanding", "reissue", "delete", "invited", "cinvited"}
-ANSWERS = {"status", "read", "given", "exposures", "labels", "since", "owners", "customers", "machines", "jobs"}
+ANSWERS = {"status", "read", "given", "exposures", "labels", "since", "owners", "customers", "machines", "jobs", "usage"}
 OBSERVATIONS = ANSWERS | {"audit", "token", "preview", "still"}
 
 
@@ -43,10 +43,14 @@ class Rewind:
     def __init__(self, h: History, snapshot: Event, rewound: Event) -> None:
         self.h, self.rewound, self.parted, self.stop = h, rewound, snapshot["t"], h.stop_of(rewound)
         self.shard = {j: some[0]["s"]["shard"] for j, some in h.followed()}
+        self.shard |= {part["id"][:10]: part["shard"] for _, some in h.followed() for part in some[0]["s"].get("slices", ())}
         # A witness is an honest machine that had a reply from a shard, which that shard has lost.
         honest = {(m["o"], m["m"]) for m in rewound["honest"]} - {(e["o"], e["m"]) for e in h.of["stopped"] if e["t"] < self.stop}
         lost = (e for e in h.keys if e["t"] < rewound["t"] and (e["t0"] > snapshot["t"] or e["t"] > snapshot["t"] + 3 * SECOND))
-        self.witnesses = {(self.shard.get(e["j"]), e["o"], e["m"]) for e in lost if (e["o"], e["m"]) in honest}
+        self.witnesses = {(self.shard_of(e), e["o"], e["m"]) for e in lost if (e["o"], e["m"]) in honest}
+
+    def shard_of(self, key: Event) -> int | None:
+        return self.shard.get(key.get("part") or key["j"])
 
     def during(self, kind: str) -> list[Event]:
         return [e for e in self.h.of[kind] if self.rewound["t"] < e["t"] < self.stop]
@@ -90,8 +94,8 @@ class Rewind:
                 allowed.append(e)
             elif e["t"] < alone_until:
                 first.append(e)
-            elif self.shard.get(e["j"]) in noticing:
-                unmustered[self.shard[e["j"]]].append(e)
+            elif self.shard_of(e) in noticing:
+                unmustered[self.shard[e.get("part") or e["j"]]].append(e)
             else:
                 allowed.append(e)
         h.check("a cheat who comes first gets no key", not first, self.rewound, len(first), first[:1])

@@ -20,18 +20,21 @@ const settleLimit = 60 * time.Second
 //
 // It keeps to what replication assumes: those that have lost data, and are not yet
 // cleared, are always a minority of every group.
-func (s *Sim) Chaos(d time.Duration) {
+func (s *Sim) Chaos(d time.Duration) { s.chaos(d, 700*time.Millisecond) }
+
+// chaos draws the mean time between faults, up to about slowest.
+func (s *Sim) chaos(d, slowest time.Duration) {
 	c := chaos{Sim: s}
 	// Each run has its own pace and its own mixture, which reaches more states than
 	// one mixture would.
 	faults := slices.DeleteFunc(c.faults(), func(func(replica.NodeID)) bool { return s.chance(0.3) })
-	pace := 50*time.Millisecond + s.upTo(700*time.Millisecond)
+	pace := 50*time.Millisecond + s.upTo(slowest)
 	stopFaults := s.Every(pace, func() {
 		if len(faults) > 0 {
 			faults[s.Rand.IntN(len(faults))](c.anyNode())
 		}
 	})
-	stopRepairs := s.Every(pace/2, func() { s.Start(c.anyNode()) })
+	stopRepairs := s.Every(min(pace, 750*time.Millisecond)/2, func() { s.Start(c.anyNode()) })
 	stopChanges := s.Every(300*time.Millisecond, func() {
 		for _, g := range s.groups {
 			g.reshuffle()
@@ -65,7 +68,11 @@ func (c *chaos) faults() []func(replica.NodeID) {
 		c.Kill, c.LosePower, c.blackOut, c.partition, c.partition, c.cutOneWay, c.degrade, c.backUp,
 		harm(c.Wipe), harm(c.FlipBit), harm(c.rollBack), harm(c.rollBack), harm(c.resume), c.takeImage,
 		func(id replica.NodeID) {
-			c.CutFromStore(id)
+			if c.setting.HasStore && c.chance(0.5) {
+				c.CutFromWitness(id)
+			} else {
+				c.CutFromStore(id)
+			}
 			c.shortly(c.Heal)
 		},
 		func(id replica.NodeID) { c.FailDisk(id, c.chance(0.5)) },
@@ -141,17 +148,22 @@ func (c *chaos) resume(id replica.NodeID) {
 
 // mayHarm reports whether a node can lose data and leave the harmed a minority.
 func (c *chaos) mayHarm(id replica.NodeID) bool {
-	harmed, allowed := 0, (len(c.nodes)-1)/2
+	allowed := (len(c.nodes) - 1) / 2
 	for _, g := range c.groups {
 		allowed = min(allowed, (g.size()-1)/2)
 	}
-	for _, n := range c.nodes {
-		n.harmed = n.harmed && slices.ContainsFunc(c.groups, func(g simulated) bool { return !g.recovered(n.id) })
-		if n.harmed || n.id == id {
-			harmed++
+	return c.harmed(id) <= allowed
+}
+
+// harmed counts the nodes that have lost data and not yet recovered, and one more unless that is zero.
+func (s *Sim) harmed(also replica.NodeID) (count int) {
+	for _, n := range s.nodes {
+		n.harmed = n.harmed && slices.ContainsFunc(s.groups, func(g simulated) bool { return !g.recovered(n.id) })
+		if n.harmed || n.id == also {
+			count++
 		}
 	}
-	return harmed <= allowed
+	return count
 }
 
 func (g *Group[T]) size() int { return g.voters }

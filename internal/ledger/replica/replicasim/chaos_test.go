@@ -107,7 +107,13 @@ func (f *fixture) load(every time.Duration) (stop func()) {
 	})
 }
 
-func runChaos(options Options, voters int) (f *fixture, err error) {
+// runChaos also demands that the disks alone keep every command, since the store would hide their losing one.
+func runChaos(options Options, voters int) (*fixture, error) {
+	return runFaults(options, voters, func(f *fixture) { f.Chaos(30 * time.Second) }, 0)
+}
+
+// runFaults allows doubts of the given causes only.
+func runFaults(options Options, voters int, faults func(*fixture), allowed replica.Cause) (f *fixture, err error) {
 	f = newFixture(options, voters)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -115,7 +121,7 @@ func runChaos(options Options, voters int) (f *fixture, err error) {
 		}
 	}()
 	stop := f.load(time.Duration(3+options.Seed%7*options.Seed%7*5) * time.Millisecond)
-	f.Chaos(30 * time.Second)
+	faults(f)
 	stop()
 	if f.Settle() == nil {
 		before := f.confirmed
@@ -123,6 +129,9 @@ func runChaos(options Options, voters int) (f *fixture, err error) {
 		if !f.RunUntil(settleLimit, func() bool { return f.confirmed > before }) {
 			f.Failf("nothing was confirmed after healing\n%s", f.Describe())
 		}
+	}
+	if f.doubts&^allowed != 0 {
+		f.Failf("a doubt arose, because %v", f.doubts&^allowed)
 	}
 	return f, f.Err()
 }
@@ -134,11 +143,13 @@ func TestNoConfirmedCommandIsLostUnderRandomFaults(t *testing.T) {
 			t.Parallel()
 			confirmed := 0
 			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-				f, err := runChaos(Options{Seed: seed, Nodes: shape.nodes}, shape.voters)
-				if err != nil {
-					t.Error(err)
+				for _, witness := range []bool{false, true} {
+					f, err := runChaos(Options{Seed: seed, Nodes: shape.nodes, Witness: witness, Folder: seed%3 == 0}, shape.voters)
+					if err != nil {
+						t.Errorf("with a witness: %v: %v", witness, err)
+					}
+					confirmed += f.confirmed
 				}
-				confirmed += f.confirmed
 			}
 			t.Logf("%d commands confirmed", confirmed)
 		})

@@ -38,7 +38,8 @@ func (d *disk) folder(group replica.GroupID) *folder {
 }
 
 func (d *disk) change() error {
-	if d.fuse--; d.fuse == 0 || d.blown {
+	d.fuse--
+	if d.fuse == 0 || d.blown {
 		d.blown, d.faulty = d.cutsPower, true
 		return errDisk
 	}

@@ -19,6 +19,7 @@ type instance[T any] struct {
 	replica *core.Replica[T]
 	machine *checked[T]
 	leader  replica.NodeID
+	doubt   replica.Doubt
 	lanes   [core.Lanes][]core.Job
 	// transfers counts the snapshots that are being sent.
 	transfers int
@@ -37,6 +38,12 @@ func (in *instance[T]) Send(to replica.Member, m *wire.Message) {
 		in.echo(to, m)
 	}
 	if loses := s.Conditions.LosesBulk; loses != nil && m.Bulk() && loses(in.node.id, to.Node) {
+		return
+	}
+	if to.Node == s.Conditions.Belated {
+		if m.Report != nil {
+			s.After(5*time.Second, func() { s.transmit(in.node.id, to.Node, deliver) })
+		}
 		return
 	}
 	for _, e := range m.Raft.GetEntries() {
@@ -108,7 +115,8 @@ func (in *instance[T]) receiveSnapshot(m *wire.Message, stream *bytes.Buffer) {
 }
 
 func (in *instance[T]) Run(lane core.Lane, job core.Job) {
-	if in.lanes[lane] = append(in.lanes[lane], job); len(in.lanes[lane]) == 1 {
+	in.lanes[lane] = append(in.lanes[lane], job)
+	if len(in.lanes[lane]) == 1 {
 		in.runNext(lane)
 	}
 }
@@ -117,14 +125,18 @@ func (in *instance[T]) Run(lane core.Lane, job core.Job) {
 // that a crash can fall on either side.
 func (in *instance[T]) runNext(lane core.Lane) {
 	s, c := in.group.sim, in.group.sim.Conditions
-	half := [core.Lanes]time.Duration{core.LogLane: c.Fsync, core.MachineLane: c.Apply, core.SnapshotLane: c.Snapshot, core.MarkLane: c.Store}[lane] / 2
+	half := [core.Lanes]time.Duration{
+		core.LogLane: c.Fsync, core.MachineLane: c.Apply, core.SnapshotLane: c.Snapshot, core.MarkLane: c.Store, core.WitnessLane: c.Store,
+		core.SpillLane: c.Store, core.ChainLane: c.Store,
+	}[lane] / 2
 	s.OnNode(in.node.id, s.upTo(half), func() {
 		then := in.lanes[lane][0]()
 		s.OnNode(in.node.id, s.upTo(half), func() {
 			if then != nil {
 				in.replica.Do(then)
 			}
-			if in.lanes[lane] = in.lanes[lane][1:]; len(in.lanes[lane]) > 0 {
+			in.lanes[lane] = in.lanes[lane][1:]
+			if len(in.lanes[lane]) > 0 {
 				in.runNext(lane)
 			}
 		})
@@ -133,6 +145,14 @@ func (in *instance[T]) runNext(lane core.Lane) {
 
 func (in *instance[T]) LeaderChanged(leader replica.Member) { in.leader = leader.Node }
 
+func (in *instance[T]) DoubtChanged(doubt replica.Doubt) {
+	in.doubt = doubt
+	in.group.doubts |= doubt.Why
+}
+
 func (in *instance[T]) Failed(err error) {
 	in.group.sim.OnNode(in.node.id, 0, func() { in.group.sim.stopOnError(in.node, err) })
 }
+
+// ChainWhole has nobody to wake, since the simulation reads the status.
+func (in *instance[T]) ChainWhole() {}

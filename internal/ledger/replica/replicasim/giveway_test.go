@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/lab/long"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -29,6 +30,7 @@ func (f *fixture) handicap(all ...wire.Handicap) {
 }
 
 func TestALeaderGivesWayOnlyToANodeThatIsClearlyBetter(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		handicaps []wire.Handicap
 		leader    replica.NodeID

@@ -22,6 +22,10 @@ type Group[T any] struct {
 	// history holds, for each command that any replica has applied, a hash of all
 	// the commands up to it.
 	history []uint64
+	// committed is the highest index that any replica has known to be committed.
+	committed uint64
+	// doubts has the cause of every doubt that the marks have had.
+	doubts replica.Cause
 	// voters is how many the group began with.
 	voters int
 	// sent is the highest index that any leader has sent.
@@ -29,7 +33,6 @@ type Group[T any] struct {
 	// forgotten is, for a resumed node, an index beyond all that it may have acknowledged before.
 	forgotten  map[replica.NodeID]uint64
 	everMember map[replica.NodeID]bool
-	mark       markCell
 }
 
 // simulated is a Group of any outcome type.
@@ -43,6 +46,7 @@ type simulated interface {
 	disagreement() string
 	reshuffle()
 	size() int
+	lastCommitted() uint64
 	recovered(replica.NodeID) bool
 	capture(replica.NodeID, *memory) (resume func(), ok bool)
 }
@@ -76,6 +80,19 @@ func AddGroup[T any](s *Sim, id replica.GroupID, members []replica.NodeID, newMa
 
 func (g *Group[T]) groupID() replica.GroupID { return g.id }
 
+func (g *Group[T]) lastCommitted() uint64 {
+	for _, n := range g.sim.nodes {
+		g.noteCommit(n.id)
+	}
+	return g.committed
+}
+
+func (g *Group[T]) noteCommit(id replica.NodeID) {
+	if in := g.replicas[id]; in != nil {
+		g.committed = max(g.committed, in.replica.Status().CommitIndex)
+	}
+}
+
 func (g *Group[T]) open(n *node) {
 	s := g.sim
 	if n.process == nil {
@@ -86,9 +103,14 @@ func (g *Group[T]) open(n *node) {
 		seeds = append(seeds, Member(seed.id))
 	}
 	in := &instance[T]{group: g, node: n, machine: &checked[T]{Machine: g.newMachine(n.id), group: g, node: n.id}}
+	limits := limits
+	if s.options.Bug == HastyCollection {
+		limits.Settle = 0
+	}
 	var err error
 	in.replica, err = core.New(core.Config{
-		Group: g.id, Node: n.id, Seeds: seeds, FS: n.disk.folder(g.id), Marks: markLine{s, n, &g.mark}, Rand: rand.New(rand.NewPCG(s.Rand.Uint64(), 0)),
+		Group: g.id, Node: n.id, Seeds: seeds, FS: n.disk.folder(g.id), Marks: s.newMarkLine(n, g.id), Rand: rand.New(rand.NewPCG(s.Rand.Uint64(), 0)),
+		Log: logOf(g.id), Store: storeLine{s.store, s, n}, Context: never, Now: s.unixTime,
 		Logger: s.options.Logger.With("node", n.id, "group", g.id), Limits: limits, SnapshotTurn: n.process.snapshotTurn,
 	}, in.machine, in)
 	if err != nil {
@@ -98,7 +120,10 @@ func (g *Group[T]) open(n *node) {
 	g.replicas[n.id] = in
 }
 
-func (g *Group[T]) close(id replica.NodeID) { delete(g.replicas, id) }
+func (g *Group[T]) close(id replica.NodeID) {
+	g.noteCommit(id)
+	delete(g.replicas, id)
+}
 
 func (g *Group[T]) tick(id replica.NodeID) { g.replicas[id].replica.Tick(g.sim.node(id).process.ticks) }
 
@@ -183,6 +208,11 @@ func (g *Group[T]) RemoveMember(id replica.NodeID) bool {
 // TransferLeadership takes a step towards making a node lead, and reports whether it does.
 func (g *Group[T]) TransferLeadership(id replica.NodeID) bool {
 	return g.onLeader(func(r *core.Replica[T]) (bool, error) { return r.TransferLeadership(id) })
+}
+
+// Prove takes a step towards settling a doubt, and reports whether it is settled.
+func (g *Group[T]) Prove(doubt replica.Doubt) bool {
+	return g.onLeader(func(r *core.Replica[T]) (bool, error) { return r.Prove(doubt) })
 }
 
 func (g *Group[T]) onLeader(step func(*core.Replica[T]) (bool, error)) bool {

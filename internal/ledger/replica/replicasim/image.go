@@ -52,6 +52,9 @@ func (s *Sim) TakeImage(id replica.NodeID, use func(Image)) {
 func (s *Sim) ResumeImage(image Image) {
 	s.note("resume an image", "node", image.node)
 	s.node(image.node).harmed = true
+	for _, g := range s.groups {
+		g.lastCommitted() // which the node may be alone in knowing
+	}
 	image.resume()
 }
 
@@ -68,9 +71,9 @@ func (g *Group[T]) capture(id replica.NodeID, saved *memory) (resume func(), idl
 		saved.seen[visit{apart.UnsafePointer(), apart.Type()}] = true
 	}
 	saved.keep(reflect.ValueOf(in.replica))
-	leader := in.leader
+	leader, doubt := in.leader, in.doubt
 	return func() {
-		g.forgotten[id] = g.sent + 1
+		g.forgotten[id], in.doubt = g.sent+1, doubt
 		in.leader, in.lanes, in.transfers, in.machine.Machine = leader, [core.Lanes][]core.Job{}, 0, g.newMachine(id)
 		if err := in.machine.Restore(bytes.NewReader(state.Bytes())); err != nil {
 			g.sim.Failf("node %d could not restore its machine: %v", id, err)
@@ -93,14 +96,15 @@ type visit struct {
 
 // fixed lists what an image leaves alone: the simulation around the node, and entries, which are many and never change.
 var fixed = map[reflect.Type]bool{
-	reflect.TypeFor[*Sim](): true, reflect.TypeFor[*node](): true, reflect.TypeFor[*markCell](): true,
+	reflect.TypeFor[*Sim](): true, reflect.TypeFor[*node](): true, reflect.TypeFor[*bucket](): true,
 	reflect.TypeFor[*slog.Logger](): true, reflect.TypeFor[*log.Logger](): true, reflect.TypeFor[*pb.Entry](): true,
 }
 
 func (m *memory) keep(v reflect.Value) {
 	switch v.Kind() {
 	case reflect.Interface:
-		if !v.IsNil() {
+		// An error never changes, and may be a sentinel that other simulations are reading.
+		if !v.IsNil() && v.Type() != reflect.TypeFor[error]() {
 			m.keep(addressable(v.Elem()))
 		}
 	case reflect.Pointer:

@@ -1,29 +1,32 @@
 package replicasim
 
 import (
+	"context"
 	"errors"
-	"strconv"
 	"time"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/replica"
-	"capline/internal/ledger/replica/internal/core"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
 var errStore = errors.New("simulated store fault")
 
-// markCell is a group's mark in the blob store.
-type markCell struct {
-	mark    wire.Mark
-	version string
-	writes  int
-}
+// never is the context of every call to a bucket, which takes no time.
+var never = context.Background()
 
-// markLine is one node's line to a markCell, and its core.MarkStore.
+func logOf(group replica.GroupID) stored.Log { return stored.Log{Name: "sim", Group: group} }
+
+// markLine is one replica's core.MarkStore.
 type markLine struct {
 	sim  *Sim
 	node *node
-	cell *markCell
+	head stored.HeadSlot
+}
+
+func (s *Sim) newMarkLine(n *node, group replica.GroupID) *markLine {
+	return &markLine{s, n, stored.HeadSlot{Slot: logOf(group).Head(s.store)}}
 }
 
 // CutFromStore keeps a node from the blob store, until Heal.
@@ -32,38 +35,76 @@ func (s *Sim) CutFromStore(id replica.NodeID) {
 	s.node(id).storeless = true
 }
 
-func (l markLine) Load() (wire.Mark, string, error) {
-	if l.node.storeless || l.sim.chance(l.sim.Conditions.StoreFailures) {
-		return wire.Mark{}, "", errStore
-	}
-	if l.sim.options.Bug == OldDiskVotes {
-		return wire.Mark{}, "hidden", nil
-	}
-	return l.cell.mark, l.cell.version, nil
+// CutFromWitness keeps a node from the witness, until Heal.
+func (s *Sim) CutFromWitness(id replica.NodeID) {
+	s.note("cut from the witness", "node", id)
+	s.node(id).witnessless = true
 }
 
-// Swap may fail and still take effect, even after later calls.
-func (l markLine) Swap(version string, next wire.Mark) (string, error) {
-	switch s := l.sim; {
-	case l.node.storeless:
-		return "", errStore
+func (l *markLine) Load(hadHead bool) (r stored.Reading, err error) {
+	s := l.sim
+	if l.node.storeless || s.chance(s.Conditions.StoreFailures) {
+		return r, errStore
+	}
+	if s.options.Bug == OldDiskVotes {
+		return stored.Reading{Head: stored.Cell{Version: "hidden", Sound: true}}, nil
+	}
+	r, err = l.head.Read(never, hadHead)
+	r.Setting = s.setting
+	if err != nil || !r.Setting.HasStore {
+		return r, err
+	}
+	if l.node.witnessless {
+		return r, stored.AtWitness(errStore)
+	}
+	r.Witness, err = l.head.Witness(s.witness).LoadWitness(never, r.Setting)
+	if s.options.Bug == UnheededWitness && r.Head.Before(r.Witness.Position) {
+		r.Witness.Position, r.Witness.Digest = r.Head.Position, r.Head.Digest
+	}
+	return r, stored.AtWitness(err)
+}
+
+func (l *markLine) SwapHead(version blob.Version, next wire.Mark, tail stored.Run) (stored.Cell, error) {
+	if l.sim.options.Bug == UnkeptDoubts {
+		next.Raised = wire.Doubt{}
+	}
+	return l.swap(l.node.storeless, l.head.Slot, version, next, func(from blob.Version) (stored.Cell, error) {
+		return l.head.SwapHead(never, from, next, tail)
+	})
+}
+
+func (l *markLine) SwapWitness(version blob.Version, next wire.Mark) (stored.Cell, error) {
+	slot := l.head.Witness(l.sim.witness)
+	cell, err := l.swap(l.node.witnessless, slot, version, next, func(from blob.Version) (stored.Cell, error) {
+		return slot.Swap(never, from, next, stored.Run{})
+	})
+	return cell, stored.AtWitness(err)
+}
+
+// swap may fail and still take effect, even after later calls.
+func (l *markLine) swap(cut bool, slot stored.Slot, version blob.Version, next wire.Mark, write func(blob.Version) (stored.Cell, error)) (stored.Cell, error) {
+	s := l.sim
+	land := func() (stored.Cell, error) {
+		present, _ := slot.Load(never)
+		bug := s.options.Bug
+		if bug == UnconditionalSwap || bug == OldDiskVotes {
+			version = present.Version
+		}
+		// Those plants hide a mark, and must be caught by what that loses.
+		hidden := bug == OldDiskVotes || bug == UnheededWitness
+		if version == present.Version && !hidden && (next.Fence < present.Fence || next.Index < present.Index) {
+			s.Failf("node %d took %s back from term %d and entry %d to %d and %d", l.node.id, slot.Path, present.Fence, present.Index, next.Fence, next.Index)
+		}
+		return write(version)
+	}
+	switch {
+	case next.Witness != s.setting.Number:
+		return stored.Cell{}, blob.ErrChanged
+	case cut:
+		return stored.Cell{}, errStore
 	case s.chance(s.Conditions.StoreFailures):
-		s.After(s.upTo(s.upTo(300*time.Millisecond)), func() { _, _ = l.swap(version, next) })
-		return "", errStore
+		s.After(s.upTo(s.upTo(300*time.Millisecond)), func() { _, _ = land() })
+		return stored.Cell{}, errStore
 	}
-	return l.swap(version, next)
-}
-
-func (l markLine) swap(version string, next wire.Mark) (string, error) {
-	c := l.cell
-	if bug := l.sim.options.Bug; version != c.version && bug != UnconditionalSwap && bug != OldDiskVotes {
-		return "", core.ErrMarkMoved
-	}
-	// That plant hides the mark, and must be caught by what it loses.
-	if l.sim.options.Bug != OldDiskVotes && (next.Fence < c.mark.Fence || next.Index < c.mark.Index) {
-		l.sim.Failf("node %d took the mark back from term %d and entry %d to %d and %d", l.node.id, c.mark.Fence, c.mark.Index, next.Fence, next.Index)
-	}
-	c.writes++
-	c.mark, c.version = next, strconv.Itoa(c.writes)
-	return c.version, nil
+	return land()
 }

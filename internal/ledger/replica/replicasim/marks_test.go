@@ -50,7 +50,28 @@ func (f *fixture) mustHalt(t *testing.T, halt core.Halt) {
 	}
 }
 
-func TestReplicasThatAreAllRolledBackServeNothingUntilOneGoodDiskIsBack(t *testing.T) {
+func TestReplicasThatAreAllRolledBackServeNothingUntilOneGoodDiskIsBackIfTheStoreHasLostItsLogs(t *testing.T) {
+	rollAllBack(t, func(f *fixture, good []Backup) {
+		f.store.lose("logs/")
+		f.store.loseTail(0)
+		f.mustHalt(t, core.RolledBack)
+		f.rollBack(good[:1])
+		if doubt := f.doubt(t); doubt != (replica.Doubt{}) {
+			t.Errorf("seed %d: a good disk leaves the doubt %+v", f.options.Seed, doubt)
+		}
+	})
+}
+
+func TestReplicasThatAreAllRolledBackCatchUpFromTheStore(t *testing.T) {
+	rollAllBack(t, func(f *fixture, _ []Backup) {
+		if took := f.timeToConfirm(t); took > 5*time.Second || f.doubt(t).Why != replica.CaughtUp {
+			t.Errorf("seed %d took %v, and has the doubt %+v", f.options.Seed, took, f.doubt(t))
+		}
+	})
+}
+
+// rollAllBack passes the disks that had everything to what follows.
+func rollAllBack(t *testing.T, then func(f *fixture, good []Backup)) {
 	for seed := range uint64(60) {
 		size := 3 + 2*int(seed%2)
 		f := newFixture(Options{Seed: seed, Nodes: size}, size)
@@ -74,9 +95,7 @@ func TestReplicasThatAreAllRolledBackServeNothingUntilOneGoodDiskIsBack(t *testi
 		for _, back := range goBack {
 			back()
 		}
-		f.mustHalt(t, core.RolledBack)
-		f.rollBack(good[:1])
-		f.timeToConfirm(t)
+		then(f, good)
 		f.mustSettle(t)
 	}
 }
@@ -145,6 +164,8 @@ func TestEmptyDisksAreRefilledOnlyFromALogThatReachesTheMark(t *testing.T) {
 
 	wipeOthers()
 	f.rollBack([]Backup{old})
+	f.store.lose("logs/")
+	f.store.loseTail(0)
 	for range 2 { // a restart must not make an emptied disk look sound
 		f.mustHalt(t, core.RolledBack)
 		f.rollBack(f.backUpAll())
@@ -172,16 +193,20 @@ func TestUntilTheMarkHasAnEntryEveryVoterIsNeeded(t *testing.T) {
 }
 
 func TestAMissingMarkDoesNotPassForANewGroup(t *testing.T) {
-	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
-	f.timeToConfirm(t)
-	f.Run(2 * time.Second)
-	kept := f.mark
-	f.mark = markCell{}
+	f := served(t, Options{Seed: 1})
+	kept, away := f.store.contents(), f.others(f.Leader())[0]
+	f.store.lose("") // with its receipt, so that only the disks know
+	f.Kill(away)
 	f.mustHalt(t, core.MarkLost)
-	f.rollBack(f.backUpAll())
+	for _, id := range f.others(away) {
+		f.Kill(id)
+		f.Start(id)
+	}
 	f.mustHalt(t, core.MarkLost)
-	f.mark = kept
-	f.timeToConfirm(t)
+	f.store.objects = kept
+	if doubt := f.doubt(t); doubt != (replica.Doubt{}) {
+		t.Errorf("the mark is back, and leaves the doubt %+v", doubt)
+	}
 	f.mustSettle(t)
 }
 
@@ -189,9 +214,9 @@ func TestAStoreThatAloneGoesBackLosesNothing(t *testing.T) {
 	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
 	stop := f.load(5 * time.Millisecond)
 	f.Run(time.Second)
-	old := f.mark
+	old := f.store.contents()
 	f.Run(5 * time.Second)
-	f.mark.mark, f.mark.version = old.mark, old.version
+	f.store.objects = old
 	f.timeToConfirm(t)
 	stop()
 	f.mustSettle(t)
@@ -243,8 +268,8 @@ func TestOneWriteOfTheMarkCoversManyCommands(t *testing.T) {
 	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
 	f.Conditions.Store = 60 * time.Millisecond
 	f.load(time.Millisecond)
-	if f.Run(10 * time.Second); f.confirmed < 9000 || f.mark.writes > 400 {
-		t.Errorf("%d commands took %d writes", f.confirmed, f.mark.writes)
+	if f.Run(10 * time.Second); f.confirmed < 9000 || f.store.swaps > 400 {
+		t.Errorf("%d commands took %d writes", f.confirmed, f.store.swaps)
 	}
 }
 

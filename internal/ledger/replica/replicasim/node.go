@@ -17,8 +17,8 @@ type node struct {
 	process *process
 	// harmed is set from a loss of data until the node has recovered.
 	harmed bool
-	// storeless is set while the node cannot reach the blob store.
-	storeless bool
+	// These are set while the node cannot reach the blob store, or the witness.
+	storeless, witnessless bool
 }
 
 // process is one boot of a node.
@@ -240,7 +240,7 @@ func (s *Sim) Heal() {
 	s.note("heal")
 	clear(s.cut)
 	for _, n := range s.nodes {
-		n.storeless = false
+		n.storeless, n.witnessless = false, false
 	}
 }
 

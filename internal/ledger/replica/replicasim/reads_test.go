@@ -40,15 +40,16 @@ func TestReadsWriteNothing(t *testing.T) {
 		f := newFixture(Options{Seed: 1, Nodes: size}, size)
 		f.timeToConfirm(t)
 		f.mustSettle(t)
-		writes, last := f.mark.writes, f.Status(f.Leader()).LastIndex
+		f.Run(10 * time.Second) // The head's last entries spill.
+		writes, last := f.store.writes, f.Status(f.Leader()).LastIndex
 		const reads = 1000
 		answers := new(int)
 		for range reads {
 			f.read(f.Leader(), answers)
 			f.Run(f.upTo(10 * time.Millisecond))
 		}
-		if f.Run(time.Second); *answers != reads || f.mark.writes != writes || f.Status(f.Leader()).LastIndex != last || f.Err() != nil {
-			t.Errorf("%d answers took %d marks and %d entries: %v", *answers, f.mark.writes-writes, f.Status(f.Leader()).LastIndex-last, f.Err())
+		if f.Run(time.Second); *answers != reads || f.store.writes != writes || f.Status(f.Leader()).LastIndex != last || f.Err() != nil {
+			t.Errorf("%d answers took %d marks and %d entries: %v", *answers, f.store.writes-writes, f.Status(f.Leader()).LastIndex-last, f.Err())
 		}
 	}
 }
@@ -57,20 +58,22 @@ func TestNoReadIsStaleUnderRandomFaults(t *testing.T) {
 	long.Test(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		size := 3 + 2*int(seed%2)
-		f := newFixture(Options{Seed: seed, Nodes: size}, size)
-		stop, answers := f.load(time.Duration(10+seed%5*100)*time.Millisecond), f.poll(7*time.Millisecond)
-		f.Chaos(30 * time.Second)
-		stop()
-		f.mustSettle(t)
-		before := *answers
-		if !f.RunUntil(time.Second, func() bool { return *answers > before }) {
-			t.Errorf("seed %d: no read was answered after healing: %v", seed, f.Err())
+		for _, witness := range []bool{false, true} {
+			f := newFixture(Options{Seed: seed, Nodes: size, Witness: witness}, size)
+			stop, answers := f.load(time.Duration(10+seed%5*100)*time.Millisecond), f.poll(7*time.Millisecond)
+			f.Chaos(30 * time.Second)
+			stop()
+			f.mustSettle(t)
+			before := *answers
+			if !f.RunUntil(time.Second, func() bool { return *answers > before }) {
+				t.Errorf("seed %d: no read was answered after healing: %v", seed, f.Err())
+			}
 		}
 	}
 }
 
 // They still have a leader and a quorum, so only the mark can tell.
-func TestReplicasThatAreAllResumedAnswerNoRead(t *testing.T) {
+func TestReplicasThatAreAllResumedAnswerNoReadUntilTheyHaveCaughtUp(t *testing.T) {
 	for seed := range uint64(20) {
 		f := newFixture(Options{Seed: seed, Nodes: 3}, 3)
 		f.timeToConfirm(t)
@@ -80,9 +83,15 @@ func TestReplicasThatAreAllResumedAnswerNoRead(t *testing.T) {
 		for _, image := range images {
 			f.ResumeImage(image)
 		}
+		whole := f.store.contents()
+		f.store.loseTail(0)
 		answers := f.poll(time.Millisecond)
-		if f.Run(5 * time.Second); *answers > 0 {
-			t.Errorf("seed %d: %d reads were answered", seed, *answers)
+		if f.Run(5 * time.Second); *answers > 0 || f.Err() != nil {
+			t.Errorf("seed %d: %d reads were answered: %v", seed, *answers, f.Err())
+		}
+		f.store.objects = whole // A read checks that its answer has every command.
+		if !f.RunUntil(5*time.Second, func() bool { return *answers > 0 }) {
+			t.Errorf("seed %d: no read was answered after a catch-up: %v", seed, f.Err())
 		}
 	}
 }
@@ -92,11 +101,11 @@ func TestADeposedLeaderAnswersNoReadEvenIfTheStoreIsOld(t *testing.T) {
 	f := newFixture(Options{Seed: 1, Nodes: 3}, 3)
 	f.timeToConfirm(t)
 	f.mustSettle(t)
-	old, mark, answers := f.Leader(), f.mark, 0
+	old, mark, answers := f.Leader(), f.store.contents(), 0
 	f.Pause(old)
 	f.timeToConfirm(t)
 	f.Isolate(old)
-	f.mark = mark
+	f.store.objects = mark
 	f.Resume(old)
 	f.read(old, &answers)
 	if f.Run(5 * time.Second); answers > 0 {

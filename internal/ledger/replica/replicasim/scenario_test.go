@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"capline/internal/lab/long"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/replica/internal/core"
 )
@@ -109,6 +110,7 @@ func TestALeaderClearsAnEmptyDiskWhileAnotherNodeIsDead(t *testing.T) {
 }
 
 func TestStallsAreShort(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	restartAll := func(f *fixture) {
 		for _, n := range f.nodes {

@@ -39,7 +39,7 @@ func (d *Disk) Copy() *Disk {
 	return copied
 }
 
-// Export puts the disk's groups in the place of those in a real folder of groups, for a salvage to read.
+// Export puts the disk's groups in the place of those in a real folder of groups, for a test to look at.
 func (d *Disk) Export(dir string) (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -79,7 +79,8 @@ func (d *Disk) Mount(syncing func()) func(replica.GroupID, replica.FS) replica.F
 		mounted := mountedFolder{mount: m}
 		mounted.err = m.do(func() error {
 			known := d.disk.folders[group] != nil
-			if mounted.folder = d.disk.folder(group); known {
+			mounted.folder = d.disk.folder(group)
+			if known {
 				return nil
 			}
 			return mounted.folder.fillFrom(first)

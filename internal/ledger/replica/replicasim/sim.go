@@ -16,9 +16,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/replica/internal/core"
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/stored"
 )
 
 // Options configure a Sim. Only Nodes is required.
@@ -26,6 +28,10 @@ type Options struct {
 	Seed uint64
 	// Nodes is how many nodes there are, numbered from 1.
 	Nodes int
+	// Witness gives the cluster one.
+	Witness bool
+	// Folder makes the blob store's cells too small for entries.
+	Folder bool
 	// Bug is a fault to plant, to show that a test can fail.
 	Bug Bug
 	// Logger gets the faults and the replicas' logs, with the simulated time.
@@ -44,6 +50,16 @@ const (
 	OldDiskVotes
 	// UnconditionalSwap makes the store take every write of a mark.
 	UnconditionalSwap
+	// UnheededWitness lets a log lead that holds the head, and falls short of the witness.
+	UnheededWitness
+	// UnstoredSegments takes a segment's failed write for one that succeeded, so the head drops its entries.
+	UnstoredSegments
+	// GreedyCollection deletes the next piece too.
+	GreedyCollection
+	// HastyCollection deletes what a snapshot replaces before the store has made that durable.
+	HastyCollection
+	// UnkeptDoubts leaves doubts out of the marks.
+	UnkeptDoubts
 )
 
 // Conditions are the delays and losses at present. They may be changed at any time.
@@ -58,10 +74,14 @@ type Conditions struct {
 	// A read or write of a mark takes up to Store, and StoreFailures is the share that fail.
 	Store         time.Duration
 	StoreFailures float64
+	// These make the store refuse every write, or deletion, of a segment or a snapshot.
+	RefusesLogWrites, RefusesLogDeletions bool
 	// Entries and snapshots take this much longer to leave.
 	BulkLatency, SnapshotLatency time.Duration
 	// LosesBulk, if set, picks the paths on which only small messages arrive.
 	LosesBulk func(from, to replica.NodeID) bool
+	// Belated, if set, is a node that gets only reports, and those seconds late, as when a cut ends.
+	Belated replica.NodeID
 }
 
 // Calm is a healthy local network.
@@ -74,7 +94,13 @@ var Calm = Conditions{
 const maxEventsASecond = 200_000
 
 // limits are tiny, so that short runs roll segments, snapshot and read back.
-var limits = core.Limits{Sizes: store.Sizes{Segment: 2 << 10, Cache: 4 << 10}, MinLog: 32 << 10}
+var limits = core.Limits{
+	Sizes: store.Sizes{Segment: 2 << 10, Cache: 4 << 10}, MinLog: 32 << 10,
+	Spill: 256, ScrubEvery: time.Second, Settle: 4 * time.Second,
+}
+
+// bucketCell is so small that some heads outgrow it.
+const bucketCell = 1 << 10
 
 // Sim is a simulated cluster.
 type Sim struct {
@@ -92,6 +118,9 @@ type Sim struct {
 	counted time.Duration
 	nodes   []*node
 	groups  []simulated
+	// store is the blob store. witness is in use if setting says so.
+	store, witness *bucket
+	setting        stored.Setting
 	// cut holds the directed pairs of nodes between which messages are lost.
 	cut   map[[2]replica.NodeID]bool
 	trace hash.Hash64
@@ -103,9 +132,14 @@ func New(options Options) *Sim {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	cellLimit := bucketCell
+	if options.Folder {
+		cellLimit = blob.MaxCell
+	}
 	s := &Sim{
 		Rand: rand.New(rand.NewPCG(options.Seed, 0)), Conditions: Calm,
 		options: options, cut: map[[2]replica.NodeID]bool{}, trace: fnv.New64a(),
+		store: newBucket(cellLimit), witness: newBucket(blob.MaxCell), setting: stored.Setting{HasStore: options.Witness},
 	}
 	for i := range options.Nodes {
 		s.nodes = append(s.nodes, &node{id: replica.NodeID(i + 1), disk: newDisk(s)})
@@ -119,7 +153,8 @@ func (s *Sim) Now() time.Duration { return s.now }
 
 // After schedules f.
 func (s *Sim) After(delay time.Duration, f func()) {
-	if s.serial++; s.serial%maxEventsASecond == 0 {
+	s.serial++
+	if s.serial%maxEventsASecond == 0 {
 		if s.now-s.counted < time.Second {
 			s.Failf("progress: %d events in under a second, so some exchange never ends", maxEventsASecond)
 		}

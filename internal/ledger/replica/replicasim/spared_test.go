@@ -14,7 +14,7 @@ func TestAReplicaThatARollbackSparedReturnsToASecondHistory(t *testing.T) {
 			f := newFixture(Options{Nodes: 3}, 3)
 			f.timeToConfirm(t)
 			f.mustSettle(t)
-			old, mark, history, highest := f.backUpAll(), f.mark, len(f.history), f.highest
+			old, mark, history, highest := f.backUpAll(), f.store.contents(), len(f.history), f.highest
 			f.timeToConfirm(t)
 			f.mustSettle(t)
 			for range restarts[0] {
@@ -25,7 +25,7 @@ func TestAReplicaThatARollbackSparedReturnsToASecondHistory(t *testing.T) {
 			f.Isolate(spared)
 			f.CutFromStore(spared)
 			f.Run(5 * time.Second)
-			f.mark.mark, f.mark.version, f.history, f.highest = mark.mark, mark.version, f.history[:history], highest
+			f.store.objects, f.history, f.highest = mark, f.history[:history], highest
 			f.rollBack(old[:2])
 			f.timeToConfirm(t)
 			for range restarts[1] {

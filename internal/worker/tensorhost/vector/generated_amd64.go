@@ -45,6 +45,24 @@ func rowScaleAVX512(x []float32, factors *Line)
 func rowDivideAVX512(x []float32, factors *Line)
 
 //go:noescape
+func rowGreatestAVX512(x []float32) float32
+
+//go:noescape
+func rowWeightBytesAVX512(high []int8, low []int8, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowWeightWordsAVX512(high []int16, low []int16, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowWholeWeightsAVX512(to []int16, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowJoinAVX512(to []float32, high []float32, low []float32, factor float32)
+
+//go:noescape
+func rowInsertAVX512(to []float32, from []float32, factor float32, own float32, others float32)
+
+//go:noescape
 func rowAddAVX512(to []float32, from []float32)
 
 //go:noescape
@@ -72,29 +90,35 @@ func rowReLUAVX512(to []float32, pitch int, from []float32)
 func rowTanhAVX512(to []float32, pitch int, from []float32)
 
 var rowsAVX512 = Rows{
-	Sum:        rowSumAVX512,
-	Squares:    rowSquaresAVX512,
-	Peak:       rowPeakAVX512,
-	Weigh:      rowWeighAVX512,
-	Spread:     rowSpreadAVX512,
-	Butterfly:  rowButterflyAVX512,
-	RoundBytes: rowRoundBytesAVX512,
-	RoundWords: rowRoundWordsAVX512,
-	RoundPairs: rowRoundPairsAVX512,
-	Highest:    rowHighestAVX512,
-	Powers:     rowPowersAVX512,
-	PowerPairs: rowPowerPairsAVX512,
-	Scale:      rowScaleAVX512,
-	Divide:     rowDivideAVX512,
-	Add:        rowAddAVX512,
-	Normalize:  rowNormalizeAVX512,
-	Turn:       rowTurnAVX512,
-	Multiply:   rowMultiplyAVX512,
-	GELU:       rowGELUAVX512,
-	GELUTanh:   rowGELUTanhAVX512,
-	SiLU:       rowSiLUAVX512,
-	ReLU:       rowReLUAVX512,
-	Tanh:       rowTanhAVX512,
+	Sum:          rowSumAVX512,
+	Squares:      rowSquaresAVX512,
+	Peak:         rowPeakAVX512,
+	Weigh:        rowWeighAVX512,
+	Spread:       rowSpreadAVX512,
+	Butterfly:    rowButterflyAVX512,
+	RoundBytes:   rowRoundBytesAVX512,
+	RoundWords:   rowRoundWordsAVX512,
+	RoundPairs:   rowRoundPairsAVX512,
+	Highest:      rowHighestAVX512,
+	Powers:       rowPowersAVX512,
+	PowerPairs:   rowPowerPairsAVX512,
+	Scale:        rowScaleAVX512,
+	Divide:       rowDivideAVX512,
+	Greatest:     rowGreatestAVX512,
+	WeightBytes:  rowWeightBytesAVX512,
+	WeightWords:  rowWeightWordsAVX512,
+	WholeWeights: rowWholeWeightsAVX512,
+	Join:         rowJoinAVX512,
+	Insert:       rowInsertAVX512,
+	Add:          rowAddAVX512,
+	Normalize:    rowNormalizeAVX512,
+	Turn:         rowTurnAVX512,
+	Multiply:     rowMultiplyAVX512,
+	GELU:         rowGELUAVX512,
+	GELUTanh:     rowGELUTanhAVX512,
+	SiLU:         rowSiLUAVX512,
+	ReLU:         rowReLUAVX512,
+	Tanh:         rowTanhAVX512,
 }
 
 //go:noescape
@@ -140,6 +164,24 @@ func rowScaleAVX2(x []float32, factors *Line)
 func rowDivideAVX2(x []float32, factors *Line)
 
 //go:noescape
+func rowGreatestAVX2(x []float32) float32
+
+//go:noescape
+func rowWeightBytesAVX2(high []int8, low []int8, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowWeightWordsAVX2(high []int16, low []int16, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowWholeWeightsAVX2(to []int16, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowJoinAVX2(to []float32, high []float32, low []float32, factor float32)
+
+//go:noescape
+func rowInsertAVX2(to []float32, from []float32, factor float32, own float32, others float32)
+
+//go:noescape
 func rowAddAVX2(to []float32, from []float32)
 
 //go:noescape
@@ -167,33 +209,42 @@ func rowReLUAVX2(to []float32, pitch int, from []float32)
 func rowTanhAVX2(to []float32, pitch int, from []float32)
 
 var rowsAVX2 = Rows{
-	Sum:        rowSumAVX2,
-	Squares:    rowSquaresAVX2,
-	Peak:       rowPeakAVX2,
-	Weigh:      rowWeighAVX2,
-	Spread:     rowSpreadAVX2,
-	Butterfly:  rowButterflyAVX2,
-	RoundBytes: rowRoundBytesAVX2,
-	RoundWords: rowRoundWordsAVX2,
-	RoundPairs: rowRoundPairsAVX2,
-	Highest:    rowHighestAVX2,
-	Powers:     rowPowersAVX2,
-	PowerPairs: rowPowerPairsAVX2,
-	Scale:      rowScaleAVX2,
-	Divide:     rowDivideAVX2,
-	Add:        rowAddAVX2,
-	Normalize:  rowNormalizeAVX2,
-	Turn:       rowTurnAVX2,
-	Multiply:   rowMultiplyAVX2,
-	GELU:       rowGELUAVX2,
-	GELUTanh:   rowGELUTanhAVX2,
-	SiLU:       rowSiLUAVX2,
-	ReLU:       rowReLUAVX2,
-	Tanh:       rowTanhAVX2,
+	Sum:          rowSumAVX2,
+	Squares:      rowSquaresAVX2,
+	Peak:         rowPeakAVX2,
+	Weigh:        rowWeighAVX2,
+	Spread:       rowSpreadAVX2,
+	Butterfly:    rowButterflyAVX2,
+	RoundBytes:   rowRoundBytesAVX2,
+	RoundWords:   rowRoundWordsAVX2,
+	RoundPairs:   rowRoundPairsAVX2,
+	Highest:      rowHighestAVX2,
+	Powers:       rowPowersAVX2,
+	PowerPairs:   rowPowerPairsAVX2,
+	Scale:        rowScaleAVX2,
+	Divide:       rowDivideAVX2,
+	Greatest:     rowGreatestAVX2,
+	WeightBytes:  rowWeightBytesAVX2,
+	WeightWords:  rowWeightWordsAVX2,
+	WholeWeights: rowWholeWeightsAVX2,
+	Join:         rowJoinAVX2,
+	Insert:       rowInsertAVX2,
+	Add:          rowAddAVX2,
+	Normalize:    rowNormalizeAVX2,
+	Turn:         rowTurnAVX2,
+	Multiply:     rowMultiplyAVX2,
+	GELU:         rowGELUAVX2,
+	GELUTanh:     rowGELUTanhAVX2,
+	SiLU:         rowSiLUAVX2,
+	ReLU:         rowReLUAVX2,
+	Tanh:         rowTanhAVX2,
 }
 
 //go:noescape
 func bytesAVX512(t *Tile)
+
+//go:noescape
+func halfBytesAVX512(t *Tile)
 
 //go:noescape
 func wordsAVX512(t *Tile)
@@ -227,6 +278,12 @@ func pairsAVXVNNI(t *Tile)
 
 //go:noescape
 func pairsAVX2(t *Tile)
+
+//go:noescape
+func fewBytesAMX(t *Tile)
+
+//go:noescape
+func bytesAMX(t *Tile)
 
 //go:noescape
 func transposeAVX2(to, from *[Side][]float32, toStep, fromStep, squares int)

@@ -45,6 +45,24 @@ func rowScaleNEON(x []float32, factors *Line)
 func rowDivideNEON(x []float32, factors *Line)
 
 //go:noescape
+func rowGreatestNEON(x []float32) float32
+
+//go:noescape
+func rowWeightBytesNEON(high []int8, low []int8, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowWeightWordsNEON(high []int16, low []int16, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowWholeWeightsNEON(to []int16, scores []float32, inverses []float32, sums *Line, highest float32) float32
+
+//go:noescape
+func rowJoinNEON(to []float32, high []float32, low []float32, factor float32)
+
+//go:noescape
+func rowInsertNEON(to []float32, from []float32, factor float32, own float32, others float32)
+
+//go:noescape
 func rowAddNEON(to []float32, from []float32)
 
 //go:noescape
@@ -72,29 +90,35 @@ func rowReLUNEON(to []float32, pitch int, from []float32)
 func rowTanhNEON(to []float32, pitch int, from []float32)
 
 var rowsNEON = Rows{
-	Sum:        rowSumNEON,
-	Squares:    rowSquaresNEON,
-	Peak:       rowPeakNEON,
-	Weigh:      rowWeighNEON,
-	Spread:     rowSpreadNEON,
-	Butterfly:  rowButterflyNEON,
-	RoundBytes: rowRoundBytesNEON,
-	RoundWords: rowRoundWordsNEON,
-	RoundPairs: rowRoundPairsNEON,
-	Highest:    rowHighestNEON,
-	Powers:     rowPowersNEON,
-	PowerPairs: rowPowerPairsNEON,
-	Scale:      rowScaleNEON,
-	Divide:     rowDivideNEON,
-	Add:        rowAddNEON,
-	Normalize:  rowNormalizeNEON,
-	Turn:       rowTurnNEON,
-	Multiply:   rowMultiplyNEON,
-	GELU:       rowGELUNEON,
-	GELUTanh:   rowGELUTanhNEON,
-	SiLU:       rowSiLUNEON,
-	ReLU:       rowReLUNEON,
-	Tanh:       rowTanhNEON,
+	Sum:          rowSumNEON,
+	Squares:      rowSquaresNEON,
+	Peak:         rowPeakNEON,
+	Weigh:        rowWeighNEON,
+	Spread:       rowSpreadNEON,
+	Butterfly:    rowButterflyNEON,
+	RoundBytes:   rowRoundBytesNEON,
+	RoundWords:   rowRoundWordsNEON,
+	RoundPairs:   rowRoundPairsNEON,
+	Highest:      rowHighestNEON,
+	Powers:       rowPowersNEON,
+	PowerPairs:   rowPowerPairsNEON,
+	Scale:        rowScaleNEON,
+	Divide:       rowDivideNEON,
+	Greatest:     rowGreatestNEON,
+	WeightBytes:  rowWeightBytesNEON,
+	WeightWords:  rowWeightWordsNEON,
+	WholeWeights: rowWholeWeightsNEON,
+	Join:         rowJoinNEON,
+	Insert:       rowInsertNEON,
+	Add:          rowAddNEON,
+	Normalize:    rowNormalizeNEON,
+	Turn:         rowTurnNEON,
+	Multiply:     rowMultiplyNEON,
+	GELU:         rowGELUNEON,
+	GELUTanh:     rowGELUTanhNEON,
+	SiLU:         rowSiLUNEON,
+	ReLU:         rowReLUNEON,
+	Tanh:         rowTanhNEON,
 }
 
 //go:noescape

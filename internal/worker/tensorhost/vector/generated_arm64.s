@@ -6,7 +6,7 @@
 TEXT ·rowSumNEON(SB), NOSPLIT, $0-28
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	FMOVQ 0(R9), F0
 	FMOVQ 0(R9), F1
 	FMOVQ 0(R9), F2
@@ -24,7 +24,7 @@ TEXT ·rowSumNEON(SB), NOSPLIT, $0-28
 	FMOVQ 0(R9), F14
 	FMOVQ 0(R9), F15
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F16
 	FMOVQ 16(R0), F17
@@ -59,7 +59,7 @@ loop:
 	WORD $0x4e2ed64e // add V14, V18, V14
 	WORD $0x4e2fd66f // add V15, V19, V15
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	B loop
 done:
 	WORD $0x4e28d410 // add V16, V0, V8
@@ -87,7 +87,7 @@ done:
 TEXT ·rowSquaresNEON(SB), NOSPLIT, $0-36
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	FMOVS mean+24(FP), F0
 	VDUP V0.S[0], V0.S4
 	FMOVQ 0(R9), F1
@@ -107,7 +107,7 @@ TEXT ·rowSquaresNEON(SB), NOSPLIT, $0-36
 	FMOVQ 0(R9), F15
 	FMOVQ 0(R9), F16
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F17
 	FMOVQ 16(R0), F18
@@ -158,7 +158,7 @@ loop:
 	WORD $0x4e32ce4f // fmla V15, V18, V18
 	WORD $0x4e33ce70 // fmla V16, V19, V19
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	B loop
 done:
 	WORD $0x4e29d431 // add V17, V1, V9
@@ -186,7 +186,7 @@ done:
 TEXT ·rowPeakNEON(SB), NOSPLIT, $0-36
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	FMOVQ 0(R9), F0
@@ -207,7 +207,7 @@ TEXT ·rowPeakNEON(SB), NOSPLIT, $0-36
 	FMOVQ 0(R9), F15
 	FMOVQ 16(R9), F16
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F17
 	FMOVQ 16(R0), F18
@@ -274,7 +274,7 @@ loop:
 	WORD $0x6eafe67f // fcmgt V31, V19, V15
 	VBIT V31.B16, V19.B16, V15.B16
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	B loop
 done:
 	WORD $0x6ea8e411 // fcmgt V17, V0, V8
@@ -319,11 +319,11 @@ done:
 TEXT ·rowWeighNEON(SB), NOSPLIT, $0-76
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD from_base+24(FP), R1
-	MOVD from_len+32(FP), R5
+	MOVD from_len+32(FP), R11
 	MOVD gains_base+48(FP), R2
-	MOVD gains_len+56(FP), R6
+	MOVD gains_len+56(FP), R12
 	FMOVQ 0(R9), F0
 	FMOVQ 0(R9), F1
 	FMOVQ 0(R9), F2
@@ -342,11 +342,11 @@ TEXT ·rowWeighNEON(SB), NOSPLIT, $0-76
 	FMOVQ 0(R9), F15
 	FMOVQ 16(R9), F16
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
-	CMP $64, R6
+	CMP $64, R12
 	BLT done
 	FMOVQ 0(R1), F17
 	FMOVQ 16(R1), F18
@@ -461,11 +461,11 @@ loop:
 	WORD $0x6eafe65f // fcmgt V31, V18, V15
 	VBIT V31.B16, V18.B16, V15.B16
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	ADD $256, R2
-	SUB $64, R6
+	SUB $64, R12
 	B loop
 done:
 	WORD $0x6ea8e411 // fcmgt V17, V0, V8
@@ -510,11 +510,11 @@ done:
 TEXT ·rowSpreadNEON(SB), NOSPLIT, $0-76
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD from_base+24(FP), R1
-	MOVD from_len+32(FP), R5
+	MOVD from_len+32(FP), R11
 	MOVD gains_base+48(FP), R2
-	MOVD gains_len+56(FP), R6
+	MOVD gains_len+56(FP), R12
 	FMOVQ 0(R9), F0
 	FMOVQ 0(R9), F1
 	FMOVQ 0(R9), F2
@@ -535,11 +535,11 @@ TEXT ·rowSpreadNEON(SB), NOSPLIT, $0-76
 	FMOVQ 48(R9), F3
 	FMOVQ 16(R9), F4
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
-	CMP $64, R6
+	CMP $64, R12
 	BLT done
 	FMOVQ 0(R1), F5
 	FMOVQ 0(R2), F6
@@ -782,11 +782,11 @@ loop:
 	WORD $0x6ea1e4bf // fcmgt V31, V5, V1
 	VBIT V31.B16, V5.B16, V1.B16
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	ADD $256, R2
-	SUB $64, R6
+	SUB $64, R12
 	B loop
 done:
 	WORD $0x6ea1e405 // fcmgt V5, V0, V1
@@ -803,13 +803,13 @@ done:
 TEXT ·rowButterflyNEON(SB), NOSPLIT, $0-48
 	MOVD $constants<>(SB), R9
 	MOVD a_base+0(FP), R0
-	MOVD a_len+8(FP), R4
+	MOVD a_len+8(FP), R10
 	MOVD b_base+24(FP), R1
-	MOVD b_len+32(FP), R5
+	MOVD b_len+32(FP), R11
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R0), F0
 	FMOVQ 16(R0), F1
@@ -908,9 +908,9 @@ loop:
 	FMOVQ F1, 224(R1)
 	FMOVQ F2, 240(R1)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -918,9 +918,9 @@ done:
 TEXT ·rowRoundBytesNEON(SB), NOSPLIT, $0-68
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD from_base+24(FP), R1
-	MOVD from_len+32(FP), R5
+	MOVD from_len+32(FP), R11
 	MOVD pitch+48(FP), R8
 	MOVWU R8, R8
 	FMOVS factor+56(FP), F0
@@ -947,9 +947,9 @@ TEXT ·rowRoundBytesNEON(SB), NOSPLIT, $0-68
 	FMOVQ 0(R9), F18
 	FMOVQ 80(R9), F19
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F20
 	FMOVQ 16(R1), F21
@@ -1160,9 +1160,9 @@ loop:
 	WORD $0x4e31d6d1 // add V17, V22, V17
 	WORD $0x4e32d6f2 // add V18, V23, V18
 	ADD $64, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD R8<<2, R1
-	SUB R8, R5
+	SUB R8, R11
 	B loop
 done:
 	WORD $0x4e2bd454 // add V20, V2, V11
@@ -1190,9 +1190,9 @@ done:
 TEXT ·rowRoundWordsNEON(SB), NOSPLIT, $0-68
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD from_base+24(FP), R1
-	MOVD from_len+32(FP), R5
+	MOVD from_len+32(FP), R11
 	MOVD pitch+48(FP), R8
 	MOVWU R8, R8
 	FMOVS factor+56(FP), F0
@@ -1219,9 +1219,9 @@ TEXT ·rowRoundWordsNEON(SB), NOSPLIT, $0-68
 	FMOVQ 0(R9), F18
 	FMOVQ 80(R9), F19
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F20
 	FMOVQ 16(R1), F21
@@ -1416,9 +1416,9 @@ loop:
 	WORD $0x4e31d6d1 // add V17, V22, V17
 	WORD $0x4e32d6f2 // add V18, V23, V18
 	ADD $128, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD R8<<2, R1
-	SUB R8, R5
+	SUB R8, R11
 	B loop
 done:
 	WORD $0x4e2bd454 // add V20, V2, V11
@@ -1446,11 +1446,11 @@ done:
 TEXT ·rowRoundPairsNEON(SB), NOSPLIT, $0-88
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD a_base+24(FP), R1
-	MOVD a_len+32(FP), R5
+	MOVD a_len+32(FP), R11
 	MOVD b_base+48(FP), R2
-	MOVD b_len+56(FP), R6
+	MOVD b_len+56(FP), R12
 	MOVD pitch+72(FP), R8
 	MOVWU R8, R8
 	FMOVS factor+80(FP), F0
@@ -1462,11 +1462,11 @@ TEXT ·rowRoundPairsNEON(SB), NOSPLIT, $0-88
 	FMOVQ 80(R9), F2
 	FMOVQ 96(R9), F4
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
-	CMP $64, R6
+	CMP $64, R12
 	BLT done
 	FMOVQ 0(R1), F5
 	FMOVQ 16(R1), F6
@@ -1757,11 +1757,11 @@ loop:
 	FMOVQ F6, 224(R0)
 	FMOVQ F7, 240(R0)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD R8<<2, R1
-	SUB R8, R5
+	SUB R8, R11
 	ADD R8<<2, R2
-	SUB R8, R6
+	SUB R8, R12
 	B loop
 done:
 	RET
@@ -1769,7 +1769,7 @@ done:
 TEXT ·rowHighestNEON(SB), NOSPLIT, $0-32
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	MOVD highest+24(FP), R1
 	FMOVQ 0(R1), F0
 	FMOVQ 16(R1), F1
@@ -1788,7 +1788,7 @@ TEXT ·rowHighestNEON(SB), NOSPLIT, $0-32
 	FMOVQ 224(R1), F14
 	FMOVQ 240(R1), F15
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F16
 	FMOVQ 16(R0), F17
@@ -1839,7 +1839,7 @@ loop:
 	WORD $0x6eafe67f // fcmgt V31, V19, V15
 	VBIT V31.B16, V19.B16, V15.B16
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	B loop
 done:
 	FMOVQ F0, 0(R1)
@@ -1863,7 +1863,7 @@ done:
 TEXT ·rowPowersNEON(SB), NOSPLIT, $0-40
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	MOVD highest+24(FP), R1
 	MOVD totals+32(FP), R2
 	FMOVQ 0(R2), F0
@@ -1891,7 +1891,7 @@ TEXT ·rowPowersNEON(SB), NOSPLIT, $0-40
 	FMOVQ 208(R9), F22
 	FMOVQ 224(R9), F23
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F24
 	FMOVQ 16(R0), F25
@@ -2230,7 +2230,7 @@ loop:
 	WORD $0x4e2ed72e // add V14, V25, V14
 	WORD $0x4e2fd74f // add V15, V26, V15
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	B loop
 done:
 	FMOVQ F0, 0(R2)
@@ -2254,9 +2254,9 @@ done:
 TEXT ·rowPowerPairsNEON(SB), NOSPLIT, $0-64
 	MOVD $constants<>(SB), R9
 	MOVD a_base+0(FP), R0
-	MOVD a_len+8(FP), R4
+	MOVD a_len+8(FP), R10
 	MOVD b_base+24(FP), R1
-	MOVD b_len+32(FP), R5
+	MOVD b_len+32(FP), R11
 	MOVD highest+48(FP), R2
 	MOVD totals+56(FP), R3
 	FMOVQ 0(R3), F0
@@ -2284,9 +2284,9 @@ TEXT ·rowPowerPairsNEON(SB), NOSPLIT, $0-64
 	FMOVQ 80(R9), F22
 	FMOVQ 96(R9), F23
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R2), F24
 	FMOVQ 0(R0), F25
@@ -2913,9 +2913,9 @@ loop:
 	WORD $0x4eb91f1a // or V26, V24, V25
 	FMOVQ F26, 240(R0)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	FMOVQ F0, 0(R3)
@@ -2939,7 +2939,7 @@ done:
 TEXT ·rowScaleNEON(SB), NOSPLIT, $0-32
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	MOVD factors+24(FP), R1
 	FMOVQ 0(R1), F0
 	FMOVQ 16(R1), F1
@@ -2959,7 +2959,7 @@ TEXT ·rowScaleNEON(SB), NOSPLIT, $0-32
 	FMOVQ 240(R1), F15
 	FMOVQ 304(R9), F16
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F17
 	FMOVQ 16(R0), F18
@@ -3042,7 +3042,7 @@ loop:
 	FMOVQ F17, 224(R0)
 	FMOVQ F18, 240(R0)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	B loop
 done:
 	RET
@@ -3050,7 +3050,7 @@ done:
 TEXT ·rowDivideNEON(SB), NOSPLIT, $0-32
 	MOVD $constants<>(SB), R9
 	MOVD x_base+0(FP), R0
-	MOVD x_len+8(FP), R4
+	MOVD x_len+8(FP), R10
 	MOVD factors+24(FP), R1
 	FMOVQ 208(R9), F0
 	FMOVQ 0(R1), F1
@@ -3087,7 +3087,7 @@ TEXT ·rowDivideNEON(SB), NOSPLIT, $0-32
 	WORD $0x6e21fc11 // div V17, V0, V1
 	FMOVQ 304(R9), F0
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
 	FMOVQ 0(R0), F1
 	FMOVQ 16(R0), F18
@@ -3170,7 +3170,2162 @@ loop:
 	FMOVQ F1, 224(R0)
 	FMOVQ F18, 240(R0)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
+	B loop
+done:
+	RET
+
+TEXT ·rowGreatestNEON(SB), NOSPLIT, $0-28
+	MOVD $constants<>(SB), R9
+	MOVD x_base+0(FP), R0
+	MOVD x_len+8(FP), R10
+	FMOVQ 304(R9), F0
+	FMOVQ 304(R9), F1
+	FMOVQ 304(R9), F2
+	FMOVQ 304(R9), F3
+	FMOVQ 304(R9), F4
+	FMOVQ 304(R9), F5
+	FMOVQ 304(R9), F6
+	FMOVQ 304(R9), F7
+	FMOVQ 304(R9), F8
+	FMOVQ 304(R9), F9
+	FMOVQ 304(R9), F10
+	FMOVQ 304(R9), F11
+	FMOVQ 304(R9), F12
+	FMOVQ 304(R9), F13
+	FMOVQ 304(R9), F14
+	FMOVQ 304(R9), F15
+loop:
+	CMP $64, R10
+	BLT done
+	FMOVQ 0(R0), F16
+	FMOVQ 16(R0), F17
+	FMOVQ 32(R0), F18
+	FMOVQ 48(R0), F19
+	WORD $0x6ea0e61f // fcmgt V31, V16, V0
+	VBIT V31.B16, V16.B16, V0.B16
+	WORD $0x6ea1e63f // fcmgt V31, V17, V1
+	VBIT V31.B16, V17.B16, V1.B16
+	WORD $0x6ea2e65f // fcmgt V31, V18, V2
+	VBIT V31.B16, V18.B16, V2.B16
+	WORD $0x6ea3e67f // fcmgt V31, V19, V3
+	VBIT V31.B16, V19.B16, V3.B16
+	FMOVQ 64(R0), F16
+	FMOVQ 80(R0), F17
+	FMOVQ 96(R0), F18
+	FMOVQ 112(R0), F19
+	WORD $0x6ea4e61f // fcmgt V31, V16, V4
+	VBIT V31.B16, V16.B16, V4.B16
+	WORD $0x6ea5e63f // fcmgt V31, V17, V5
+	VBIT V31.B16, V17.B16, V5.B16
+	WORD $0x6ea6e65f // fcmgt V31, V18, V6
+	VBIT V31.B16, V18.B16, V6.B16
+	WORD $0x6ea7e67f // fcmgt V31, V19, V7
+	VBIT V31.B16, V19.B16, V7.B16
+	FMOVQ 128(R0), F16
+	FMOVQ 144(R0), F17
+	FMOVQ 160(R0), F18
+	FMOVQ 176(R0), F19
+	WORD $0x6ea8e61f // fcmgt V31, V16, V8
+	VBIT V31.B16, V16.B16, V8.B16
+	WORD $0x6ea9e63f // fcmgt V31, V17, V9
+	VBIT V31.B16, V17.B16, V9.B16
+	WORD $0x6eaae65f // fcmgt V31, V18, V10
+	VBIT V31.B16, V18.B16, V10.B16
+	WORD $0x6eabe67f // fcmgt V31, V19, V11
+	VBIT V31.B16, V19.B16, V11.B16
+	FMOVQ 192(R0), F16
+	FMOVQ 208(R0), F17
+	FMOVQ 224(R0), F18
+	FMOVQ 240(R0), F19
+	WORD $0x6eace61f // fcmgt V31, V16, V12
+	VBIT V31.B16, V16.B16, V12.B16
+	WORD $0x6eade63f // fcmgt V31, V17, V13
+	VBIT V31.B16, V17.B16, V13.B16
+	WORD $0x6eaee65f // fcmgt V31, V18, V14
+	VBIT V31.B16, V18.B16, V14.B16
+	WORD $0x6eafe67f // fcmgt V31, V19, V15
+	VBIT V31.B16, V19.B16, V15.B16
+	ADD $256, R0
+	SUB $64, R10
+	B loop
+done:
+	WORD $0x6ea8e410 // fcmgt V16, V0, V8
+	VBSL V8.B16, V0.B16, V16.B16
+	WORD $0x6ea9e420 // fcmgt V0, V1, V9
+	VBSL V9.B16, V1.B16, V0.B16
+	WORD $0x6eaae441 // fcmgt V1, V2, V10
+	VBSL V10.B16, V2.B16, V1.B16
+	WORD $0x6eabe462 // fcmgt V2, V3, V11
+	VBSL V11.B16, V3.B16, V2.B16
+	WORD $0x6eace483 // fcmgt V3, V4, V12
+	VBSL V12.B16, V4.B16, V3.B16
+	WORD $0x6eade4a4 // fcmgt V4, V5, V13
+	VBSL V13.B16, V5.B16, V4.B16
+	WORD $0x6eaee4c5 // fcmgt V5, V6, V14
+	VBSL V14.B16, V6.B16, V5.B16
+	WORD $0x6eafe4e6 // fcmgt V6, V7, V15
+	VBSL V15.B16, V7.B16, V6.B16
+	WORD $0x6ea3e607 // fcmgt V7, V16, V3
+	VBSL V3.B16, V16.B16, V7.B16
+	WORD $0x6ea4e403 // fcmgt V3, V0, V4
+	VBSL V4.B16, V0.B16, V3.B16
+	WORD $0x6ea5e420 // fcmgt V0, V1, V5
+	VBSL V5.B16, V1.B16, V0.B16
+	WORD $0x6ea6e441 // fcmgt V1, V2, V6
+	VBSL V6.B16, V2.B16, V1.B16
+	WORD $0x6ea0e4e2 // fcmgt V2, V7, V0
+	VBSL V0.B16, V7.B16, V2.B16
+	WORD $0x6ea1e460 // fcmgt V0, V3, V1
+	VBSL V1.B16, V3.B16, V0.B16
+	WORD $0x6ea0e441 // fcmgt V1, V2, V0
+	VBSL V0.B16, V2.B16, V1.B16
+	VEXT $8, V1.B16, V1.B16, V0.B16
+	WORD $0x6ea0e422 // fcmgt V2, V1, V0
+	VBSL V0.B16, V1.B16, V2.B16
+	VREV64 V2.S4, V0.S4
+	WORD $0x6ea0e441 // fcmgt V1, V2, V0
+	VBSL V0.B16, V2.B16, V1.B16
+	FMOVS F1, ret+24(FP)
+	RET
+
+TEXT ·rowWeightBytesNEON(SB), NOSPLIT, $0-116
+	MOVD $constants<>(SB), R9
+	MOVD high_base+0(FP), R0
+	MOVD high_len+8(FP), R10
+	MOVD low_base+24(FP), R1
+	MOVD low_len+32(FP), R11
+	MOVD scores_base+48(FP), R2
+	MOVD scores_len+56(FP), R12
+	MOVD inverses_base+72(FP), R3
+	MOVD inverses_len+80(FP), R13
+	MOVD sums+96(FP), R4
+	FMOVS highest+104(FP), F0
+	VDUP V0.S[0], V0.S4
+	FMOVQ 0(R9), F1
+	FMOVQ 0(R9), F2
+	FMOVQ 0(R9), F3
+	FMOVQ 0(R9), F4
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 112(R9), F7
+	FMOVQ 128(R9), F8
+	FMOVQ 320(R9), F9
+	FMOVQ 336(R9), F10
+	FMOVQ 352(R9), F11
+	FMOVQ 368(R9), F12
+	FMOVQ 384(R9), F13
+	FMOVQ 400(R9), F14
+	FMOVQ 416(R9), F15
+	FMOVQ 96(R9), F16
+	FMOVQ 432(R9), F17
+	FMOVQ 448(R9), F18
+	FMOVQ 464(R9), F19
+loop:
+	CMP $64, R10
+	BLT done
+	CMP $64, R11
+	BLT done
+	CMP $64, R12
+	BLT done
+	CMP $64, R13
+	BLT done
+	FMOVQ 0(R2), F20
+	FMOVQ 64(R2), F21
+	WORD $0x4ea0d696 // sub V22, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e696 // fcmgt V22, V20, V7
+	VBSL V7.B16, V20.B16, V22.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4ea8d698 // sub V24, V20, V8
+	WORD $0x4ea8d6f9 // sub V25, V23, V8
+	WORD $0x4eb8d6ba // sub V26, V21, V24
+	WORD $0x4eb9d6d5 // sub V21, V22, V25
+	VSHL $23, V20.S4, V22.S4
+	VSHL $23, V23.S4, V20.S4
+	VMOV V10.B16, V23.B16
+	WORD $0x4e3acd37 // fmla V23, V9, V26
+	VMOV V10.B16, V24.B16
+	WORD $0x4e35cd38 // fmla V24, V9, V21
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3acef9 // fmla V25, V23, V26
+	VMOV V11.B16, V23.B16
+	WORD $0x4e35cf17 // fmla V23, V24, V21
+	VMOV V12.B16, V24.B16
+	WORD $0x4e3acf38 // fmla V24, V25, V26
+	VMOV V12.B16, V25.B16
+	WORD $0x4e35cef9 // fmla V25, V23, V21
+	VMOV V13.B16, V21.B16
+	WORD $0x4e36cf15 // fmla V21, V24, V22
+	VMOV V13.B16, V22.B16
+	WORD $0x4e34cf36 // fmla V22, V25, V20
+	FMOVQ 0(R3), F20
+	FMOVQ 64(R3), F23
+	WORD $0x4e34cea1 // fmla V1, V21, V20
+	WORD $0x4e37cec1 // fmla V1, V22, V23
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	VMOV V15.B16, V21.B16
+	WORD $0x4e2eced5 // fmla V21, V22, V14
+	FMOVQ 128(R2), F22
+	FMOVQ 192(R2), F23
+	WORD $0x4ea0d6d8 // sub V24, V22, V0
+	WORD $0x4ea0d6f6 // sub V22, V23, V0
+	WORD $0x6ea7e717 // fcmgt V23, V24, V7
+	VBSL V7.B16, V24.B16, V23.B16
+	WORD $0x6ea7e6d8 // fcmgt V24, V22, V7
+	VBSL V7.B16, V22.B16, V24.B16
+	WORD $0x4e28d6f6 // add V22, V23, V8
+	WORD $0x4e28d719 // add V25, V24, V8
+	WORD $0x4ea8d6da // sub V26, V22, V8
+	WORD $0x4ea8d73b // sub V27, V25, V8
+	WORD $0x4ebad6fc // sub V28, V23, V26
+	WORD $0x4ebbd717 // sub V23, V24, V27
+	VSHL $23, V22.S4, V24.S4
+	VSHL $23, V25.S4, V22.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ccd39 // fmla V25, V9, V28
+	VMOV V10.B16, V26.B16
+	WORD $0x4e37cd3a // fmla V26, V9, V23
+	VMOV V11.B16, V27.B16
+	WORD $0x4e3ccf3b // fmla V27, V25, V28
+	VMOV V11.B16, V25.B16
+	WORD $0x4e37cf59 // fmla V25, V26, V23
+	VMOV V12.B16, V26.B16
+	WORD $0x4e3ccf7a // fmla V26, V27, V28
+	VMOV V12.B16, V27.B16
+	WORD $0x4e37cf3b // fmla V27, V25, V23
+	VMOV V13.B16, V23.B16
+	WORD $0x4e38cf57 // fmla V23, V26, V24
+	VMOV V13.B16, V24.B16
+	WORD $0x4e36cf78 // fmla V24, V27, V22
+	FMOVQ 128(R3), F22
+	FMOVQ 192(R3), F25
+	WORD $0x4e36cee1 // fmla V1, V23, V22
+	WORD $0x4e39cf01 // fmla V1, V24, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ecef6 // fmla V22, V23, V14
+	VMOV V15.B16, V23.B16
+	WORD $0x4e2ecf17 // fmla V23, V24, V14
+	WORD $0x4e301e98 // and V24, V20, V16
+	VSHL $16, V22.S4, V20.S4
+	WORD $0x4eb41f16 // or V22, V24, V20
+	WORD $0x4e301eb4 // and V20, V21, V16
+	VSHL $16, V23.S4, V21.S4
+	WORD $0x4eb51e97 // or V23, V20, V21
+	WORD $0x4eb786d4 // addWords V20, V22, V23
+	WORD $0x4e301e95 // and V21, V20, V16
+	VUSHR $16, V20.S4, V24.S4
+	WORD $0x4eb886b4 // addWords V20, V21, V24
+	WORD $0x4ea68686 // addWords V6, V20, V6
+	VUSHR $8, V22.S4, V20.S4
+	WORD $0x4e311e95 // and V21, V20, V17
+	WORD $0x4e321ef4 // and V20, V23, V18
+	VUSHR $8, V20.S4, V24.S4
+	WORD $0x4eb886b9 // addWords V25, V21, V24
+	WORD $0x4e301f38 // and V24, V25, V16
+	VUSHR $16, V25.S4, V26.S4
+	WORD $0x4eba8719 // addWords V25, V24, V26
+	WORD $0x4ea58725 // addWords V5, V25, V5
+	WORD $0x4eb41eb8 // or V24, V21, V20
+	FMOVQ F24, 0(R0)
+	WORD $0x4e311ed4 // and V20, V22, V17
+	VSHL $8, V23.S4, V21.S4
+	WORD $0x4e321eb6 // and V22, V21, V18
+	WORD $0x4eb61e95 // or V21, V20, V22
+	WORD $0x6e331eb4 // xor V20, V21, V19
+	FMOVQ F20, 0(R1)
+	FMOVQ 16(R2), F20
+	FMOVQ 80(R2), F21
+	WORD $0x4ea0d696 // sub V22, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e696 // fcmgt V22, V20, V7
+	VBSL V7.B16, V20.B16, V22.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4ea8d698 // sub V24, V20, V8
+	WORD $0x4ea8d6f9 // sub V25, V23, V8
+	WORD $0x4eb8d6ba // sub V26, V21, V24
+	WORD $0x4eb9d6d5 // sub V21, V22, V25
+	VSHL $23, V20.S4, V22.S4
+	VSHL $23, V23.S4, V20.S4
+	VMOV V10.B16, V23.B16
+	WORD $0x4e3acd37 // fmla V23, V9, V26
+	VMOV V10.B16, V24.B16
+	WORD $0x4e35cd38 // fmla V24, V9, V21
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3acef9 // fmla V25, V23, V26
+	VMOV V11.B16, V23.B16
+	WORD $0x4e35cf17 // fmla V23, V24, V21
+	VMOV V12.B16, V24.B16
+	WORD $0x4e3acf38 // fmla V24, V25, V26
+	VMOV V12.B16, V25.B16
+	WORD $0x4e35cef9 // fmla V25, V23, V21
+	VMOV V13.B16, V21.B16
+	WORD $0x4e36cf15 // fmla V21, V24, V22
+	VMOV V13.B16, V22.B16
+	WORD $0x4e34cf36 // fmla V22, V25, V20
+	FMOVQ 16(R3), F20
+	FMOVQ 80(R3), F23
+	WORD $0x4e34cea2 // fmla V2, V21, V20
+	WORD $0x4e37cec2 // fmla V2, V22, V23
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	VMOV V15.B16, V21.B16
+	WORD $0x4e2eced5 // fmla V21, V22, V14
+	FMOVQ 144(R2), F22
+	FMOVQ 208(R2), F23
+	WORD $0x4ea0d6d8 // sub V24, V22, V0
+	WORD $0x4ea0d6f6 // sub V22, V23, V0
+	WORD $0x6ea7e717 // fcmgt V23, V24, V7
+	VBSL V7.B16, V24.B16, V23.B16
+	WORD $0x6ea7e6d8 // fcmgt V24, V22, V7
+	VBSL V7.B16, V22.B16, V24.B16
+	WORD $0x4e28d6f6 // add V22, V23, V8
+	WORD $0x4e28d719 // add V25, V24, V8
+	WORD $0x4ea8d6da // sub V26, V22, V8
+	WORD $0x4ea8d73b // sub V27, V25, V8
+	WORD $0x4ebad6fc // sub V28, V23, V26
+	WORD $0x4ebbd717 // sub V23, V24, V27
+	VSHL $23, V22.S4, V24.S4
+	VSHL $23, V25.S4, V22.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ccd39 // fmla V25, V9, V28
+	VMOV V10.B16, V26.B16
+	WORD $0x4e37cd3a // fmla V26, V9, V23
+	VMOV V11.B16, V27.B16
+	WORD $0x4e3ccf3b // fmla V27, V25, V28
+	VMOV V11.B16, V25.B16
+	WORD $0x4e37cf59 // fmla V25, V26, V23
+	VMOV V12.B16, V26.B16
+	WORD $0x4e3ccf7a // fmla V26, V27, V28
+	VMOV V12.B16, V27.B16
+	WORD $0x4e37cf3b // fmla V27, V25, V23
+	VMOV V13.B16, V23.B16
+	WORD $0x4e38cf57 // fmla V23, V26, V24
+	VMOV V13.B16, V24.B16
+	WORD $0x4e36cf78 // fmla V24, V27, V22
+	FMOVQ 144(R3), F22
+	FMOVQ 208(R3), F25
+	WORD $0x4e36cee2 // fmla V2, V23, V22
+	WORD $0x4e39cf02 // fmla V2, V24, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ecef6 // fmla V22, V23, V14
+	VMOV V15.B16, V23.B16
+	WORD $0x4e2ecf17 // fmla V23, V24, V14
+	WORD $0x4e301e98 // and V24, V20, V16
+	VSHL $16, V22.S4, V20.S4
+	WORD $0x4eb41f16 // or V22, V24, V20
+	WORD $0x4e301eb4 // and V20, V21, V16
+	VSHL $16, V23.S4, V21.S4
+	WORD $0x4eb51e97 // or V23, V20, V21
+	WORD $0x4eb786d4 // addWords V20, V22, V23
+	WORD $0x4e301e95 // and V21, V20, V16
+	VUSHR $16, V20.S4, V24.S4
+	WORD $0x4eb886b4 // addWords V20, V21, V24
+	WORD $0x4ea68686 // addWords V6, V20, V6
+	VUSHR $8, V22.S4, V20.S4
+	WORD $0x4e311e95 // and V21, V20, V17
+	WORD $0x4e321ef4 // and V20, V23, V18
+	VUSHR $8, V20.S4, V24.S4
+	WORD $0x4eb886b9 // addWords V25, V21, V24
+	WORD $0x4e301f38 // and V24, V25, V16
+	VUSHR $16, V25.S4, V26.S4
+	WORD $0x4eba8719 // addWords V25, V24, V26
+	WORD $0x4ea58725 // addWords V5, V25, V5
+	WORD $0x4eb41eb8 // or V24, V21, V20
+	FMOVQ F24, 16(R0)
+	WORD $0x4e311ed4 // and V20, V22, V17
+	VSHL $8, V23.S4, V21.S4
+	WORD $0x4e321eb6 // and V22, V21, V18
+	WORD $0x4eb61e95 // or V21, V20, V22
+	WORD $0x6e331eb4 // xor V20, V21, V19
+	FMOVQ F20, 16(R1)
+	FMOVQ 32(R2), F20
+	FMOVQ 96(R2), F21
+	WORD $0x4ea0d696 // sub V22, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e696 // fcmgt V22, V20, V7
+	VBSL V7.B16, V20.B16, V22.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4ea8d698 // sub V24, V20, V8
+	WORD $0x4ea8d6f9 // sub V25, V23, V8
+	WORD $0x4eb8d6ba // sub V26, V21, V24
+	WORD $0x4eb9d6d5 // sub V21, V22, V25
+	VSHL $23, V20.S4, V22.S4
+	VSHL $23, V23.S4, V20.S4
+	VMOV V10.B16, V23.B16
+	WORD $0x4e3acd37 // fmla V23, V9, V26
+	VMOV V10.B16, V24.B16
+	WORD $0x4e35cd38 // fmla V24, V9, V21
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3acef9 // fmla V25, V23, V26
+	VMOV V11.B16, V23.B16
+	WORD $0x4e35cf17 // fmla V23, V24, V21
+	VMOV V12.B16, V24.B16
+	WORD $0x4e3acf38 // fmla V24, V25, V26
+	VMOV V12.B16, V25.B16
+	WORD $0x4e35cef9 // fmla V25, V23, V21
+	VMOV V13.B16, V21.B16
+	WORD $0x4e36cf15 // fmla V21, V24, V22
+	VMOV V13.B16, V22.B16
+	WORD $0x4e34cf36 // fmla V22, V25, V20
+	FMOVQ 32(R3), F20
+	FMOVQ 96(R3), F23
+	WORD $0x4e34cea3 // fmla V3, V21, V20
+	WORD $0x4e37cec3 // fmla V3, V22, V23
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	VMOV V15.B16, V21.B16
+	WORD $0x4e2eced5 // fmla V21, V22, V14
+	FMOVQ 160(R2), F22
+	FMOVQ 224(R2), F23
+	WORD $0x4ea0d6d8 // sub V24, V22, V0
+	WORD $0x4ea0d6f6 // sub V22, V23, V0
+	WORD $0x6ea7e717 // fcmgt V23, V24, V7
+	VBSL V7.B16, V24.B16, V23.B16
+	WORD $0x6ea7e6d8 // fcmgt V24, V22, V7
+	VBSL V7.B16, V22.B16, V24.B16
+	WORD $0x4e28d6f6 // add V22, V23, V8
+	WORD $0x4e28d719 // add V25, V24, V8
+	WORD $0x4ea8d6da // sub V26, V22, V8
+	WORD $0x4ea8d73b // sub V27, V25, V8
+	WORD $0x4ebad6fc // sub V28, V23, V26
+	WORD $0x4ebbd717 // sub V23, V24, V27
+	VSHL $23, V22.S4, V24.S4
+	VSHL $23, V25.S4, V22.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ccd39 // fmla V25, V9, V28
+	VMOV V10.B16, V26.B16
+	WORD $0x4e37cd3a // fmla V26, V9, V23
+	VMOV V11.B16, V27.B16
+	WORD $0x4e3ccf3b // fmla V27, V25, V28
+	VMOV V11.B16, V25.B16
+	WORD $0x4e37cf59 // fmla V25, V26, V23
+	VMOV V12.B16, V26.B16
+	WORD $0x4e3ccf7a // fmla V26, V27, V28
+	VMOV V12.B16, V27.B16
+	WORD $0x4e37cf3b // fmla V27, V25, V23
+	VMOV V13.B16, V23.B16
+	WORD $0x4e38cf57 // fmla V23, V26, V24
+	VMOV V13.B16, V24.B16
+	WORD $0x4e36cf78 // fmla V24, V27, V22
+	FMOVQ 160(R3), F22
+	FMOVQ 224(R3), F25
+	WORD $0x4e36cee3 // fmla V3, V23, V22
+	WORD $0x4e39cf03 // fmla V3, V24, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ecef6 // fmla V22, V23, V14
+	VMOV V15.B16, V23.B16
+	WORD $0x4e2ecf17 // fmla V23, V24, V14
+	WORD $0x4e301e98 // and V24, V20, V16
+	VSHL $16, V22.S4, V20.S4
+	WORD $0x4eb41f16 // or V22, V24, V20
+	WORD $0x4e301eb4 // and V20, V21, V16
+	VSHL $16, V23.S4, V21.S4
+	WORD $0x4eb51e97 // or V23, V20, V21
+	WORD $0x4eb786d4 // addWords V20, V22, V23
+	WORD $0x4e301e95 // and V21, V20, V16
+	VUSHR $16, V20.S4, V24.S4
+	WORD $0x4eb886b4 // addWords V20, V21, V24
+	WORD $0x4ea68686 // addWords V6, V20, V6
+	VUSHR $8, V22.S4, V20.S4
+	WORD $0x4e311e95 // and V21, V20, V17
+	WORD $0x4e321ef4 // and V20, V23, V18
+	VUSHR $8, V20.S4, V24.S4
+	WORD $0x4eb886b9 // addWords V25, V21, V24
+	WORD $0x4e301f38 // and V24, V25, V16
+	VUSHR $16, V25.S4, V26.S4
+	WORD $0x4eba8719 // addWords V25, V24, V26
+	WORD $0x4ea58725 // addWords V5, V25, V5
+	WORD $0x4eb41eb8 // or V24, V21, V20
+	FMOVQ F24, 32(R0)
+	WORD $0x4e311ed4 // and V20, V22, V17
+	VSHL $8, V23.S4, V21.S4
+	WORD $0x4e321eb6 // and V22, V21, V18
+	WORD $0x4eb61e95 // or V21, V20, V22
+	WORD $0x6e331eb4 // xor V20, V21, V19
+	FMOVQ F20, 32(R1)
+	FMOVQ 48(R2), F20
+	FMOVQ 112(R2), F21
+	WORD $0x4ea0d696 // sub V22, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e696 // fcmgt V22, V20, V7
+	VBSL V7.B16, V20.B16, V22.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4ea8d698 // sub V24, V20, V8
+	WORD $0x4ea8d6f9 // sub V25, V23, V8
+	WORD $0x4eb8d6ba // sub V26, V21, V24
+	WORD $0x4eb9d6d5 // sub V21, V22, V25
+	VSHL $23, V20.S4, V22.S4
+	VSHL $23, V23.S4, V20.S4
+	VMOV V10.B16, V23.B16
+	WORD $0x4e3acd37 // fmla V23, V9, V26
+	VMOV V10.B16, V24.B16
+	WORD $0x4e35cd38 // fmla V24, V9, V21
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3acef9 // fmla V25, V23, V26
+	VMOV V11.B16, V23.B16
+	WORD $0x4e35cf17 // fmla V23, V24, V21
+	VMOV V12.B16, V24.B16
+	WORD $0x4e3acf38 // fmla V24, V25, V26
+	VMOV V12.B16, V25.B16
+	WORD $0x4e35cef9 // fmla V25, V23, V21
+	VMOV V13.B16, V21.B16
+	WORD $0x4e36cf15 // fmla V21, V24, V22
+	VMOV V13.B16, V22.B16
+	WORD $0x4e34cf36 // fmla V22, V25, V20
+	FMOVQ 48(R3), F20
+	FMOVQ 112(R3), F23
+	WORD $0x4e34cea4 // fmla V4, V21, V20
+	WORD $0x4e37cec4 // fmla V4, V22, V23
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	VMOV V15.B16, V21.B16
+	WORD $0x4e2eced5 // fmla V21, V22, V14
+	FMOVQ 176(R2), F22
+	FMOVQ 240(R2), F23
+	WORD $0x4ea0d6d8 // sub V24, V22, V0
+	WORD $0x4ea0d6f6 // sub V22, V23, V0
+	WORD $0x6ea7e717 // fcmgt V23, V24, V7
+	VBSL V7.B16, V24.B16, V23.B16
+	WORD $0x6ea7e6d8 // fcmgt V24, V22, V7
+	VBSL V7.B16, V22.B16, V24.B16
+	WORD $0x4e28d6f6 // add V22, V23, V8
+	WORD $0x4e28d719 // add V25, V24, V8
+	WORD $0x4ea8d6da // sub V26, V22, V8
+	WORD $0x4ea8d73b // sub V27, V25, V8
+	WORD $0x4ebad6fc // sub V28, V23, V26
+	WORD $0x4ebbd717 // sub V23, V24, V27
+	VSHL $23, V22.S4, V24.S4
+	VSHL $23, V25.S4, V22.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ccd39 // fmla V25, V9, V28
+	VMOV V10.B16, V26.B16
+	WORD $0x4e37cd3a // fmla V26, V9, V23
+	VMOV V11.B16, V27.B16
+	WORD $0x4e3ccf3b // fmla V27, V25, V28
+	VMOV V11.B16, V25.B16
+	WORD $0x4e37cf59 // fmla V25, V26, V23
+	VMOV V12.B16, V26.B16
+	WORD $0x4e3ccf7a // fmla V26, V27, V28
+	VMOV V12.B16, V27.B16
+	WORD $0x4e37cf3b // fmla V27, V25, V23
+	VMOV V13.B16, V23.B16
+	WORD $0x4e38cf57 // fmla V23, V26, V24
+	VMOV V13.B16, V24.B16
+	WORD $0x4e36cf78 // fmla V24, V27, V22
+	FMOVQ 176(R3), F22
+	FMOVQ 240(R3), F25
+	WORD $0x4e36cee4 // fmla V4, V23, V22
+	WORD $0x4e39cf04 // fmla V4, V24, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ecef6 // fmla V22, V23, V14
+	VMOV V15.B16, V23.B16
+	WORD $0x4e2ecf17 // fmla V23, V24, V14
+	WORD $0x4e301e98 // and V24, V20, V16
+	VSHL $16, V22.S4, V20.S4
+	WORD $0x4eb41f16 // or V22, V24, V20
+	WORD $0x4e301eb4 // and V20, V21, V16
+	VSHL $16, V23.S4, V21.S4
+	WORD $0x4eb51e97 // or V23, V20, V21
+	WORD $0x4eb786d4 // addWords V20, V22, V23
+	WORD $0x4e301e95 // and V21, V20, V16
+	VUSHR $16, V20.S4, V24.S4
+	WORD $0x4eb886b4 // addWords V20, V21, V24
+	WORD $0x4ea68686 // addWords V6, V20, V6
+	VUSHR $8, V22.S4, V20.S4
+	WORD $0x4e311e95 // and V21, V20, V17
+	WORD $0x4e321ef4 // and V20, V23, V18
+	VUSHR $8, V20.S4, V24.S4
+	WORD $0x4eb886b9 // addWords V25, V21, V24
+	WORD $0x4e301f38 // and V24, V25, V16
+	VUSHR $16, V25.S4, V26.S4
+	WORD $0x4eba8719 // addWords V25, V24, V26
+	WORD $0x4ea58725 // addWords V5, V25, V5
+	WORD $0x4eb41eb8 // or V24, V21, V20
+	FMOVQ F24, 48(R0)
+	WORD $0x4e311ed4 // and V20, V22, V17
+	VSHL $8, V23.S4, V21.S4
+	WORD $0x4e321eb6 // and V22, V21, V18
+	WORD $0x4eb61e95 // or V21, V20, V22
+	WORD $0x6e331eb4 // xor V20, V21, V19
+	FMOVQ F20, 48(R1)
+	ADD $64, R0
+	SUB $64, R10
+	ADD $64, R1
+	SUB $64, R11
+	ADD $256, R2
+	SUB $64, R12
+	ADD $256, R3
+	SUB $64, R13
+	B loop
+done:
+	VEXT $8, V5.B16, V5.B16, V20.B16
+	WORD $0x4eb484a0 // addWords V0, V5, V20
+	VREV64 V0.S4, V5.S4
+	WORD $0x4ea58407 // addWords V7, V0, V5
+	FMOVQ F7, 0(R4)
+	VEXT $8, V6.B16, V6.B16, V0.B16
+	WORD $0x4ea084c5 // addWords V5, V6, V0
+	VREV64 V5.S4, V0.S4
+	WORD $0x4ea084a6 // addWords V6, V5, V0
+	FMOVQ F6, 64(R4)
+	WORD $0x4e23d420 // add V0, V1, V3
+	WORD $0x4e24d441 // add V1, V2, V4
+	WORD $0x4e21d402 // add V2, V0, V1
+	VEXT $8, V2.B16, V2.B16, V0.B16
+	WORD $0x4e20d441 // add V1, V2, V0
+	VREV64 V1.S4, V0.S4
+	WORD $0x4e20d422 // add V2, V1, V0
+	FMOVS F2, ret+112(FP)
+	RET
+
+TEXT ·rowWeightWordsNEON(SB), NOSPLIT, $0-116
+	MOVD $constants<>(SB), R9
+	MOVD high_base+0(FP), R0
+	MOVD high_len+8(FP), R10
+	MOVD low_base+24(FP), R1
+	MOVD low_len+32(FP), R11
+	MOVD scores_base+48(FP), R2
+	MOVD scores_len+56(FP), R12
+	MOVD inverses_base+72(FP), R3
+	MOVD inverses_len+80(FP), R13
+	MOVD sums+96(FP), R4
+	FMOVS highest+104(FP), F0
+	VDUP V0.S[0], V0.S4
+	FMOVQ 0(R9), F1
+	FMOVQ 0(R9), F2
+	FMOVQ 0(R9), F3
+	FMOVQ 0(R9), F4
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 0(R9), F7
+	FMOVQ 112(R9), F7
+	FMOVQ 128(R9), F8
+	FMOVQ 320(R9), F9
+	FMOVQ 336(R9), F10
+	FMOVQ 352(R9), F11
+	FMOVQ 368(R9), F12
+	FMOVQ 384(R9), F13
+	FMOVQ 400(R9), F14
+	FMOVQ 80(R9), F15
+	FMOVQ 480(R9), F16
+	FMOVQ 496(R9), F17
+loop:
+	CMP $64, R10
+	BLT done
+	CMP $64, R11
+	BLT done
+	CMP $64, R12
+	BLT done
+	CMP $64, R13
+	BLT done
+	FMOVQ 0(R2), F18
+	FMOVQ 16(R2), F19
+	FMOVQ 32(R2), F20
+	FMOVQ 48(R2), F21
+	WORD $0x4ea0d656 // sub V22, V18, V0
+	WORD $0x4ea0d672 // sub V18, V19, V0
+	WORD $0x4ea0d693 // sub V19, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e656 // fcmgt V22, V18, V7
+	VBSL V7.B16, V18.B16, V22.B16
+	WORD $0x6ea7e672 // fcmgt V18, V19, V7
+	VBSL V7.B16, V19.B16, V18.B16
+	WORD $0x6ea7e693 // fcmgt V19, V20, V7
+	VBSL V7.B16, V20.B16, V19.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4e28d658 // add V24, V18, V8
+	WORD $0x4e28d679 // add V25, V19, V8
+	WORD $0x4ea8d69a // sub V26, V20, V8
+	WORD $0x4ea8d6fb // sub V27, V23, V8
+	WORD $0x4ea8d71c // sub V28, V24, V8
+	WORD $0x4ea8d73d // sub V29, V25, V8
+	WORD $0x4ebad6be // sub V30, V21, V26
+	WORD $0x4ebbd6d5 // sub V21, V22, V27
+	WORD $0x4ebcd656 // sub V22, V18, V28
+	WORD $0x4ebdd672 // sub V18, V19, V29
+	VSHL $23, V20.S4, V19.S4
+	VSHL $23, V23.S4, V20.S4
+	VSHL $23, V24.S4, V23.S4
+	VSHL $23, V25.S4, V24.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ecd39 // fmla V25, V9, V30
+	VMOV V10.B16, V26.B16
+	WORD $0x4e35cd3a // fmla V26, V9, V21
+	VMOV V10.B16, V27.B16
+	WORD $0x4e36cd3b // fmla V27, V9, V22
+	VMOV V10.B16, V28.B16
+	WORD $0x4e32cd3c // fmla V28, V9, V18
+	VMOV V11.B16, V29.B16
+	WORD $0x4e3ecf3d // fmla V29, V25, V30
+	VMOV V11.B16, V25.B16
+	WORD $0x4e35cf59 // fmla V25, V26, V21
+	VMOV V11.B16, V26.B16
+	WORD $0x4e36cf7a // fmla V26, V27, V22
+	VMOV V11.B16, V27.B16
+	WORD $0x4e32cf9b // fmla V27, V28, V18
+	VMOV V12.B16, V28.B16
+	WORD $0x4e3ecfbc // fmla V28, V29, V30
+	VMOV V12.B16, V29.B16
+	WORD $0x4e35cf3d // fmla V29, V25, V21
+	VMOV V12.B16, V21.B16
+	WORD $0x4e36cf55 // fmla V21, V26, V22
+	VMOV V12.B16, V22.B16
+	WORD $0x4e32cf76 // fmla V22, V27, V18
+	VMOV V13.B16, V18.B16
+	WORD $0x4e33cf92 // fmla V18, V28, V19
+	VMOV V13.B16, V19.B16
+	WORD $0x4e34cfb3 // fmla V19, V29, V20
+	VMOV V13.B16, V20.B16
+	WORD $0x4e37ceb4 // fmla V20, V21, V23
+	VMOV V13.B16, V21.B16
+	WORD $0x4e38ced5 // fmla V21, V22, V24
+	FMOVQ 0(R3), F22
+	FMOVQ 16(R3), F23
+	FMOVQ 32(R3), F24
+	FMOVQ 48(R3), F25
+	WORD $0x4e36ce41 // fmla V1, V18, V22
+	WORD $0x4e37ce62 // fmla V2, V19, V23
+	WORD $0x4e38ce83 // fmla V3, V20, V24
+	WORD $0x4e39cea4 // fmla V4, V21, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ece56 // fmla V22, V18, V14
+	VMOV V15.B16, V18.B16
+	WORD $0x4e2ece72 // fmla V18, V19, V14
+	VMOV V15.B16, V19.B16
+	WORD $0x4e2ece93 // fmla V19, V20, V14
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	WORD $0x4eafd6d5 // sub V21, V22, V15
+	WORD $0x4eafd656 // sub V22, V18, V15
+	WORD $0x4eafd672 // sub V18, V19, V15
+	WORD $0x4eafd693 // sub V19, V20, V15
+	VMOV V15.B16, V20.B16
+	WORD $0x4e30ceb4 // fmla V20, V21, V16
+	VMOV V15.B16, V23.B16
+	WORD $0x4e30ced7 // fmla V23, V22, V16
+	VMOV V15.B16, V24.B16
+	WORD $0x4e30ce58 // fmla V24, V18, V16
+	VMOV V15.B16, V25.B16
+	WORD $0x4e30ce79 // fmla V25, V19, V16
+	WORD $0x4eafd69a // sub V26, V20, V15
+	WORD $0x4eafd6f4 // sub V20, V23, V15
+	WORD $0x4eafd717 // sub V23, V24, V15
+	WORD $0x4eafd738 // sub V24, V25, V15
+	WORD $0x4e31cf55 // fmla V21, V26, V17
+	WORD $0x4e31ce96 // fmla V22, V20, V17
+	WORD $0x4e31cef2 // fmla V18, V23, V17
+	WORD $0x4e31cf13 // fmla V19, V24, V17
+	WORD $0x4e21ab5f // fcvtns V31, V26, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 0(R0)
+	WORD $0x4e21aa9f // fcvtns V31, V20, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 8(R0)
+	WORD $0x4e21aaff // fcvtns V31, V23, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 16(R0)
+	WORD $0x4e21ab1f // fcvtns V31, V24, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 24(R0)
+	WORD $0x4e21aabf // fcvtns V31, V21, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 0(R1)
+	WORD $0x4e21aadf // fcvtns V31, V22, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 8(R1)
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 16(R1)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 24(R1)
+	WORD $0x4e25d745 // add V5, V26, V5
+	WORD $0x4e25d685 // add V5, V20, V5
+	WORD $0x4e25d6e5 // add V5, V23, V5
+	WORD $0x4e25d705 // add V5, V24, V5
+	WORD $0x4e26d6a6 // add V6, V21, V6
+	WORD $0x4e26d6c6 // add V6, V22, V6
+	WORD $0x4e26d646 // add V6, V18, V6
+	WORD $0x4e26d666 // add V6, V19, V6
+	FMOVQ 64(R2), F18
+	FMOVQ 80(R2), F19
+	FMOVQ 96(R2), F20
+	FMOVQ 112(R2), F21
+	WORD $0x4ea0d656 // sub V22, V18, V0
+	WORD $0x4ea0d672 // sub V18, V19, V0
+	WORD $0x4ea0d693 // sub V19, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e656 // fcmgt V22, V18, V7
+	VBSL V7.B16, V18.B16, V22.B16
+	WORD $0x6ea7e672 // fcmgt V18, V19, V7
+	VBSL V7.B16, V19.B16, V18.B16
+	WORD $0x6ea7e693 // fcmgt V19, V20, V7
+	VBSL V7.B16, V20.B16, V19.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4e28d658 // add V24, V18, V8
+	WORD $0x4e28d679 // add V25, V19, V8
+	WORD $0x4ea8d69a // sub V26, V20, V8
+	WORD $0x4ea8d6fb // sub V27, V23, V8
+	WORD $0x4ea8d71c // sub V28, V24, V8
+	WORD $0x4ea8d73d // sub V29, V25, V8
+	WORD $0x4ebad6be // sub V30, V21, V26
+	WORD $0x4ebbd6d5 // sub V21, V22, V27
+	WORD $0x4ebcd656 // sub V22, V18, V28
+	WORD $0x4ebdd672 // sub V18, V19, V29
+	VSHL $23, V20.S4, V19.S4
+	VSHL $23, V23.S4, V20.S4
+	VSHL $23, V24.S4, V23.S4
+	VSHL $23, V25.S4, V24.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ecd39 // fmla V25, V9, V30
+	VMOV V10.B16, V26.B16
+	WORD $0x4e35cd3a // fmla V26, V9, V21
+	VMOV V10.B16, V27.B16
+	WORD $0x4e36cd3b // fmla V27, V9, V22
+	VMOV V10.B16, V28.B16
+	WORD $0x4e32cd3c // fmla V28, V9, V18
+	VMOV V11.B16, V29.B16
+	WORD $0x4e3ecf3d // fmla V29, V25, V30
+	VMOV V11.B16, V25.B16
+	WORD $0x4e35cf59 // fmla V25, V26, V21
+	VMOV V11.B16, V26.B16
+	WORD $0x4e36cf7a // fmla V26, V27, V22
+	VMOV V11.B16, V27.B16
+	WORD $0x4e32cf9b // fmla V27, V28, V18
+	VMOV V12.B16, V28.B16
+	WORD $0x4e3ecfbc // fmla V28, V29, V30
+	VMOV V12.B16, V29.B16
+	WORD $0x4e35cf3d // fmla V29, V25, V21
+	VMOV V12.B16, V21.B16
+	WORD $0x4e36cf55 // fmla V21, V26, V22
+	VMOV V12.B16, V22.B16
+	WORD $0x4e32cf76 // fmla V22, V27, V18
+	VMOV V13.B16, V18.B16
+	WORD $0x4e33cf92 // fmla V18, V28, V19
+	VMOV V13.B16, V19.B16
+	WORD $0x4e34cfb3 // fmla V19, V29, V20
+	VMOV V13.B16, V20.B16
+	WORD $0x4e37ceb4 // fmla V20, V21, V23
+	VMOV V13.B16, V21.B16
+	WORD $0x4e38ced5 // fmla V21, V22, V24
+	FMOVQ 64(R3), F22
+	FMOVQ 80(R3), F23
+	FMOVQ 96(R3), F24
+	FMOVQ 112(R3), F25
+	WORD $0x4e36ce41 // fmla V1, V18, V22
+	WORD $0x4e37ce62 // fmla V2, V19, V23
+	WORD $0x4e38ce83 // fmla V3, V20, V24
+	WORD $0x4e39cea4 // fmla V4, V21, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ece56 // fmla V22, V18, V14
+	VMOV V15.B16, V18.B16
+	WORD $0x4e2ece72 // fmla V18, V19, V14
+	VMOV V15.B16, V19.B16
+	WORD $0x4e2ece93 // fmla V19, V20, V14
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	WORD $0x4eafd6d5 // sub V21, V22, V15
+	WORD $0x4eafd656 // sub V22, V18, V15
+	WORD $0x4eafd672 // sub V18, V19, V15
+	WORD $0x4eafd693 // sub V19, V20, V15
+	VMOV V15.B16, V20.B16
+	WORD $0x4e30ceb4 // fmla V20, V21, V16
+	VMOV V15.B16, V23.B16
+	WORD $0x4e30ced7 // fmla V23, V22, V16
+	VMOV V15.B16, V24.B16
+	WORD $0x4e30ce58 // fmla V24, V18, V16
+	VMOV V15.B16, V25.B16
+	WORD $0x4e30ce79 // fmla V25, V19, V16
+	WORD $0x4eafd69a // sub V26, V20, V15
+	WORD $0x4eafd6f4 // sub V20, V23, V15
+	WORD $0x4eafd717 // sub V23, V24, V15
+	WORD $0x4eafd738 // sub V24, V25, V15
+	WORD $0x4e31cf55 // fmla V21, V26, V17
+	WORD $0x4e31ce96 // fmla V22, V20, V17
+	WORD $0x4e31cef2 // fmla V18, V23, V17
+	WORD $0x4e31cf13 // fmla V19, V24, V17
+	WORD $0x4e21ab5f // fcvtns V31, V26, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 32(R0)
+	WORD $0x4e21aa9f // fcvtns V31, V20, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 40(R0)
+	WORD $0x4e21aaff // fcvtns V31, V23, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 48(R0)
+	WORD $0x4e21ab1f // fcvtns V31, V24, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 56(R0)
+	WORD $0x4e21aabf // fcvtns V31, V21, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 32(R1)
+	WORD $0x4e21aadf // fcvtns V31, V22, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 40(R1)
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 48(R1)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 56(R1)
+	WORD $0x4e25d745 // add V5, V26, V5
+	WORD $0x4e25d685 // add V5, V20, V5
+	WORD $0x4e25d6e5 // add V5, V23, V5
+	WORD $0x4e25d705 // add V5, V24, V5
+	WORD $0x4e26d6a6 // add V6, V21, V6
+	WORD $0x4e26d6c6 // add V6, V22, V6
+	WORD $0x4e26d646 // add V6, V18, V6
+	WORD $0x4e26d666 // add V6, V19, V6
+	FMOVQ 128(R2), F18
+	FMOVQ 144(R2), F19
+	FMOVQ 160(R2), F20
+	FMOVQ 176(R2), F21
+	WORD $0x4ea0d656 // sub V22, V18, V0
+	WORD $0x4ea0d672 // sub V18, V19, V0
+	WORD $0x4ea0d693 // sub V19, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e656 // fcmgt V22, V18, V7
+	VBSL V7.B16, V18.B16, V22.B16
+	WORD $0x6ea7e672 // fcmgt V18, V19, V7
+	VBSL V7.B16, V19.B16, V18.B16
+	WORD $0x6ea7e693 // fcmgt V19, V20, V7
+	VBSL V7.B16, V20.B16, V19.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4e28d658 // add V24, V18, V8
+	WORD $0x4e28d679 // add V25, V19, V8
+	WORD $0x4ea8d69a // sub V26, V20, V8
+	WORD $0x4ea8d6fb // sub V27, V23, V8
+	WORD $0x4ea8d71c // sub V28, V24, V8
+	WORD $0x4ea8d73d // sub V29, V25, V8
+	WORD $0x4ebad6be // sub V30, V21, V26
+	WORD $0x4ebbd6d5 // sub V21, V22, V27
+	WORD $0x4ebcd656 // sub V22, V18, V28
+	WORD $0x4ebdd672 // sub V18, V19, V29
+	VSHL $23, V20.S4, V19.S4
+	VSHL $23, V23.S4, V20.S4
+	VSHL $23, V24.S4, V23.S4
+	VSHL $23, V25.S4, V24.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ecd39 // fmla V25, V9, V30
+	VMOV V10.B16, V26.B16
+	WORD $0x4e35cd3a // fmla V26, V9, V21
+	VMOV V10.B16, V27.B16
+	WORD $0x4e36cd3b // fmla V27, V9, V22
+	VMOV V10.B16, V28.B16
+	WORD $0x4e32cd3c // fmla V28, V9, V18
+	VMOV V11.B16, V29.B16
+	WORD $0x4e3ecf3d // fmla V29, V25, V30
+	VMOV V11.B16, V25.B16
+	WORD $0x4e35cf59 // fmla V25, V26, V21
+	VMOV V11.B16, V26.B16
+	WORD $0x4e36cf7a // fmla V26, V27, V22
+	VMOV V11.B16, V27.B16
+	WORD $0x4e32cf9b // fmla V27, V28, V18
+	VMOV V12.B16, V28.B16
+	WORD $0x4e3ecfbc // fmla V28, V29, V30
+	VMOV V12.B16, V29.B16
+	WORD $0x4e35cf3d // fmla V29, V25, V21
+	VMOV V12.B16, V21.B16
+	WORD $0x4e36cf55 // fmla V21, V26, V22
+	VMOV V12.B16, V22.B16
+	WORD $0x4e32cf76 // fmla V22, V27, V18
+	VMOV V13.B16, V18.B16
+	WORD $0x4e33cf92 // fmla V18, V28, V19
+	VMOV V13.B16, V19.B16
+	WORD $0x4e34cfb3 // fmla V19, V29, V20
+	VMOV V13.B16, V20.B16
+	WORD $0x4e37ceb4 // fmla V20, V21, V23
+	VMOV V13.B16, V21.B16
+	WORD $0x4e38ced5 // fmla V21, V22, V24
+	FMOVQ 128(R3), F22
+	FMOVQ 144(R3), F23
+	FMOVQ 160(R3), F24
+	FMOVQ 176(R3), F25
+	WORD $0x4e36ce41 // fmla V1, V18, V22
+	WORD $0x4e37ce62 // fmla V2, V19, V23
+	WORD $0x4e38ce83 // fmla V3, V20, V24
+	WORD $0x4e39cea4 // fmla V4, V21, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ece56 // fmla V22, V18, V14
+	VMOV V15.B16, V18.B16
+	WORD $0x4e2ece72 // fmla V18, V19, V14
+	VMOV V15.B16, V19.B16
+	WORD $0x4e2ece93 // fmla V19, V20, V14
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	WORD $0x4eafd6d5 // sub V21, V22, V15
+	WORD $0x4eafd656 // sub V22, V18, V15
+	WORD $0x4eafd672 // sub V18, V19, V15
+	WORD $0x4eafd693 // sub V19, V20, V15
+	VMOV V15.B16, V20.B16
+	WORD $0x4e30ceb4 // fmla V20, V21, V16
+	VMOV V15.B16, V23.B16
+	WORD $0x4e30ced7 // fmla V23, V22, V16
+	VMOV V15.B16, V24.B16
+	WORD $0x4e30ce58 // fmla V24, V18, V16
+	VMOV V15.B16, V25.B16
+	WORD $0x4e30ce79 // fmla V25, V19, V16
+	WORD $0x4eafd69a // sub V26, V20, V15
+	WORD $0x4eafd6f4 // sub V20, V23, V15
+	WORD $0x4eafd717 // sub V23, V24, V15
+	WORD $0x4eafd738 // sub V24, V25, V15
+	WORD $0x4e31cf55 // fmla V21, V26, V17
+	WORD $0x4e31ce96 // fmla V22, V20, V17
+	WORD $0x4e31cef2 // fmla V18, V23, V17
+	WORD $0x4e31cf13 // fmla V19, V24, V17
+	WORD $0x4e21ab5f // fcvtns V31, V26, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 64(R0)
+	WORD $0x4e21aa9f // fcvtns V31, V20, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 72(R0)
+	WORD $0x4e21aaff // fcvtns V31, V23, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 80(R0)
+	WORD $0x4e21ab1f // fcvtns V31, V24, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 88(R0)
+	WORD $0x4e21aabf // fcvtns V31, V21, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 64(R1)
+	WORD $0x4e21aadf // fcvtns V31, V22, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 72(R1)
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 80(R1)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 88(R1)
+	WORD $0x4e25d745 // add V5, V26, V5
+	WORD $0x4e25d685 // add V5, V20, V5
+	WORD $0x4e25d6e5 // add V5, V23, V5
+	WORD $0x4e25d705 // add V5, V24, V5
+	WORD $0x4e26d6a6 // add V6, V21, V6
+	WORD $0x4e26d6c6 // add V6, V22, V6
+	WORD $0x4e26d646 // add V6, V18, V6
+	WORD $0x4e26d666 // add V6, V19, V6
+	FMOVQ 192(R2), F18
+	FMOVQ 208(R2), F19
+	FMOVQ 224(R2), F20
+	FMOVQ 240(R2), F21
+	WORD $0x4ea0d656 // sub V22, V18, V0
+	WORD $0x4ea0d672 // sub V18, V19, V0
+	WORD $0x4ea0d693 // sub V19, V20, V0
+	WORD $0x4ea0d6b4 // sub V20, V21, V0
+	WORD $0x6ea7e6d5 // fcmgt V21, V22, V7
+	VBSL V7.B16, V22.B16, V21.B16
+	WORD $0x6ea7e656 // fcmgt V22, V18, V7
+	VBSL V7.B16, V18.B16, V22.B16
+	WORD $0x6ea7e672 // fcmgt V18, V19, V7
+	VBSL V7.B16, V19.B16, V18.B16
+	WORD $0x6ea7e693 // fcmgt V19, V20, V7
+	VBSL V7.B16, V20.B16, V19.B16
+	WORD $0x4e28d6b4 // add V20, V21, V8
+	WORD $0x4e28d6d7 // add V23, V22, V8
+	WORD $0x4e28d658 // add V24, V18, V8
+	WORD $0x4e28d679 // add V25, V19, V8
+	WORD $0x4ea8d69a // sub V26, V20, V8
+	WORD $0x4ea8d6fb // sub V27, V23, V8
+	WORD $0x4ea8d71c // sub V28, V24, V8
+	WORD $0x4ea8d73d // sub V29, V25, V8
+	WORD $0x4ebad6be // sub V30, V21, V26
+	WORD $0x4ebbd6d5 // sub V21, V22, V27
+	WORD $0x4ebcd656 // sub V22, V18, V28
+	WORD $0x4ebdd672 // sub V18, V19, V29
+	VSHL $23, V20.S4, V19.S4
+	VSHL $23, V23.S4, V20.S4
+	VSHL $23, V24.S4, V23.S4
+	VSHL $23, V25.S4, V24.S4
+	VMOV V10.B16, V25.B16
+	WORD $0x4e3ecd39 // fmla V25, V9, V30
+	VMOV V10.B16, V26.B16
+	WORD $0x4e35cd3a // fmla V26, V9, V21
+	VMOV V10.B16, V27.B16
+	WORD $0x4e36cd3b // fmla V27, V9, V22
+	VMOV V10.B16, V28.B16
+	WORD $0x4e32cd3c // fmla V28, V9, V18
+	VMOV V11.B16, V29.B16
+	WORD $0x4e3ecf3d // fmla V29, V25, V30
+	VMOV V11.B16, V25.B16
+	WORD $0x4e35cf59 // fmla V25, V26, V21
+	VMOV V11.B16, V26.B16
+	WORD $0x4e36cf7a // fmla V26, V27, V22
+	VMOV V11.B16, V27.B16
+	WORD $0x4e32cf9b // fmla V27, V28, V18
+	VMOV V12.B16, V28.B16
+	WORD $0x4e3ecfbc // fmla V28, V29, V30
+	VMOV V12.B16, V29.B16
+	WORD $0x4e35cf3d // fmla V29, V25, V21
+	VMOV V12.B16, V21.B16
+	WORD $0x4e36cf55 // fmla V21, V26, V22
+	VMOV V12.B16, V22.B16
+	WORD $0x4e32cf76 // fmla V22, V27, V18
+	VMOV V13.B16, V18.B16
+	WORD $0x4e33cf92 // fmla V18, V28, V19
+	VMOV V13.B16, V19.B16
+	WORD $0x4e34cfb3 // fmla V19, V29, V20
+	VMOV V13.B16, V20.B16
+	WORD $0x4e37ceb4 // fmla V20, V21, V23
+	VMOV V13.B16, V21.B16
+	WORD $0x4e38ced5 // fmla V21, V22, V24
+	FMOVQ 192(R3), F22
+	FMOVQ 208(R3), F23
+	FMOVQ 224(R3), F24
+	FMOVQ 240(R3), F25
+	WORD $0x4e36ce41 // fmla V1, V18, V22
+	WORD $0x4e37ce62 // fmla V2, V19, V23
+	WORD $0x4e38ce83 // fmla V3, V20, V24
+	WORD $0x4e39cea4 // fmla V4, V21, V25
+	VMOV V15.B16, V22.B16
+	WORD $0x4e2ece56 // fmla V22, V18, V14
+	VMOV V15.B16, V18.B16
+	WORD $0x4e2ece72 // fmla V18, V19, V14
+	VMOV V15.B16, V19.B16
+	WORD $0x4e2ece93 // fmla V19, V20, V14
+	VMOV V15.B16, V20.B16
+	WORD $0x4e2eceb4 // fmla V20, V21, V14
+	WORD $0x4eafd6d5 // sub V21, V22, V15
+	WORD $0x4eafd656 // sub V22, V18, V15
+	WORD $0x4eafd672 // sub V18, V19, V15
+	WORD $0x4eafd693 // sub V19, V20, V15
+	VMOV V15.B16, V20.B16
+	WORD $0x4e30ceb4 // fmla V20, V21, V16
+	VMOV V15.B16, V23.B16
+	WORD $0x4e30ced7 // fmla V23, V22, V16
+	VMOV V15.B16, V24.B16
+	WORD $0x4e30ce58 // fmla V24, V18, V16
+	VMOV V15.B16, V25.B16
+	WORD $0x4e30ce79 // fmla V25, V19, V16
+	WORD $0x4eafd69a // sub V26, V20, V15
+	WORD $0x4eafd6f4 // sub V20, V23, V15
+	WORD $0x4eafd717 // sub V23, V24, V15
+	WORD $0x4eafd738 // sub V24, V25, V15
+	WORD $0x4e31cf55 // fmla V21, V26, V17
+	WORD $0x4e31ce96 // fmla V22, V20, V17
+	WORD $0x4e31cef2 // fmla V18, V23, V17
+	WORD $0x4e31cf13 // fmla V19, V24, V17
+	WORD $0x4e21ab5f // fcvtns V31, V26, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 96(R0)
+	WORD $0x4e21aa9f // fcvtns V31, V20, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 104(R0)
+	WORD $0x4e21aaff // fcvtns V31, V23, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 112(R0)
+	WORD $0x4e21ab1f // fcvtns V31, V24, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 120(R0)
+	WORD $0x4e21aabf // fcvtns V31, V21, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 96(R1)
+	WORD $0x4e21aadf // fcvtns V31, V22, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 104(R1)
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 112(R1)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 120(R1)
+	WORD $0x4e25d745 // add V5, V26, V5
+	WORD $0x4e25d685 // add V5, V20, V5
+	WORD $0x4e25d6e5 // add V5, V23, V5
+	WORD $0x4e25d705 // add V5, V24, V5
+	WORD $0x4e26d6a6 // add V6, V21, V6
+	WORD $0x4e26d6c6 // add V6, V22, V6
+	WORD $0x4e26d646 // add V6, V18, V6
+	WORD $0x4e26d666 // add V6, V19, V6
+	ADD $128, R0
+	SUB $64, R10
+	ADD $128, R1
+	SUB $64, R11
+	ADD $256, R2
+	SUB $64, R12
+	ADD $256, R3
+	SUB $64, R13
+	B loop
+done:
+	VEXT $8, V5.B16, V5.B16, V18.B16
+	WORD $0x4e32d4a0 // add V0, V5, V18
+	VREV64 V0.S4, V5.S4
+	WORD $0x4e25d407 // add V7, V0, V5
+	FMOVQ F7, 0(R4)
+	VEXT $8, V6.B16, V6.B16, V0.B16
+	WORD $0x4e20d4c5 // add V5, V6, V0
+	VREV64 V5.S4, V0.S4
+	WORD $0x4e20d4a6 // add V6, V5, V0
+	FMOVQ F6, 64(R4)
+	WORD $0x4e23d420 // add V0, V1, V3
+	WORD $0x4e24d441 // add V1, V2, V4
+	WORD $0x4e21d402 // add V2, V0, V1
+	VEXT $8, V2.B16, V2.B16, V0.B16
+	WORD $0x4e20d441 // add V1, V2, V0
+	VREV64 V1.S4, V0.S4
+	WORD $0x4e20d422 // add V2, V1, V0
+	FMOVS F2, ret+112(FP)
+	RET
+
+TEXT ·rowWholeWeightsNEON(SB), NOSPLIT, $0-92
+	MOVD $constants<>(SB), R9
+	MOVD to_base+0(FP), R0
+	MOVD to_len+8(FP), R10
+	MOVD scores_base+24(FP), R1
+	MOVD scores_len+32(FP), R11
+	MOVD inverses_base+48(FP), R2
+	MOVD inverses_len+56(FP), R12
+	MOVD sums+72(FP), R3
+	FMOVS highest+80(FP), F0
+	VDUP V0.S[0], V0.S4
+	FMOVQ 0(R9), F1
+	FMOVQ 0(R9), F2
+	FMOVQ 0(R9), F3
+	FMOVQ 0(R9), F4
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F5
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 0(R9), F6
+	FMOVQ 112(R9), F6
+	FMOVQ 128(R9), F7
+	FMOVQ 320(R9), F8
+	FMOVQ 336(R9), F9
+	FMOVQ 352(R9), F10
+	FMOVQ 368(R9), F11
+	FMOVQ 384(R9), F12
+	FMOVQ 400(R9), F13
+	FMOVQ 80(R9), F14
+loop:
+	CMP $64, R10
+	BLT done
+	CMP $64, R11
+	BLT done
+	CMP $64, R12
+	BLT done
+	FMOVQ 0(R1), F15
+	FMOVQ 16(R1), F16
+	FMOVQ 32(R1), F17
+	FMOVQ 48(R1), F18
+	WORD $0x4ea0d5f3 // sub V19, V15, V0
+	WORD $0x4ea0d60f // sub V15, V16, V0
+	WORD $0x4ea0d630 // sub V16, V17, V0
+	WORD $0x4ea0d651 // sub V17, V18, V0
+	WORD $0x6ea6e672 // fcmgt V18, V19, V6
+	VBSL V6.B16, V19.B16, V18.B16
+	WORD $0x6ea6e5f3 // fcmgt V19, V15, V6
+	VBSL V6.B16, V15.B16, V19.B16
+	WORD $0x6ea6e60f // fcmgt V15, V16, V6
+	VBSL V6.B16, V16.B16, V15.B16
+	WORD $0x6ea6e630 // fcmgt V16, V17, V6
+	VBSL V6.B16, V17.B16, V16.B16
+	WORD $0x4e27d651 // add V17, V18, V7
+	WORD $0x4e27d674 // add V20, V19, V7
+	WORD $0x4e27d5f5 // add V21, V15, V7
+	WORD $0x4e27d616 // add V22, V16, V7
+	WORD $0x4ea7d637 // sub V23, V17, V7
+	WORD $0x4ea7d698 // sub V24, V20, V7
+	WORD $0x4ea7d6b9 // sub V25, V21, V7
+	WORD $0x4ea7d6da // sub V26, V22, V7
+	WORD $0x4eb7d65b // sub V27, V18, V23
+	WORD $0x4eb8d672 // sub V18, V19, V24
+	WORD $0x4eb9d5f3 // sub V19, V15, V25
+	WORD $0x4ebad60f // sub V15, V16, V26
+	VSHL $23, V17.S4, V16.S4
+	VSHL $23, V20.S4, V17.S4
+	VSHL $23, V21.S4, V20.S4
+	VSHL $23, V22.S4, V21.S4
+	VMOV V9.B16, V22.B16
+	WORD $0x4e3bcd16 // fmla V22, V8, V27
+	VMOV V9.B16, V23.B16
+	WORD $0x4e32cd17 // fmla V23, V8, V18
+	VMOV V9.B16, V24.B16
+	WORD $0x4e33cd18 // fmla V24, V8, V19
+	VMOV V9.B16, V25.B16
+	WORD $0x4e2fcd19 // fmla V25, V8, V15
+	VMOV V10.B16, V26.B16
+	WORD $0x4e3bceda // fmla V26, V22, V27
+	VMOV V10.B16, V22.B16
+	WORD $0x4e32cef6 // fmla V22, V23, V18
+	VMOV V10.B16, V23.B16
+	WORD $0x4e33cf17 // fmla V23, V24, V19
+	VMOV V10.B16, V24.B16
+	WORD $0x4e2fcf38 // fmla V24, V25, V15
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3bcf59 // fmla V25, V26, V27
+	VMOV V11.B16, V26.B16
+	WORD $0x4e32ceda // fmla V26, V22, V18
+	VMOV V11.B16, V18.B16
+	WORD $0x4e33cef2 // fmla V18, V23, V19
+	VMOV V11.B16, V19.B16
+	WORD $0x4e2fcf13 // fmla V19, V24, V15
+	VMOV V12.B16, V15.B16
+	WORD $0x4e30cf2f // fmla V15, V25, V16
+	VMOV V12.B16, V16.B16
+	WORD $0x4e31cf50 // fmla V16, V26, V17
+	VMOV V12.B16, V17.B16
+	WORD $0x4e34ce51 // fmla V17, V18, V20
+	VMOV V12.B16, V18.B16
+	WORD $0x4e35ce72 // fmla V18, V19, V21
+	FMOVQ 0(R2), F19
+	FMOVQ 16(R2), F20
+	FMOVQ 32(R2), F21
+	FMOVQ 48(R2), F22
+	WORD $0x4e33cde1 // fmla V1, V15, V19
+	WORD $0x4e34ce02 // fmla V2, V16, V20
+	WORD $0x4e35ce23 // fmla V3, V17, V21
+	WORD $0x4e36ce44 // fmla V4, V18, V22
+	VMOV V14.B16, V19.B16
+	WORD $0x4e2dcdf3 // fmla V19, V15, V13
+	VMOV V14.B16, V15.B16
+	WORD $0x4e2dce0f // fmla V15, V16, V13
+	VMOV V14.B16, V16.B16
+	WORD $0x4e2dce30 // fmla V16, V17, V13
+	VMOV V14.B16, V17.B16
+	WORD $0x4e2dce51 // fmla V17, V18, V13
+	WORD $0x4eaed672 // sub V18, V19, V14
+	WORD $0x4eaed5f3 // sub V19, V15, V14
+	WORD $0x4eaed60f // sub V15, V16, V14
+	WORD $0x4eaed630 // sub V16, V17, V14
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 0(R0)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 8(R0)
+	WORD $0x4e21a9ff // fcvtns V31, V15, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 16(R0)
+	WORD $0x4e21aa1f // fcvtns V31, V16, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 24(R0)
+	WORD $0x4e25d645 // add V5, V18, V5
+	WORD $0x4e25d665 // add V5, V19, V5
+	WORD $0x4e25d5e5 // add V5, V15, V5
+	WORD $0x4e25d605 // add V5, V16, V5
+	FMOVQ 64(R1), F15
+	FMOVQ 80(R1), F16
+	FMOVQ 96(R1), F17
+	FMOVQ 112(R1), F18
+	WORD $0x4ea0d5f3 // sub V19, V15, V0
+	WORD $0x4ea0d60f // sub V15, V16, V0
+	WORD $0x4ea0d630 // sub V16, V17, V0
+	WORD $0x4ea0d651 // sub V17, V18, V0
+	WORD $0x6ea6e672 // fcmgt V18, V19, V6
+	VBSL V6.B16, V19.B16, V18.B16
+	WORD $0x6ea6e5f3 // fcmgt V19, V15, V6
+	VBSL V6.B16, V15.B16, V19.B16
+	WORD $0x6ea6e60f // fcmgt V15, V16, V6
+	VBSL V6.B16, V16.B16, V15.B16
+	WORD $0x6ea6e630 // fcmgt V16, V17, V6
+	VBSL V6.B16, V17.B16, V16.B16
+	WORD $0x4e27d651 // add V17, V18, V7
+	WORD $0x4e27d674 // add V20, V19, V7
+	WORD $0x4e27d5f5 // add V21, V15, V7
+	WORD $0x4e27d616 // add V22, V16, V7
+	WORD $0x4ea7d637 // sub V23, V17, V7
+	WORD $0x4ea7d698 // sub V24, V20, V7
+	WORD $0x4ea7d6b9 // sub V25, V21, V7
+	WORD $0x4ea7d6da // sub V26, V22, V7
+	WORD $0x4eb7d65b // sub V27, V18, V23
+	WORD $0x4eb8d672 // sub V18, V19, V24
+	WORD $0x4eb9d5f3 // sub V19, V15, V25
+	WORD $0x4ebad60f // sub V15, V16, V26
+	VSHL $23, V17.S4, V16.S4
+	VSHL $23, V20.S4, V17.S4
+	VSHL $23, V21.S4, V20.S4
+	VSHL $23, V22.S4, V21.S4
+	VMOV V9.B16, V22.B16
+	WORD $0x4e3bcd16 // fmla V22, V8, V27
+	VMOV V9.B16, V23.B16
+	WORD $0x4e32cd17 // fmla V23, V8, V18
+	VMOV V9.B16, V24.B16
+	WORD $0x4e33cd18 // fmla V24, V8, V19
+	VMOV V9.B16, V25.B16
+	WORD $0x4e2fcd19 // fmla V25, V8, V15
+	VMOV V10.B16, V26.B16
+	WORD $0x4e3bceda // fmla V26, V22, V27
+	VMOV V10.B16, V22.B16
+	WORD $0x4e32cef6 // fmla V22, V23, V18
+	VMOV V10.B16, V23.B16
+	WORD $0x4e33cf17 // fmla V23, V24, V19
+	VMOV V10.B16, V24.B16
+	WORD $0x4e2fcf38 // fmla V24, V25, V15
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3bcf59 // fmla V25, V26, V27
+	VMOV V11.B16, V26.B16
+	WORD $0x4e32ceda // fmla V26, V22, V18
+	VMOV V11.B16, V18.B16
+	WORD $0x4e33cef2 // fmla V18, V23, V19
+	VMOV V11.B16, V19.B16
+	WORD $0x4e2fcf13 // fmla V19, V24, V15
+	VMOV V12.B16, V15.B16
+	WORD $0x4e30cf2f // fmla V15, V25, V16
+	VMOV V12.B16, V16.B16
+	WORD $0x4e31cf50 // fmla V16, V26, V17
+	VMOV V12.B16, V17.B16
+	WORD $0x4e34ce51 // fmla V17, V18, V20
+	VMOV V12.B16, V18.B16
+	WORD $0x4e35ce72 // fmla V18, V19, V21
+	FMOVQ 64(R2), F19
+	FMOVQ 80(R2), F20
+	FMOVQ 96(R2), F21
+	FMOVQ 112(R2), F22
+	WORD $0x4e33cde1 // fmla V1, V15, V19
+	WORD $0x4e34ce02 // fmla V2, V16, V20
+	WORD $0x4e35ce23 // fmla V3, V17, V21
+	WORD $0x4e36ce44 // fmla V4, V18, V22
+	VMOV V14.B16, V19.B16
+	WORD $0x4e2dcdf3 // fmla V19, V15, V13
+	VMOV V14.B16, V15.B16
+	WORD $0x4e2dce0f // fmla V15, V16, V13
+	VMOV V14.B16, V16.B16
+	WORD $0x4e2dce30 // fmla V16, V17, V13
+	VMOV V14.B16, V17.B16
+	WORD $0x4e2dce51 // fmla V17, V18, V13
+	WORD $0x4eaed672 // sub V18, V19, V14
+	WORD $0x4eaed5f3 // sub V19, V15, V14
+	WORD $0x4eaed60f // sub V15, V16, V14
+	WORD $0x4eaed630 // sub V16, V17, V14
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 32(R0)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 40(R0)
+	WORD $0x4e21a9ff // fcvtns V31, V15, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 48(R0)
+	WORD $0x4e21aa1f // fcvtns V31, V16, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 56(R0)
+	WORD $0x4e25d645 // add V5, V18, V5
+	WORD $0x4e25d665 // add V5, V19, V5
+	WORD $0x4e25d5e5 // add V5, V15, V5
+	WORD $0x4e25d605 // add V5, V16, V5
+	FMOVQ 128(R1), F15
+	FMOVQ 144(R1), F16
+	FMOVQ 160(R1), F17
+	FMOVQ 176(R1), F18
+	WORD $0x4ea0d5f3 // sub V19, V15, V0
+	WORD $0x4ea0d60f // sub V15, V16, V0
+	WORD $0x4ea0d630 // sub V16, V17, V0
+	WORD $0x4ea0d651 // sub V17, V18, V0
+	WORD $0x6ea6e672 // fcmgt V18, V19, V6
+	VBSL V6.B16, V19.B16, V18.B16
+	WORD $0x6ea6e5f3 // fcmgt V19, V15, V6
+	VBSL V6.B16, V15.B16, V19.B16
+	WORD $0x6ea6e60f // fcmgt V15, V16, V6
+	VBSL V6.B16, V16.B16, V15.B16
+	WORD $0x6ea6e630 // fcmgt V16, V17, V6
+	VBSL V6.B16, V17.B16, V16.B16
+	WORD $0x4e27d651 // add V17, V18, V7
+	WORD $0x4e27d674 // add V20, V19, V7
+	WORD $0x4e27d5f5 // add V21, V15, V7
+	WORD $0x4e27d616 // add V22, V16, V7
+	WORD $0x4ea7d637 // sub V23, V17, V7
+	WORD $0x4ea7d698 // sub V24, V20, V7
+	WORD $0x4ea7d6b9 // sub V25, V21, V7
+	WORD $0x4ea7d6da // sub V26, V22, V7
+	WORD $0x4eb7d65b // sub V27, V18, V23
+	WORD $0x4eb8d672 // sub V18, V19, V24
+	WORD $0x4eb9d5f3 // sub V19, V15, V25
+	WORD $0x4ebad60f // sub V15, V16, V26
+	VSHL $23, V17.S4, V16.S4
+	VSHL $23, V20.S4, V17.S4
+	VSHL $23, V21.S4, V20.S4
+	VSHL $23, V22.S4, V21.S4
+	VMOV V9.B16, V22.B16
+	WORD $0x4e3bcd16 // fmla V22, V8, V27
+	VMOV V9.B16, V23.B16
+	WORD $0x4e32cd17 // fmla V23, V8, V18
+	VMOV V9.B16, V24.B16
+	WORD $0x4e33cd18 // fmla V24, V8, V19
+	VMOV V9.B16, V25.B16
+	WORD $0x4e2fcd19 // fmla V25, V8, V15
+	VMOV V10.B16, V26.B16
+	WORD $0x4e3bceda // fmla V26, V22, V27
+	VMOV V10.B16, V22.B16
+	WORD $0x4e32cef6 // fmla V22, V23, V18
+	VMOV V10.B16, V23.B16
+	WORD $0x4e33cf17 // fmla V23, V24, V19
+	VMOV V10.B16, V24.B16
+	WORD $0x4e2fcf38 // fmla V24, V25, V15
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3bcf59 // fmla V25, V26, V27
+	VMOV V11.B16, V26.B16
+	WORD $0x4e32ceda // fmla V26, V22, V18
+	VMOV V11.B16, V18.B16
+	WORD $0x4e33cef2 // fmla V18, V23, V19
+	VMOV V11.B16, V19.B16
+	WORD $0x4e2fcf13 // fmla V19, V24, V15
+	VMOV V12.B16, V15.B16
+	WORD $0x4e30cf2f // fmla V15, V25, V16
+	VMOV V12.B16, V16.B16
+	WORD $0x4e31cf50 // fmla V16, V26, V17
+	VMOV V12.B16, V17.B16
+	WORD $0x4e34ce51 // fmla V17, V18, V20
+	VMOV V12.B16, V18.B16
+	WORD $0x4e35ce72 // fmla V18, V19, V21
+	FMOVQ 128(R2), F19
+	FMOVQ 144(R2), F20
+	FMOVQ 160(R2), F21
+	FMOVQ 176(R2), F22
+	WORD $0x4e33cde1 // fmla V1, V15, V19
+	WORD $0x4e34ce02 // fmla V2, V16, V20
+	WORD $0x4e35ce23 // fmla V3, V17, V21
+	WORD $0x4e36ce44 // fmla V4, V18, V22
+	VMOV V14.B16, V19.B16
+	WORD $0x4e2dcdf3 // fmla V19, V15, V13
+	VMOV V14.B16, V15.B16
+	WORD $0x4e2dce0f // fmla V15, V16, V13
+	VMOV V14.B16, V16.B16
+	WORD $0x4e2dce30 // fmla V16, V17, V13
+	VMOV V14.B16, V17.B16
+	WORD $0x4e2dce51 // fmla V17, V18, V13
+	WORD $0x4eaed672 // sub V18, V19, V14
+	WORD $0x4eaed5f3 // sub V19, V15, V14
+	WORD $0x4eaed60f // sub V15, V16, V14
+	WORD $0x4eaed630 // sub V16, V17, V14
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 64(R0)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 72(R0)
+	WORD $0x4e21a9ff // fcvtns V31, V15, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 80(R0)
+	WORD $0x4e21aa1f // fcvtns V31, V16, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 88(R0)
+	WORD $0x4e25d645 // add V5, V18, V5
+	WORD $0x4e25d665 // add V5, V19, V5
+	WORD $0x4e25d5e5 // add V5, V15, V5
+	WORD $0x4e25d605 // add V5, V16, V5
+	FMOVQ 192(R1), F15
+	FMOVQ 208(R1), F16
+	FMOVQ 224(R1), F17
+	FMOVQ 240(R1), F18
+	WORD $0x4ea0d5f3 // sub V19, V15, V0
+	WORD $0x4ea0d60f // sub V15, V16, V0
+	WORD $0x4ea0d630 // sub V16, V17, V0
+	WORD $0x4ea0d651 // sub V17, V18, V0
+	WORD $0x6ea6e672 // fcmgt V18, V19, V6
+	VBSL V6.B16, V19.B16, V18.B16
+	WORD $0x6ea6e5f3 // fcmgt V19, V15, V6
+	VBSL V6.B16, V15.B16, V19.B16
+	WORD $0x6ea6e60f // fcmgt V15, V16, V6
+	VBSL V6.B16, V16.B16, V15.B16
+	WORD $0x6ea6e630 // fcmgt V16, V17, V6
+	VBSL V6.B16, V17.B16, V16.B16
+	WORD $0x4e27d651 // add V17, V18, V7
+	WORD $0x4e27d674 // add V20, V19, V7
+	WORD $0x4e27d5f5 // add V21, V15, V7
+	WORD $0x4e27d616 // add V22, V16, V7
+	WORD $0x4ea7d637 // sub V23, V17, V7
+	WORD $0x4ea7d698 // sub V24, V20, V7
+	WORD $0x4ea7d6b9 // sub V25, V21, V7
+	WORD $0x4ea7d6da // sub V26, V22, V7
+	WORD $0x4eb7d65b // sub V27, V18, V23
+	WORD $0x4eb8d672 // sub V18, V19, V24
+	WORD $0x4eb9d5f3 // sub V19, V15, V25
+	WORD $0x4ebad60f // sub V15, V16, V26
+	VSHL $23, V17.S4, V16.S4
+	VSHL $23, V20.S4, V17.S4
+	VSHL $23, V21.S4, V20.S4
+	VSHL $23, V22.S4, V21.S4
+	VMOV V9.B16, V22.B16
+	WORD $0x4e3bcd16 // fmla V22, V8, V27
+	VMOV V9.B16, V23.B16
+	WORD $0x4e32cd17 // fmla V23, V8, V18
+	VMOV V9.B16, V24.B16
+	WORD $0x4e33cd18 // fmla V24, V8, V19
+	VMOV V9.B16, V25.B16
+	WORD $0x4e2fcd19 // fmla V25, V8, V15
+	VMOV V10.B16, V26.B16
+	WORD $0x4e3bceda // fmla V26, V22, V27
+	VMOV V10.B16, V22.B16
+	WORD $0x4e32cef6 // fmla V22, V23, V18
+	VMOV V10.B16, V23.B16
+	WORD $0x4e33cf17 // fmla V23, V24, V19
+	VMOV V10.B16, V24.B16
+	WORD $0x4e2fcf38 // fmla V24, V25, V15
+	VMOV V11.B16, V25.B16
+	WORD $0x4e3bcf59 // fmla V25, V26, V27
+	VMOV V11.B16, V26.B16
+	WORD $0x4e32ceda // fmla V26, V22, V18
+	VMOV V11.B16, V18.B16
+	WORD $0x4e33cef2 // fmla V18, V23, V19
+	VMOV V11.B16, V19.B16
+	WORD $0x4e2fcf13 // fmla V19, V24, V15
+	VMOV V12.B16, V15.B16
+	WORD $0x4e30cf2f // fmla V15, V25, V16
+	VMOV V12.B16, V16.B16
+	WORD $0x4e31cf50 // fmla V16, V26, V17
+	VMOV V12.B16, V17.B16
+	WORD $0x4e34ce51 // fmla V17, V18, V20
+	VMOV V12.B16, V18.B16
+	WORD $0x4e35ce72 // fmla V18, V19, V21
+	FMOVQ 192(R2), F19
+	FMOVQ 208(R2), F20
+	FMOVQ 224(R2), F21
+	FMOVQ 240(R2), F22
+	WORD $0x4e33cde1 // fmla V1, V15, V19
+	WORD $0x4e34ce02 // fmla V2, V16, V20
+	WORD $0x4e35ce23 // fmla V3, V17, V21
+	WORD $0x4e36ce44 // fmla V4, V18, V22
+	VMOV V14.B16, V19.B16
+	WORD $0x4e2dcdf3 // fmla V19, V15, V13
+	VMOV V14.B16, V15.B16
+	WORD $0x4e2dce0f // fmla V15, V16, V13
+	VMOV V14.B16, V16.B16
+	WORD $0x4e2dce30 // fmla V16, V17, V13
+	VMOV V14.B16, V17.B16
+	WORD $0x4e2dce51 // fmla V17, V18, V13
+	WORD $0x4eaed672 // sub V18, V19, V14
+	WORD $0x4eaed5f3 // sub V19, V15, V14
+	WORD $0x4eaed60f // sub V15, V16, V14
+	WORD $0x4eaed630 // sub V16, V17, V14
+	WORD $0x4e21aa5f // fcvtns V31, V18, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 96(R0)
+	WORD $0x4e21aa7f // fcvtns V31, V19, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 104(R0)
+	WORD $0x4e21a9ff // fcvtns V31, V15, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 112(R0)
+	WORD $0x4e21aa1f // fcvtns V31, V16, V0
+	WORD $0x0e612bff // xtn.h V31, V31, V0
+	FMOVD F31, 120(R0)
+	WORD $0x4e25d645 // add V5, V18, V5
+	WORD $0x4e25d665 // add V5, V19, V5
+	WORD $0x4e25d5e5 // add V5, V15, V5
+	WORD $0x4e25d605 // add V5, V16, V5
+	ADD $128, R0
+	SUB $64, R10
+	ADD $256, R1
+	SUB $64, R11
+	ADD $256, R2
+	SUB $64, R12
+	B loop
+done:
+	VEXT $8, V5.B16, V5.B16, V15.B16
+	WORD $0x4e2fd4a0 // add V0, V5, V15
+	VREV64 V0.S4, V5.S4
+	WORD $0x4e25d406 // add V6, V0, V5
+	FMOVQ F6, 0(R3)
+	WORD $0x4e23d420 // add V0, V1, V3
+	WORD $0x4e24d441 // add V1, V2, V4
+	WORD $0x4e21d402 // add V2, V0, V1
+	VEXT $8, V2.B16, V2.B16, V0.B16
+	WORD $0x4e20d441 // add V1, V2, V0
+	VREV64 V1.S4, V0.S4
+	WORD $0x4e20d422 // add V2, V1, V0
+	FMOVS F2, ret+88(FP)
+	RET
+
+TEXT ·rowJoinNEON(SB), NOSPLIT, $0-76
+	MOVD $constants<>(SB), R9
+	MOVD to_base+0(FP), R0
+	MOVD to_len+8(FP), R10
+	MOVD high_base+24(FP), R1
+	MOVD high_len+32(FP), R11
+	MOVD low_base+48(FP), R2
+	MOVD low_len+56(FP), R12
+	FMOVS factor+72(FP), F0
+	VDUP V0.S[0], V0.S4
+	FMOVQ 400(R9), F1
+	FMOVQ 304(R9), F2
+loop:
+	CMP $16, R10
+	BLT done
+	CMP $16, R11
+	BLT done
+	CMP $16, R12
+	BLT done
+	FMOVQ 0(R1), F3
+	FMOVQ 16(R1), F4
+	FMOVQ 32(R1), F5
+	FMOVQ 48(R1), F6
+	FMOVQ 0(R2), F7
+	FMOVQ 16(R2), F8
+	FMOVQ 32(R2), F9
+	FMOVQ 48(R2), F10
+	WORD $0x4e21cc67 // fmla V7, V3, V1
+	WORD $0x4e21cc88 // fmla V8, V4, V1
+	WORD $0x4e21cca9 // fmla V9, V5, V1
+	WORD $0x4e21ccca // fmla V10, V6, V1
+	WORD $0x6e20dce3 // mul V3, V7, V0
+	WORD $0x6e20dd04 // mul V4, V8, V0
+	WORD $0x6e20dd25 // mul V5, V9, V0
+	WORD $0x6e20dd46 // mul V6, V10, V0
+	WORD $0x6ea2e467 // fcmgt V7, V3, V2
+	VBSL V2.B16, V3.B16, V7.B16
+	WORD $0x6ea2e483 // fcmgt V3, V4, V2
+	VBSL V2.B16, V4.B16, V3.B16
+	WORD $0x6ea2e4a4 // fcmgt V4, V5, V2
+	VBSL V2.B16, V5.B16, V4.B16
+	WORD $0x6ea2e4c5 // fcmgt V5, V6, V2
+	VBSL V2.B16, V6.B16, V5.B16
+	FMOVQ F7, 0(R0)
+	FMOVQ F3, 16(R0)
+	FMOVQ F4, 32(R0)
+	FMOVQ F5, 48(R0)
+	ADD $64, R0
+	SUB $16, R10
+	ADD $64, R1
+	SUB $16, R11
+	ADD $64, R2
+	SUB $16, R12
+	B loop
+done:
+	RET
+
+TEXT ·rowInsertNEON(SB), NOSPLIT, $0-60
+	MOVD $constants<>(SB), R9
+	MOVD to_base+0(FP), R0
+	MOVD to_len+8(FP), R10
+	MOVD from_base+24(FP), R1
+	MOVD from_len+32(FP), R11
+	FMOVS factor+48(FP), F0
+	VDUP V0.S[0], V0.S4
+	FMOVS own+52(FP), F1
+	VDUP V1.S[0], V1.S4
+	FMOVS others+56(FP), F2
+	VDUP V2.S[0], V2.S4
+	FMOVQ 512(R9), F3
+	FMOVQ 368(R9), F4
+	FMOVQ 80(R9), F5
+	FMOVQ 528(R9), F6
+	FMOVQ 544(R9), F7
+loop:
+	CMP $64, R10
+	BLT done
+	CMP $64, R11
+	BLT done
+	FMOVQ 0(R1), F8
+	FMOVQ 16(R1), F9
+	FMOVQ 32(R1), F10
+	FMOVQ 48(R1), F11
+	WORD $0x6e20dd0c // mul V12, V8, V0
+	WORD $0x6e20dd28 // mul V8, V9, V0
+	WORD $0x6e20dd49 // mul V9, V10, V0
+	WORD $0x6e20dd6a // mul V10, V11, V0
+	WORD $0x6ea3e58b // fcmgt V11, V12, V3
+	VBSL V3.B16, V12.B16, V11.B16
+	WORD $0x6ea3e50c // fcmgt V12, V8, V3
+	VBSL V3.B16, V8.B16, V12.B16
+	WORD $0x6ea3e528 // fcmgt V8, V9, V3
+	VBSL V3.B16, V9.B16, V8.B16
+	WORD $0x6ea3e549 // fcmgt V9, V10, V3
+	VBSL V3.B16, V10.B16, V9.B16
+	WORD $0x6eabe48a // fcmgt V10, V4, V11
+	VBSL V4.B16, V11.B16, V10.B16
+	WORD $0x6eace48b // fcmgt V11, V4, V12
+	VBSL V4.B16, V12.B16, V11.B16
+	WORD $0x6ea8e48c // fcmgt V12, V4, V8
+	VBSL V4.B16, V8.B16, V12.B16
+	WORD $0x6ea9e488 // fcmgt V8, V4, V9
+	VBSL V4.B16, V9.B16, V8.B16
+	WORD $0x4e25d549 // add V9, V10, V5
+	WORD $0x4e25d56a // add V10, V11, V5
+	WORD $0x4e25d58b // add V11, V12, V5
+	WORD $0x4e25d50c // add V12, V8, V5
+	WORD $0x4e26d528 // add V8, V9, V6
+	WORD $0x4e26d549 // add V9, V10, V6
+	WORD $0x4e26d56a // add V10, V11, V6
+	WORD $0x4e26d58b // add V11, V12, V6
+	WORD $0x4e271d0c // and V12, V8, V7
+	WORD $0x4e271d28 // and V8, V9, V7
+	WORD $0x4e271d49 // and V9, V10, V7
+	WORD $0x4e271d6a // and V10, V11, V7
+	VSHL $8, V12.S4, V11.S4
+	VSHL $8, V8.S4, V13.S4
+	VSHL $8, V9.S4, V14.S4
+	VSHL $8, V10.S4, V15.S4
+	WORD $0x4eab1d90 // or V16, V12, V11
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4eaf1d49 // or V9, V10, V15
+	VSHL $16, V16.S4, V10.S4
+	VSHL $16, V11.S4, V12.S4
+	VSHL $16, V8.S4, V13.S4
+	VSHL $16, V9.S4, V14.S4
+	WORD $0x4eaa1e0f // or V15, V16, V10
+	WORD $0x4eac1d6a // or V10, V11, V12
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4e211de9 // and V9, V15, V1
+	WORD $0x4e211d4c // and V12, V10, V1
+	WORD $0x4e211d6a // and V10, V11, V1
+	WORD $0x4e211d0b // and V11, V8, V1
+	FMOVQ 0(R0), F8
+	FMOVQ 16(R0), F13
+	FMOVQ 32(R0), F14
+	FMOVQ 48(R0), F15
+	WORD $0x4e221d10 // and V16, V8, V2
+	WORD $0x4e221da8 // and V8, V13, V2
+	WORD $0x4e221dcd // and V13, V14, V2
+	WORD $0x4e221dee // and V14, V15, V2
+	WORD $0x4eb01d2f // or V15, V9, V16
+	WORD $0x4ea81d89 // or V9, V12, V8
+	WORD $0x4ead1d48 // or V8, V10, V13
+	WORD $0x4eae1d6a // or V10, V11, V14
+	FMOVQ F15, 0(R0)
+	FMOVQ F9, 16(R0)
+	FMOVQ F8, 32(R0)
+	FMOVQ F10, 48(R0)
+	FMOVQ 64(R1), F8
+	FMOVQ 80(R1), F9
+	FMOVQ 96(R1), F10
+	FMOVQ 112(R1), F11
+	WORD $0x6e20dd0c // mul V12, V8, V0
+	WORD $0x6e20dd28 // mul V8, V9, V0
+	WORD $0x6e20dd49 // mul V9, V10, V0
+	WORD $0x6e20dd6a // mul V10, V11, V0
+	WORD $0x6ea3e58b // fcmgt V11, V12, V3
+	VBSL V3.B16, V12.B16, V11.B16
+	WORD $0x6ea3e50c // fcmgt V12, V8, V3
+	VBSL V3.B16, V8.B16, V12.B16
+	WORD $0x6ea3e528 // fcmgt V8, V9, V3
+	VBSL V3.B16, V9.B16, V8.B16
+	WORD $0x6ea3e549 // fcmgt V9, V10, V3
+	VBSL V3.B16, V10.B16, V9.B16
+	WORD $0x6eabe48a // fcmgt V10, V4, V11
+	VBSL V4.B16, V11.B16, V10.B16
+	WORD $0x6eace48b // fcmgt V11, V4, V12
+	VBSL V4.B16, V12.B16, V11.B16
+	WORD $0x6ea8e48c // fcmgt V12, V4, V8
+	VBSL V4.B16, V8.B16, V12.B16
+	WORD $0x6ea9e488 // fcmgt V8, V4, V9
+	VBSL V4.B16, V9.B16, V8.B16
+	WORD $0x4e25d549 // add V9, V10, V5
+	WORD $0x4e25d56a // add V10, V11, V5
+	WORD $0x4e25d58b // add V11, V12, V5
+	WORD $0x4e25d50c // add V12, V8, V5
+	WORD $0x4e26d528 // add V8, V9, V6
+	WORD $0x4e26d549 // add V9, V10, V6
+	WORD $0x4e26d56a // add V10, V11, V6
+	WORD $0x4e26d58b // add V11, V12, V6
+	WORD $0x4e271d0c // and V12, V8, V7
+	WORD $0x4e271d28 // and V8, V9, V7
+	WORD $0x4e271d49 // and V9, V10, V7
+	WORD $0x4e271d6a // and V10, V11, V7
+	VSHL $8, V12.S4, V11.S4
+	VSHL $8, V8.S4, V13.S4
+	VSHL $8, V9.S4, V14.S4
+	VSHL $8, V10.S4, V15.S4
+	WORD $0x4eab1d90 // or V16, V12, V11
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4eaf1d49 // or V9, V10, V15
+	VSHL $16, V16.S4, V10.S4
+	VSHL $16, V11.S4, V12.S4
+	VSHL $16, V8.S4, V13.S4
+	VSHL $16, V9.S4, V14.S4
+	WORD $0x4eaa1e0f // or V15, V16, V10
+	WORD $0x4eac1d6a // or V10, V11, V12
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4e211de9 // and V9, V15, V1
+	WORD $0x4e211d4c // and V12, V10, V1
+	WORD $0x4e211d6a // and V10, V11, V1
+	WORD $0x4e211d0b // and V11, V8, V1
+	FMOVQ 64(R0), F8
+	FMOVQ 80(R0), F13
+	FMOVQ 96(R0), F14
+	FMOVQ 112(R0), F15
+	WORD $0x4e221d10 // and V16, V8, V2
+	WORD $0x4e221da8 // and V8, V13, V2
+	WORD $0x4e221dcd // and V13, V14, V2
+	WORD $0x4e221dee // and V14, V15, V2
+	WORD $0x4eb01d2f // or V15, V9, V16
+	WORD $0x4ea81d89 // or V9, V12, V8
+	WORD $0x4ead1d48 // or V8, V10, V13
+	WORD $0x4eae1d6a // or V10, V11, V14
+	FMOVQ F15, 64(R0)
+	FMOVQ F9, 80(R0)
+	FMOVQ F8, 96(R0)
+	FMOVQ F10, 112(R0)
+	FMOVQ 128(R1), F8
+	FMOVQ 144(R1), F9
+	FMOVQ 160(R1), F10
+	FMOVQ 176(R1), F11
+	WORD $0x6e20dd0c // mul V12, V8, V0
+	WORD $0x6e20dd28 // mul V8, V9, V0
+	WORD $0x6e20dd49 // mul V9, V10, V0
+	WORD $0x6e20dd6a // mul V10, V11, V0
+	WORD $0x6ea3e58b // fcmgt V11, V12, V3
+	VBSL V3.B16, V12.B16, V11.B16
+	WORD $0x6ea3e50c // fcmgt V12, V8, V3
+	VBSL V3.B16, V8.B16, V12.B16
+	WORD $0x6ea3e528 // fcmgt V8, V9, V3
+	VBSL V3.B16, V9.B16, V8.B16
+	WORD $0x6ea3e549 // fcmgt V9, V10, V3
+	VBSL V3.B16, V10.B16, V9.B16
+	WORD $0x6eabe48a // fcmgt V10, V4, V11
+	VBSL V4.B16, V11.B16, V10.B16
+	WORD $0x6eace48b // fcmgt V11, V4, V12
+	VBSL V4.B16, V12.B16, V11.B16
+	WORD $0x6ea8e48c // fcmgt V12, V4, V8
+	VBSL V4.B16, V8.B16, V12.B16
+	WORD $0x6ea9e488 // fcmgt V8, V4, V9
+	VBSL V4.B16, V9.B16, V8.B16
+	WORD $0x4e25d549 // add V9, V10, V5
+	WORD $0x4e25d56a // add V10, V11, V5
+	WORD $0x4e25d58b // add V11, V12, V5
+	WORD $0x4e25d50c // add V12, V8, V5
+	WORD $0x4e26d528 // add V8, V9, V6
+	WORD $0x4e26d549 // add V9, V10, V6
+	WORD $0x4e26d56a // add V10, V11, V6
+	WORD $0x4e26d58b // add V11, V12, V6
+	WORD $0x4e271d0c // and V12, V8, V7
+	WORD $0x4e271d28 // and V8, V9, V7
+	WORD $0x4e271d49 // and V9, V10, V7
+	WORD $0x4e271d6a // and V10, V11, V7
+	VSHL $8, V12.S4, V11.S4
+	VSHL $8, V8.S4, V13.S4
+	VSHL $8, V9.S4, V14.S4
+	VSHL $8, V10.S4, V15.S4
+	WORD $0x4eab1d90 // or V16, V12, V11
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4eaf1d49 // or V9, V10, V15
+	VSHL $16, V16.S4, V10.S4
+	VSHL $16, V11.S4, V12.S4
+	VSHL $16, V8.S4, V13.S4
+	VSHL $16, V9.S4, V14.S4
+	WORD $0x4eaa1e0f // or V15, V16, V10
+	WORD $0x4eac1d6a // or V10, V11, V12
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4e211de9 // and V9, V15, V1
+	WORD $0x4e211d4c // and V12, V10, V1
+	WORD $0x4e211d6a // and V10, V11, V1
+	WORD $0x4e211d0b // and V11, V8, V1
+	FMOVQ 128(R0), F8
+	FMOVQ 144(R0), F13
+	FMOVQ 160(R0), F14
+	FMOVQ 176(R0), F15
+	WORD $0x4e221d10 // and V16, V8, V2
+	WORD $0x4e221da8 // and V8, V13, V2
+	WORD $0x4e221dcd // and V13, V14, V2
+	WORD $0x4e221dee // and V14, V15, V2
+	WORD $0x4eb01d2f // or V15, V9, V16
+	WORD $0x4ea81d89 // or V9, V12, V8
+	WORD $0x4ead1d48 // or V8, V10, V13
+	WORD $0x4eae1d6a // or V10, V11, V14
+	FMOVQ F15, 128(R0)
+	FMOVQ F9, 144(R0)
+	FMOVQ F8, 160(R0)
+	FMOVQ F10, 176(R0)
+	FMOVQ 192(R1), F8
+	FMOVQ 208(R1), F9
+	FMOVQ 224(R1), F10
+	FMOVQ 240(R1), F11
+	WORD $0x6e20dd0c // mul V12, V8, V0
+	WORD $0x6e20dd28 // mul V8, V9, V0
+	WORD $0x6e20dd49 // mul V9, V10, V0
+	WORD $0x6e20dd6a // mul V10, V11, V0
+	WORD $0x6ea3e58b // fcmgt V11, V12, V3
+	VBSL V3.B16, V12.B16, V11.B16
+	WORD $0x6ea3e50c // fcmgt V12, V8, V3
+	VBSL V3.B16, V8.B16, V12.B16
+	WORD $0x6ea3e528 // fcmgt V8, V9, V3
+	VBSL V3.B16, V9.B16, V8.B16
+	WORD $0x6ea3e549 // fcmgt V9, V10, V3
+	VBSL V3.B16, V10.B16, V9.B16
+	WORD $0x6eabe48a // fcmgt V10, V4, V11
+	VBSL V4.B16, V11.B16, V10.B16
+	WORD $0x6eace48b // fcmgt V11, V4, V12
+	VBSL V4.B16, V12.B16, V11.B16
+	WORD $0x6ea8e48c // fcmgt V12, V4, V8
+	VBSL V4.B16, V8.B16, V12.B16
+	WORD $0x6ea9e488 // fcmgt V8, V4, V9
+	VBSL V4.B16, V9.B16, V8.B16
+	WORD $0x4e25d549 // add V9, V10, V5
+	WORD $0x4e25d56a // add V10, V11, V5
+	WORD $0x4e25d58b // add V11, V12, V5
+	WORD $0x4e25d50c // add V12, V8, V5
+	WORD $0x4e26d528 // add V8, V9, V6
+	WORD $0x4e26d549 // add V9, V10, V6
+	WORD $0x4e26d56a // add V10, V11, V6
+	WORD $0x4e26d58b // add V11, V12, V6
+	WORD $0x4e271d0c // and V12, V8, V7
+	WORD $0x4e271d28 // and V8, V9, V7
+	WORD $0x4e271d49 // and V9, V10, V7
+	WORD $0x4e271d6a // and V10, V11, V7
+	VSHL $8, V12.S4, V11.S4
+	VSHL $8, V8.S4, V13.S4
+	VSHL $8, V9.S4, V14.S4
+	VSHL $8, V10.S4, V15.S4
+	WORD $0x4eab1d90 // or V16, V12, V11
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4eaf1d49 // or V9, V10, V15
+	VSHL $16, V16.S4, V10.S4
+	VSHL $16, V11.S4, V12.S4
+	VSHL $16, V8.S4, V13.S4
+	VSHL $16, V9.S4, V14.S4
+	WORD $0x4eaa1e0f // or V15, V16, V10
+	WORD $0x4eac1d6a // or V10, V11, V12
+	WORD $0x4ead1d0b // or V11, V8, V13
+	WORD $0x4eae1d28 // or V8, V9, V14
+	WORD $0x4e211de9 // and V9, V15, V1
+	WORD $0x4e211d4c // and V12, V10, V1
+	WORD $0x4e211d6a // and V10, V11, V1
+	WORD $0x4e211d0b // and V11, V8, V1
+	FMOVQ 192(R0), F8
+	FMOVQ 208(R0), F13
+	FMOVQ 224(R0), F14
+	FMOVQ 240(R0), F15
+	WORD $0x4e221d10 // and V16, V8, V2
+	WORD $0x4e221da8 // and V8, V13, V2
+	WORD $0x4e221dcd // and V13, V14, V2
+	WORD $0x4e221dee // and V14, V15, V2
+	WORD $0x4eb01d2f // or V15, V9, V16
+	WORD $0x4ea81d89 // or V9, V12, V8
+	WORD $0x4ead1d48 // or V8, V10, V13
+	WORD $0x4eae1d6a // or V10, V11, V14
+	FMOVQ F15, 192(R0)
+	FMOVQ F9, 208(R0)
+	FMOVQ F8, 224(R0)
+	FMOVQ F10, 240(R0)
+	ADD $256, R0
+	SUB $64, R10
+	ADD $256, R1
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -3178,14 +5333,14 @@ done:
 TEXT ·rowAddNEON(SB), NOSPLIT, $0-48
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD from_base+24(FP), R1
-	MOVD from_len+32(FP), R5
+	MOVD from_len+32(FP), R11
 	FMOVQ 304(R9), F0
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R0), F1
 	FMOVQ 16(R0), F2
@@ -3284,9 +5439,9 @@ loop:
 	FMOVQ F1, 224(R0)
 	FMOVQ F2, 240(R0)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -3294,26 +5449,26 @@ done:
 TEXT ·rowNormalizeNEON(SB), NOSPLIT, $0-104
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD from_base+24(FP), R1
-	MOVD from_len+32(FP), R5
+	MOVD from_len+32(FP), R11
 	MOVD gains_base+48(FP), R2
-	MOVD gains_len+56(FP), R6
+	MOVD gains_len+56(FP), R12
 	MOVD biases_base+72(FP), R3
-	MOVD biases_len+80(FP), R7
+	MOVD biases_len+80(FP), R13
 	FMOVS mean+96(FP), F0
 	VDUP V0.S[0], V0.S4
 	FMOVS factor+100(FP), F1
 	VDUP V1.S[0], V1.S4
 	FMOVQ 304(R9), F2
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
-	CMP $64, R6
+	CMP $64, R12
 	BLT done
-	CMP $64, R7
+	CMP $64, R13
 	BLT done
 	FMOVQ 0(R1), F3
 	FMOVQ 16(R1), F4
@@ -3460,13 +5615,13 @@ loop:
 	FMOVQ F5, 224(R0)
 	FMOVQ F6, 240(R0)
 	ADD $256, R0
-	SUB $64, R4
+	SUB $64, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	ADD $256, R2
-	SUB $64, R6
+	SUB $64, R12
 	ADD $256, R3
-	SUB $64, R7
+	SUB $64, R13
 	B loop
 done:
 	RET
@@ -3474,22 +5629,22 @@ done:
 TEXT ·rowTurnNEON(SB), NOSPLIT, $0-96
 	MOVD $constants<>(SB), R9
 	MOVD a_base+0(FP), R0
-	MOVD a_len+8(FP), R4
+	MOVD a_len+8(FP), R10
 	MOVD b_base+24(FP), R1
-	MOVD b_len+32(FP), R5
+	MOVD b_len+32(FP), R11
 	MOVD cosines_base+48(FP), R2
-	MOVD cosines_len+56(FP), R6
+	MOVD cosines_len+56(FP), R12
 	MOVD sines_base+72(FP), R3
-	MOVD sines_len+80(FP), R7
+	MOVD sines_len+80(FP), R13
 	FMOVQ 304(R9), F0
 loop:
-	CMP $16, R4
+	CMP $16, R10
 	BLT done
-	CMP $16, R5
+	CMP $16, R11
 	BLT done
-	CMP $16, R6
+	CMP $16, R12
 	BLT done
-	CMP $16, R7
+	CMP $16, R13
 	BLT done
 	FMOVQ 0(R0), F1
 	FMOVQ 16(R0), F2
@@ -3556,13 +5711,13 @@ loop:
 	FMOVQ F5, 32(R1)
 	FMOVQ F1, 48(R1)
 	ADD $64, R0
-	SUB $16, R4
+	SUB $16, R10
 	ADD $64, R1
-	SUB $16, R5
+	SUB $16, R11
 	ADD $64, R2
-	SUB $16, R6
+	SUB $16, R12
 	ADD $64, R3
-	SUB $16, R7
+	SUB $16, R13
 	B loop
 done:
 	RET
@@ -3570,20 +5725,20 @@ done:
 TEXT ·rowMultiplyNEON(SB), NOSPLIT, $0-80
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	MOVD a_base+32(FP), R1
-	MOVD a_len+40(FP), R5
+	MOVD a_len+40(FP), R11
 	MOVD b_base+56(FP), R2
-	MOVD b_len+64(FP), R6
+	MOVD b_len+64(FP), R12
 	FMOVQ 304(R9), F0
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
-	CMP $64, R6
+	CMP $64, R12
 	BLT done
 	FMOVQ 0(R1), F1
 	FMOVQ 16(R1), F2
@@ -3682,11 +5837,11 @@ loop:
 	FMOVQ F1, 224(R0)
 	FMOVQ F2, 240(R0)
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	ADD $256, R2
-	SUB $64, R6
+	SUB $64, R12
 	B loop
 done:
 	RET
@@ -3694,26 +5849,26 @@ done:
 TEXT ·rowGELUNEON(SB), NOSPLIT, $0-56
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	MOVD from_base+32(FP), R1
-	MOVD from_len+40(FP), R5
+	MOVD from_len+40(FP), R11
 	FMOVQ 16(R9), F0
-	FMOVQ 320(R9), F1
-	FMOVQ 336(R9), F2
-	FMOVQ 352(R9), F3
-	FMOVQ 368(R9), F4
-	FMOVQ 384(R9), F5
-	FMOVQ 400(R9), F6
+	FMOVQ 560(R9), F1
+	FMOVQ 576(R9), F2
+	FMOVQ 592(R9), F3
+	FMOVQ 608(R9), F4
+	FMOVQ 624(R9), F5
+	FMOVQ 640(R9), F6
 	FMOVQ 208(R9), F7
-	FMOVQ 416(R9), F8
+	FMOVQ 656(R9), F8
 	FMOVQ 0(R9), F9
 	FMOVQ 304(R9), F10
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F11
 	FMOVQ 16(R1), F12
@@ -4116,9 +6271,9 @@ loop:
 	FMOVQ F11, 224(R0)
 	FMOVQ F12, 240(R0)
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -4126,14 +6281,14 @@ done:
 TEXT ·rowGELUTanhNEON(SB), NOSPLIT, $0-56
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	MOVD from_base+32(FP), R1
-	MOVD from_len+40(FP), R5
-	FMOVQ 432(R9), F0
-	FMOVQ 448(R9), F1
-	FMOVQ 464(R9), F2
+	MOVD from_len+40(FP), R11
+	FMOVQ 672(R9), F0
+	FMOVQ 688(R9), F1
+	FMOVQ 528(R9), F2
 	FMOVQ 112(R9), F3
 	FMOVQ 128(R9), F4
 	FMOVQ 144(R9), F5
@@ -4143,9 +6298,9 @@ TEXT ·rowGELUTanhNEON(SB), NOSPLIT, $0-56
 	FMOVQ 208(R9), F9
 	FMOVQ 304(R9), F10
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F11
 	FMOVQ 16(R1), F12
@@ -4580,9 +6735,9 @@ loop:
 	FMOVQ F11, 224(R0)
 	FMOVQ F12, 240(R0)
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -4590,13 +6745,13 @@ done:
 TEXT ·rowSiLUNEON(SB), NOSPLIT, $0-56
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	MOVD from_base+32(FP), R1
-	MOVD from_len+40(FP), R5
-	FMOVQ 480(R9), F0
-	FMOVQ 464(R9), F1
+	MOVD from_len+40(FP), R11
+	FMOVQ 704(R9), F0
+	FMOVQ 528(R9), F1
 	FMOVQ 112(R9), F2
 	FMOVQ 128(R9), F3
 	FMOVQ 144(R9), F4
@@ -4606,9 +6761,9 @@ TEXT ·rowSiLUNEON(SB), NOSPLIT, $0-56
 	FMOVQ 208(R9), F8
 	FMOVQ 304(R9), F9
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F10
 	FMOVQ 16(R1), F11
@@ -4995,9 +7150,9 @@ loop:
 	FMOVQ F10, 224(R0)
 	FMOVQ F11, 240(R0)
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -5005,17 +7160,17 @@ done:
 TEXT ·rowReLUNEON(SB), NOSPLIT, $0-56
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	MOVD from_base+32(FP), R1
-	MOVD from_len+40(FP), R5
+	MOVD from_len+40(FP), R11
 	FMOVQ 0(R9), F0
 	FMOVQ 304(R9), F1
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F2
 	FMOVQ 16(R1), F3
@@ -5114,9 +7269,9 @@ loop:
 	FMOVQ F2, 224(R0)
 	FMOVQ F3, 240(R0)
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -5124,14 +7279,14 @@ done:
 TEXT ·rowTanhNEON(SB), NOSPLIT, $0-56
 	MOVD $constants<>(SB), R9
 	MOVD to_base+0(FP), R0
-	MOVD to_len+8(FP), R4
+	MOVD to_len+8(FP), R10
 	MOVD pitch+24(FP), R8
 	MOVWU R8, R8
 	MOVD from_base+32(FP), R1
-	MOVD from_len+40(FP), R5
-	FMOVQ 496(R9), F0
-	FMOVQ 512(R9), F1
-	FMOVQ 464(R9), F2
+	MOVD from_len+40(FP), R11
+	FMOVQ 720(R9), F0
+	FMOVQ 736(R9), F1
+	FMOVQ 528(R9), F2
 	FMOVQ 112(R9), F3
 	FMOVQ 128(R9), F4
 	FMOVQ 144(R9), F5
@@ -5141,9 +7296,9 @@ TEXT ·rowTanhNEON(SB), NOSPLIT, $0-56
 	FMOVQ 208(R9), F9
 	FMOVQ 304(R9), F10
 loop:
-	CMP $64, R4
+	CMP $64, R10
 	BLT done
-	CMP $64, R5
+	CMP $64, R11
 	BLT done
 	FMOVQ 0(R1), F11
 	FMOVQ 16(R1), F12
@@ -5546,9 +7701,9 @@ loop:
 	FMOVQ F14, 224(R0)
 	FMOVQ F15, 240(R0)
 	ADD R8<<2, R0
-	SUB R8, R4
+	SUB R8, R10
 	ADD $256, R1
-	SUB $64, R5
+	SUB $64, R11
 	B loop
 done:
 	RET
@@ -5849,7 +8004,7 @@ step6:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group6
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns6
@@ -6103,7 +8258,7 @@ step5:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group5
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns5
@@ -6315,7 +8470,7 @@ step4:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group4
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns4
@@ -6485,7 +8640,7 @@ step3:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group3
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns3
@@ -6613,7 +8768,7 @@ step2:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group2
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns2
@@ -6699,7 +8854,7 @@ step1:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group1
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns1
@@ -7025,7 +9180,7 @@ step6:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group6
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns6
@@ -7297,7 +9452,7 @@ step5:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group5
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns5
@@ -7523,7 +9678,7 @@ step4:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group4
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns4
@@ -7703,7 +9858,7 @@ step3:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group3
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns3
@@ -7837,7 +9992,7 @@ step2:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group2
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns2
@@ -7925,7 +10080,7 @@ step1:
 	ADD $256, R11
 	SUBS $1, R15
 	BNE group1
-	MOVD $64, R9
+	MOVD Tile_Columns(R0), R9
 	ADD $64, R12
 	CMP R9<<2, R12
 	BLT columns1
@@ -9396,56 +11551,112 @@ DATA constants<>+304(SB)/4, $0xff800000
 DATA constants<>+308(SB)/4, $0xff800000
 DATA constants<>+312(SB)/4, $0xff800000
 DATA constants<>+316(SB)/4, $0xff800000
-DATA constants<>+320(SB)/4, $0x36b49f67
-DATA constants<>+324(SB)/4, $0x36b49f67
-DATA constants<>+328(SB)/4, $0x36b49f67
-DATA constants<>+332(SB)/4, $0x36b49f67
-DATA constants<>+336(SB)/4, $0x384d0fec
-DATA constants<>+340(SB)/4, $0x384d0fec
-DATA constants<>+344(SB)/4, $0x384d0fec
-DATA constants<>+348(SB)/4, $0x384d0fec
-DATA constants<>+352(SB)/4, $0x381f6607
-DATA constants<>+356(SB)/4, $0x381f6607
-DATA constants<>+360(SB)/4, $0x381f6607
-DATA constants<>+364(SB)/4, $0x381f6607
-DATA constants<>+368(SB)/4, $0x3b56cd72
-DATA constants<>+372(SB)/4, $0x3b56cd72
-DATA constants<>+376(SB)/4, $0x3b56cd72
-DATA constants<>+380(SB)/4, $0x3b56cd72
-DATA constants<>+384(SB)/4, $0x3cad2fe7
-DATA constants<>+388(SB)/4, $0x3cad2fe7
-DATA constants<>+392(SB)/4, $0x3cad2fe7
-DATA constants<>+396(SB)/4, $0x3cad2fe7
-DATA constants<>+400(SB)/4, $0x3d4c41b4
-DATA constants<>+404(SB)/4, $0x3d4c41b4
-DATA constants<>+408(SB)/4, $0x3d4c41b4
-DATA constants<>+412(SB)/4, $0x3d4c41b4
-DATA constants<>+416(SB)/4, $0xbf000000
-DATA constants<>+420(SB)/4, $0xbf000000
-DATA constants<>+424(SB)/4, $0xbf000000
-DATA constants<>+428(SB)/4, $0xbf000000
-DATA constants<>+432(SB)/4, $0xbdd2d3e8
-DATA constants<>+436(SB)/4, $0xbdd2d3e8
-DATA constants<>+440(SB)/4, $0xbdd2d3e8
-DATA constants<>+444(SB)/4, $0xbdd2d3e8
-DATA constants<>+448(SB)/4, $0xc0135761
-DATA constants<>+452(SB)/4, $0xc0135761
-DATA constants<>+456(SB)/4, $0xc0135761
-DATA constants<>+460(SB)/4, $0xc0135761
-DATA constants<>+464(SB)/4, $0x43000000
-DATA constants<>+468(SB)/4, $0x43000000
-DATA constants<>+472(SB)/4, $0x43000000
-DATA constants<>+476(SB)/4, $0x43000000
-DATA constants<>+480(SB)/4, $0xbfb8aa3b
-DATA constants<>+484(SB)/4, $0xbfb8aa3b
-DATA constants<>+488(SB)/4, $0xbfb8aa3b
-DATA constants<>+492(SB)/4, $0xbfb8aa3b
-DATA constants<>+496(SB)/4, $0x40000000
-DATA constants<>+500(SB)/4, $0x40000000
-DATA constants<>+504(SB)/4, $0x40000000
-DATA constants<>+508(SB)/4, $0x40000000
-DATA constants<>+512(SB)/4, $0xc038aa3b
-DATA constants<>+516(SB)/4, $0xc038aa3b
-DATA constants<>+520(SB)/4, $0xc038aa3b
-DATA constants<>+524(SB)/4, $0xc038aa3b
-GLOBL constants<>(SB), RODATA|NOPTR, $528
+DATA constants<>+320(SB)/4, $0x40df8e69
+DATA constants<>+324(SB)/4, $0x40df8e69
+DATA constants<>+328(SB)/4, $0x40df8e69
+DATA constants<>+332(SB)/4, $0x40df8e69
+DATA constants<>+336(SB)/4, $0x41f6161b
+DATA constants<>+340(SB)/4, $0x41f6161b
+DATA constants<>+344(SB)/4, $0x41f6161b
+DATA constants<>+348(SB)/4, $0x41f6161b
+DATA constants<>+352(SB)/4, $0x42b01807
+DATA constants<>+356(SB)/4, $0x42b01807
+DATA constants<>+360(SB)/4, $0x42b01807
+DATA constants<>+364(SB)/4, $0x42b01807
+DATA constants<>+368(SB)/4, $0x42fe0000
+DATA constants<>+372(SB)/4, $0x42fe0000
+DATA constants<>+376(SB)/4, $0x42fe0000
+DATA constants<>+380(SB)/4, $0x42fe0000
+DATA constants<>+384(SB)/4, $0xa4fe0000
+DATA constants<>+388(SB)/4, $0xa4fe0000
+DATA constants<>+392(SB)/4, $0xa4fe0000
+DATA constants<>+396(SB)/4, $0xa4fe0000
+DATA constants<>+400(SB)/4, $0x43800000
+DATA constants<>+404(SB)/4, $0x43800000
+DATA constants<>+408(SB)/4, $0x43800000
+DATA constants<>+412(SB)/4, $0x43800000
+DATA constants<>+416(SB)/4, $0x4b000080
+DATA constants<>+420(SB)/4, $0x4b000080
+DATA constants<>+424(SB)/4, $0x4b000080
+DATA constants<>+428(SB)/4, $0x4b000080
+DATA constants<>+432(SB)/4, $0x00ff00ff
+DATA constants<>+436(SB)/4, $0x00ff00ff
+DATA constants<>+440(SB)/4, $0x00ff00ff
+DATA constants<>+444(SB)/4, $0x00ff00ff
+DATA constants<>+448(SB)/4, $0xff00ff00
+DATA constants<>+452(SB)/4, $0xff00ff00
+DATA constants<>+456(SB)/4, $0xff00ff00
+DATA constants<>+460(SB)/4, $0xff00ff00
+DATA constants<>+464(SB)/4, $0x80808080
+DATA constants<>+468(SB)/4, $0x80808080
+DATA constants<>+472(SB)/4, $0x80808080
+DATA constants<>+476(SB)/4, $0x80808080
+DATA constants<>+480(SB)/4, $0x3b800001
+DATA constants<>+484(SB)/4, $0x3b800001
+DATA constants<>+488(SB)/4, $0x3b800001
+DATA constants<>+492(SB)/4, $0x3b800001
+DATA constants<>+496(SB)/4, $0xc3800000
+DATA constants<>+500(SB)/4, $0xc3800000
+DATA constants<>+504(SB)/4, $0xc3800000
+DATA constants<>+508(SB)/4, $0xc3800000
+DATA constants<>+512(SB)/4, $0xc2fe0000
+DATA constants<>+516(SB)/4, $0xc2fe0000
+DATA constants<>+520(SB)/4, $0xc2fe0000
+DATA constants<>+524(SB)/4, $0xc2fe0000
+DATA constants<>+528(SB)/4, $0x43000000
+DATA constants<>+532(SB)/4, $0x43000000
+DATA constants<>+536(SB)/4, $0x43000000
+DATA constants<>+540(SB)/4, $0x43000000
+DATA constants<>+544(SB)/4, $0x000000ff
+DATA constants<>+548(SB)/4, $0x000000ff
+DATA constants<>+552(SB)/4, $0x000000ff
+DATA constants<>+556(SB)/4, $0x000000ff
+DATA constants<>+560(SB)/4, $0x36b49f67
+DATA constants<>+564(SB)/4, $0x36b49f67
+DATA constants<>+568(SB)/4, $0x36b49f67
+DATA constants<>+572(SB)/4, $0x36b49f67
+DATA constants<>+576(SB)/4, $0x384d0fec
+DATA constants<>+580(SB)/4, $0x384d0fec
+DATA constants<>+584(SB)/4, $0x384d0fec
+DATA constants<>+588(SB)/4, $0x384d0fec
+DATA constants<>+592(SB)/4, $0x381f6607
+DATA constants<>+596(SB)/4, $0x381f6607
+DATA constants<>+600(SB)/4, $0x381f6607
+DATA constants<>+604(SB)/4, $0x381f6607
+DATA constants<>+608(SB)/4, $0x3b56cd72
+DATA constants<>+612(SB)/4, $0x3b56cd72
+DATA constants<>+616(SB)/4, $0x3b56cd72
+DATA constants<>+620(SB)/4, $0x3b56cd72
+DATA constants<>+624(SB)/4, $0x3cad2fe7
+DATA constants<>+628(SB)/4, $0x3cad2fe7
+DATA constants<>+632(SB)/4, $0x3cad2fe7
+DATA constants<>+636(SB)/4, $0x3cad2fe7
+DATA constants<>+640(SB)/4, $0x3d4c41b4
+DATA constants<>+644(SB)/4, $0x3d4c41b4
+DATA constants<>+648(SB)/4, $0x3d4c41b4
+DATA constants<>+652(SB)/4, $0x3d4c41b4
+DATA constants<>+656(SB)/4, $0xbf000000
+DATA constants<>+660(SB)/4, $0xbf000000
+DATA constants<>+664(SB)/4, $0xbf000000
+DATA constants<>+668(SB)/4, $0xbf000000
+DATA constants<>+672(SB)/4, $0xbdd2d3e8
+DATA constants<>+676(SB)/4, $0xbdd2d3e8
+DATA constants<>+680(SB)/4, $0xbdd2d3e8
+DATA constants<>+684(SB)/4, $0xbdd2d3e8
+DATA constants<>+688(SB)/4, $0xc0135761
+DATA constants<>+692(SB)/4, $0xc0135761
+DATA constants<>+696(SB)/4, $0xc0135761
+DATA constants<>+700(SB)/4, $0xc0135761
+DATA constants<>+704(SB)/4, $0xbfb8aa3b
+DATA constants<>+708(SB)/4, $0xbfb8aa3b
+DATA constants<>+712(SB)/4, $0xbfb8aa3b
+DATA constants<>+716(SB)/4, $0xbfb8aa3b
+DATA constants<>+720(SB)/4, $0x40000000
+DATA constants<>+724(SB)/4, $0x40000000
+DATA constants<>+728(SB)/4, $0x40000000
+DATA constants<>+732(SB)/4, $0x40000000
+DATA constants<>+736(SB)/4, $0xc038aa3b
+DATA constants<>+740(SB)/4, $0xc038aa3b
+DATA constants<>+744(SB)/4, $0xc038aa3b
+DATA constants<>+748(SB)/4, $0xc038aa3b
+GLOBL constants<>(SB), RODATA|NOPTR, $752

@@ -87,3 +87,6 @@ func silu(x float32) float32 { return logistic(x, mul(x, -math.Log2E)) }
 func relu(x float32) float32 { return greater(x, 0) }
 
 func tanh(x float32) float32 { return logistic(2, mul(x, -2*math.Log2E)) - 1 }
+
+// FMA is for the tests' definitions, which state the operations one number at a time.
+func FMA(a, b, c float32) float32 { return fma(a, b, c) }

@@ -11,10 +11,17 @@ func native() (sets []*Set) {
 		bytes: bytesAVX2, words: wordsAVX2, floats: floatsAVX2, pairs: pairsAVX2, fewFloats: floatsAVX2, transpose: transposeAVX2,
 	}
 	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VNNI {
-		sets = append(sets, &Set{
+		wide := Set{
 			Name: "avx512-vnni", Rows: rowsAVX512, Passes: 1,
 			bytes: bytesAVX512, words: wordsAVX512, floats: floatsAVX512, pairs: pairsAVX512, fewFloats: fewFloatsAVX512, transpose: transposeAVX2,
-		})
+			halfBytes: halfBytesAVX512,
+		}
+		if cpu.X86.HasAMXTile && cpu.X86.HasAMXInt8 && mayUseAMX() {
+			amx := wide
+			amx.Name, amx.matrixBytes, amx.fewMatrixBytes = "amx", bytesAMX, fewBytesAMX
+			sets = append(sets, &amx)
+		}
+		sets = append(sets, &wide)
 	}
 	if cpu.X86.HasAVXVNNI {
 		vnni := avx2

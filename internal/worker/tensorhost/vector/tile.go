@@ -28,16 +28,29 @@ type Tile struct {
 	// That is a hint, which can neither fault nor change a result.
 	Ahead     uintptr
 	AheadStep int
+	// A matrix unit instead fetches AheadLines lines of the cache in all, from AheadLine on.
+	AheadLine  uintptr
+	AheadLines int
 	// Home is where the outputs will end up, in rows HomePitch numbers apart. It is such a hint too.
 	Home      uintptr
 	HomePitch int
 
-	// A row's floats are LeftStep bytes apart. Only the first Columns are wanted, and the others may be left alone.
-	LeftStep, Columns int
+	// Only the first Columns are wanted, and the others may be left alone.
+	Columns int
+	// A row's floats are LeftStep bytes apart.
+	LeftStep int
 	// Keep, if set, has the factors by which what To held is added to a product of floats.
 	Keep *Line
 	// Factor scales a product of pairs.
 	Factor float32
+
+	// Each time that a matrix unit multiplies its tiles, it fetches aheadRun bytes and scales scaleRun rows of the last
+	// pass, whose outputs lie toBytes apart.
+	aheadRun, scaleRun, toBytes int
+	// top is the first row of its pass, and unscaled counts those that the last pass has left.
+	top, unscaled int //nolint:unused // Only assembly uses them.
+	// sums has room for a matrix unit's results, from where a line of the cache begins.
+	sums [(MatrixRows + 1) * Lanes]int32 //nolint:unused // Only assembly uses it.
 }
 
 // A Rounding is what a group of integers needs beside them.
@@ -54,7 +67,51 @@ func (s *Set) MultiplyBytes(t *Tile) {
 	} else {
 		t.checkIntegers(4)
 	}
-	s.multiplyIntegers(t, s.bytes)
+	switch {
+	case s.matrixBytes != nil && t.suitsMatrixUnit():
+		s.multiplyOnMatrixUnit(t)
+	case s.halfBytes != nil && t.Columns <= Lanes/2:
+		s.multiplyIntegers(t, s.halfBytes)
+	default:
+		s.multiplyIntegers(t, s.bytes)
+	}
+}
+
+// A matrix unit takes MatrixRows rows at once, in two halves, and matrixSteps steps.
+const MatrixRows, matrixSteps = 32, 16
+
+// HasMatrixUnit reports whether products of bytes in one group are fastest with MatrixRows rows.
+func (s *Set) HasMatrixUnit() bool { return s.matrixBytes != nil }
+
+// suitsMatrixUnit also checks that Left has whole halves, since the unit reads the rows that are not wanted too.
+// One row waits on memory, and does so for less time on the vector unit.
+func (t *Tile) suitsMatrixUnit() bool {
+	lastRead := (t.Rows - 1) | (MatrixRows/2 - 1)
+	return t.Rows > 1 && t.Groups == 1 && t.Steps%matrixSteps == 0 && lastRead*t.LeftPitch+4*t.Steps <= len(t.Left)
+}
+
+func (s *Set) multiplyOnMatrixUnit(t *Tile) {
+	const half = MatrixRows / 2
+	runs, few := t.Steps/matrixSteps, t.Rows%MatrixRows
+	if few > half {
+		few = 0
+	}
+	t.aheadRun, t.scaleRun, t.toBytes = 0, int(uint32(MatrixRows+runs-1)/uint32(runs)), 4*t.ToPitch
+	if t.AheadLines > 0 {
+		runs *= (t.Rows + half - 1) / half
+		t.aheadRun = 64 * min((t.AheadLines+runs-1)/runs, Lanes+8)
+	}
+	t.Rows -= few
+	if t.Rows > 0 {
+		s.matrixBytes(t)
+		if few == 0 {
+			return
+		}
+		t.moveOn()
+		t.Roundings, t.AheadLine = t.Roundings[t.Rows:], t.AheadLine+uintptr(t.Rows/half*t.Steps/matrixSteps*t.aheadRun)
+	}
+	t.Rows = few
+	s.fewMatrixBytes(t)
 }
 
 // MultiplyWords is MultiplyBytes for 16 bits. A group's sum wraps around at 32.
@@ -95,7 +152,6 @@ func (s *Set) MultiplyPairs(t *Tile) { t.multiply(s.pairs) }
 
 func (t *Tile) multiply(some func(*Tile)) {
 	t.check(t.Steps, t.LeftStep, 4)
-	need(Lanes, t.Columns, 1, 1)
 	rest := t.Rows
 	for ; rest > TileRows; rest -= t.Rows {
 		t.Rows = min(TileRows, rest/2) // A last part of one or two rows would leave the processor waiting.
@@ -115,6 +171,7 @@ func (t *Tile) checkIntegers(stepBytes int) {
 }
 
 func (t *Tile) check(steps, leftStep, stepBytes int) {
+	need(Lanes, t.Columns, 1, 1)
 	need(len(t.To), t.Rows, t.ToPitch, Lanes)
 	need(len(t.Right), steps, LineBytes, LineBytes)
 	need(len(t.Left), steps, leftStep, stepBytes)

@@ -15,6 +15,9 @@ const Lanes = 64
 // TurnLanes stands in for Lanes in Turn, since half a head is shorter.
 const TurnLanes = 16
 
+// TotalLanes is how many running totals the weights of attention in integers have.
+const TotalLanes = 16
+
 // A Line has one number for each lane.
 type Line = [Lanes]float32
 
@@ -47,6 +50,23 @@ type Rows struct {
 	// Scale multiplies each line by factors, and Divide by their reciprocals. Both are clean.
 	Scale, Divide func(x []float32, factors *Line)
 
+	// Greatest is the greatest number that is no NaN, or negative infinity.
+	Greatest func(x []float32) float32
+	// The next three turn scores into weights of 15 bits. They return the sum of the unrounded weights times the inverses,
+	// in TotalLanes running totals, and leave other sums at sums[0] and sums[TotalLanes].
+	//
+	// WeightBytes writes the two bytes of each weight, both with a sign. A line's keys go in the order 0, 16, 32, 48, 1 and so on.
+	// Its sums are the bits of integers: that of high, and that of the whole weights, each plus 128, which may wrap around.
+	WeightBytes func(high, low []int8, scores, inverses []float32, sums *Line, highest float32) float32
+	// WeightWords writes those bytes as words, in the keys' own order, and sums each. WholeWeights does not divide them.
+	WeightWords  func(high, low []int16, scores, inverses []float32, sums *Line, highest float32) float32
+	WholeWeights func(to []int16, scores, inverses []float32, sums *Line, highest float32) float32
+	// Join sets to to (256 high + low) * factor. It is clean, and takes TurnLanes at a step.
+	Join func(to, high, low []float32, factor float32)
+	// Insert rounds as RoundBytes does within ±127, adds 128, and puts that in one byte of the place of each float of to.
+	// The bits of own are set in that byte, and those of others in the rest.
+	Insert func(to, from []float32, factor, own, others float32)
+
 	// Add, Normalize, Turn, Multiply and the activations are clean.
 	Add       func(to, from []float32)
 	Normalize func(to, from, gains, biases []float32, mean, factor float32)
@@ -66,6 +86,10 @@ type Set struct {
 	Passes int
 
 	bytes, words, floats, pairs func(*Tile)
+	// halfBytes, if set, is bytes for a tile of which half is wanted.
+	halfBytes func(*Tile)
+	// matrixBytes is bytes on a matrix unit, if there is one, and fewMatrixBytes is that for half of MatrixRows or fewer.
+	matrixBytes, fewMatrixBytes func(*Tile)
 	// fewFloats is floats for a tile of which a quarter or more is not wanted.
 	fewFloats func(*Tile)
 	transpose func(to, from *[Side][]float32, toStep, fromStep, squares int)

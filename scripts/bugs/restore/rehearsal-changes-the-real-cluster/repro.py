@@ -1,31 +1,17 @@
 import pathlib, sys; sys.dont_write_bytecode = True; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[4] / "internal/lab/knownbugs/testdata")); from rig import *
-# A restore is rehearsed as the manual says, while the real cluster serves. Its placer starts a few seconds before its ledgers,
-# and by a slip its config also names the real ones. The control starts the ledgers first, and leaves the config alone.
+# A backup is checked as the manual says, while the real cluster serves. That must start no server, and change nothing.
+# Rehearsals are gone, so their flag must write no folder. The control only takes the backup.
 c = Cluster(placers=1)
 workers(6)
 run("submit", notes(100), "--cap", "100%", "--name", "job", "--wait=2m")
 need(until(lambda: ask("status", "job").get("archived"), 60), "the job was not archived")
 run("backup", tmp / "backup", "--config", c.config)
-trial = tmp / "trial"
-run("restore", tmp / "backup", trial, "--config", c.config, "--rehearsal",
-    "--ledgers", ",".join(f"127.0.0.1:{PORT + 10 + n}" for n in (1, 2, 3)), "--placers", f"127.0.0.1:{PORT + 22}")
-
+run("owners", "revoke", "owner-1")
+standings = lambda: {o["name"]: o["standing"] for o in ask("owners", "list")["owners"]}
+configs = lambda: sorted(tmp.rglob("config.json"))
+before = standings(), configs()
 if not CONTROL:
-    path = trial / "placer-1" / "config.json"
-    config = json.loads(path.read_text())
-    config["ledgers"] += [f"127.0.0.1:{PORT + n}" for n in (1, 2, 3)]
-    path.write_text(json.dumps(config))
-    server("placer", trial / "placer-1", 2)
-    time.sleep(4)
-began = time.time()
-for n in (1, 2, 3):
-    server("ledger", trial / f"ledger-{n}", 10 + n)
-if CONTROL:
-    server("placer", trial / "placer-1", 2)
-
-run("owners", "revoke", "owner-0", "--token", (trial / "operator.token").read_text(), "--home", tmp / "trial-home", "--patience", "2m")
-took = time.time() - began
-real = {o["name"]: o["standing"] for o in ask("owners", "list")["owners"]}
+    need(ask("verify", tmp / "backup", "--config", c.config)["archived_jobs"] == 1, "the backup lacks the job")
+    run("restore", tmp / "backup", tmp / "trial", "--config", c.config, "--rehearsal", check=False)
 placers = [p["addr"] for p in ask("cluster", "status", check=False)["placers"]]
-verdict(real["owner-0"] == "active" and len(placers) == 1,
-        f"after a revocation {took:.1f} s into the rehearsal, owner-0 is {real['owner-0']} in the real cluster, whose placers are {placers}")
+verdict((standings(), configs()) == before and len(placers) == 1 and c.whole(), f"the owners are {standings()}, the placers {placers}, and there are {len(configs())} configs")

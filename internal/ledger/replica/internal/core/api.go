@@ -82,9 +82,14 @@ type Halt string
 
 // The halts.
 const (
-	StoreDown Halt = "store down"
-	MarkLost  Halt = "mark lost"
-	// BehindMark means that a majority falls short of the mark, and RolledBack that every voter does.
+	StoreDown   Halt = "store down"
+	MarkLost    Halt = "mark lost"
+	WitnessDown Halt = "witness down"
+	// WitnessOutdated means that the group has gone on to a later setting of the witness than this node has.
+	WitnessOutdated Halt = "witness outdated"
+	// LaterMark means that the mark is of a later release, or under a later secret, than this node has.
+	LaterMark Halt = "later mark"
+	// BehindMark means that a majority falls short of the mark, and RolledBack that every voter does, and the store too.
 	BehindMark Halt = "behind the mark"
 	RolledBack Halt = "rolled back"
 )
@@ -100,6 +105,13 @@ type Status struct {
 	// HoldsMark is true if the log has all that the mark covered when it was last read or written, which was up to MarkIndex.
 	HoldsMark bool
 	MarkIndex uint64
+	// Witness is the number of the setting that the marks carry. Witnessed is true if that is this node's, and names a store.
+	Witness   uint32
+	Witnessed bool
+	// Doubt is zero unless the group's history is unproven.
+	Doubt wire.Doubt
+	// Chain is zero except on a leader.
+	Chain ChainStatus
 	// Waiting says in words what keeps the replica from serving, if anything.
 	Waiting string
 	Halt    Halt

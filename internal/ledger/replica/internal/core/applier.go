@@ -55,13 +55,15 @@ func (a *applier[T]) restoreFrom(fs store.FS, s store.Snapshot) error {
 }
 
 func (a *applier[T]) restore(file *store.SnapshotFile, index uint64) error {
-	_, err := file.Stream(io.Discard, func(state io.Reader) error {
-		buffered := bufio.NewReader(state)
-		if _, err := buffered.Peek(1); errors.Is(err, io.EOF) && index == store.FirstIndex {
-			return nil // the group began with a new machine, and this one is still new
-		}
-		return a.machine.Restore(buffered)
-	})
+	_, err := file.Stream(io.Discard, func(state io.Reader) error { return a.restoreState(state, index) })
 	a.broken = a.broken || err != nil
 	return errors.Join(err, file.Close())
+}
+
+func (a *applier[T]) restoreState(state io.Reader, index uint64) error {
+	buffered := bufio.NewReader(state)
+	if _, err := buffered.Peek(1); errors.Is(err, io.EOF) && index == store.FirstIndex {
+		return nil // the group began with a new machine, and this one is still new
+	}
+	return a.machine.Restore(buffered)
 }

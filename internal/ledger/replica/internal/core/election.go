@@ -49,8 +49,17 @@ func (r *Replica[T]) PeerClosed(node wire.NodeID) {
 			_ = r.raft.ForgetLeader() // never fails
 			r.election.due, r.election.yieldUntil, r.election.former = r.now+1, 0, node
 			r.peer(node).buriedUntil = r.now + 2*heartbeatEvery
+			if !r.holdsMark() { // It will not campaign, and its report tells the others not to wait for its turn.
+				r.sendReportToVoters()
+			}
 		}
 	})
+}
+
+func (r *Replica[T]) sendReportToVoters() {
+	for _, m := range r.known.Without(r.config.Node).Voters {
+		r.sendReport(m.Node, false)
+	}
 }
 
 func (r *Replica[T]) tickElection(beat bool) {
@@ -85,7 +94,7 @@ func quorum(voters []wire.Member, counts func(wire.NodeID) bool) bool {
 
 // rank is this replica's place in the order of campaigns. The order starts at the
 // preferred leader, or else at a voter that depends on the group, and leaves out
-// the leader that has just failed.
+// the leader that has just failed, and the voters that have since reported a shorter log.
 func (r *Replica[T]) rank() (rank ticks) {
 	voters := r.known.Voters
 	start := slices.IndexFunc(voters, func(m wire.Member) bool { return m.Node == r.succession.preferred })
@@ -93,10 +102,12 @@ func (r *Replica[T]) rank() (rank ticks) {
 		start = int(r.config.Group % (1 << 16))
 	}
 	for i := range voters {
-		switch voters[(start+i)%len(voters)].Node {
-		case r.config.Node:
+		node := voters[(start+i)%len(voters)].Node
+		switch p := r.peer(node); {
+		case node == r.config.Node:
 			return rank
-		case r.election.former:
+		case node == r.election.former:
+		case p.report != nil && p.reportedAt > r.election.heardAt && p.report.Last.Before(r.log.Last()):
 		default:
 			rank++
 		}

@@ -11,7 +11,7 @@ import (
 // rule out is estranged: it falls silent, and keeps its disk as it is.
 
 const estrangedWords = "has confirmed other entries than the rest of its group, so some were rolled back together with the blob store, and ran on. " +
-	"Keep this ledger's disk, and restore the cluster"
+	"Keep this ledger's disk, back the cluster up, and restore it"
 
 // rulesOut reports whether no log can have both an entry and all that this one has committed.
 func (r *Replica[T]) rulesOut(at wire.Position, digest wire.Digest) bool {
@@ -46,5 +46,26 @@ func (r *Replica[T]) estrange() {
 		r.config.Logger.Error("replica " + estrangedWords)
 		r.estranged = true
 		r.leaveRaft()
+		r.applyRest()
 	}
+}
+
+// applyRest gives the machine the committed entries that Raft had yet to hand over, since a backup takes its state.
+// After a boot that may be all of them.
+func (r *Replica[T]) applyRest() {
+	end := min(r.hard.Commit, r.log.Last().Index)
+	if r.handed.Index >= end {
+		return
+	}
+	entries, err := r.log.Entries(r.handed.Index+1, end+1, maxApplyingBytes)
+	check(err)
+	last := position(entries[len(entries)-1])
+	r.handed = last
+	r.driver.Run(MachineLane, func() func() {
+		r.applier.apply(entries, nil)
+		return func() {
+			r.applied = last.Index
+			r.applyRest()
+		}
+	})
 }

@@ -85,6 +85,8 @@ func (r *Replica[T]) startOver(because string) {
 	keep := wire.Position{Index: r.hard.Commit}
 	if r.holdsMark() {
 		keep.Index = max(keep.Index, r.marks.seen.Index)
+	} else if r.holds(r.marks.Witness.Point()) {
+		keep.Index = max(keep.Index, r.marks.Witness.Index)
 	}
 	keep.Term, _ = r.log.Term(keep.Index)
 	cut := store.Append{Hard: r.hard, Prev: keep}

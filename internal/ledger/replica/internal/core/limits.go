@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/stored"
 )
 
 // TickInterval is how often the driver calls Tick. A starved driver should skip
@@ -34,6 +35,8 @@ const (
 	hearAllFor = second
 	// reportLasts is how long a peer's report counts.
 	reportLasts = second
+	// leaversAnswerBy counts from a replica's start.
+	leaversAnswerBy = 15 * second
 	// The mark is read now and then, so that a replica knows what it could do if it had to lead.
 	readMarkEvery, readMarkWithoutLeader = second, second / 4
 	retryMarkAfter                       = second / 10
@@ -61,11 +64,19 @@ const (
 	// whenever it gains, until the log has keepLogTimes its usual most.
 	keepLogFor    = 10 * second
 	keepLogAtMost = 120 * second
+	// A new chain's first commit waits this long for its snapshot to be stored.
+	holdForChain = 2 * second
+	// spillAfter is the longest that entries stay in the head, which every replica keeps reading.
+	spillAfter       = 5 * second
+	refillAgainAfter = 2 * second
 	// A changed state is snapshotted after refreshAfter, or a second for every
 	// refreshRate bytes of the last snapshot, so that a shrunken one frees its disk.
 	refreshAfter = 60 * second
 	refreshRate  = 2 << 20
 )
+
+// TimeToStore is how much longer a write of the head may take for its entries: a second for each whole MiB.
+func TimeToStore(tail stored.Run) time.Duration { return time.Duration(tail.Bytes()>>20) * time.Second }
 
 // Bounds on queues.
 const (
@@ -94,7 +105,14 @@ type Limits struct {
 	MinLog int64
 	// KeepLog is whether to wait before dropping the log that a snapshot replaces.
 	KeepLog bool
+	// Spill is how many bytes of entries in the head are worth a segment.
+	Spill int
+	// ScrubEvery is how often a leader looks for holes in the store. Settle is how long that may take to make a write durable.
+	ScrubEvery, Settle time.Duration
 }
 
 // DefaultLimits are those of a real node.
-var DefaultLimits = Limits{Sizes: store.Sizes{Segment: 16 << 20, Cache: 8 << 20}, MinLog: 64 << 20, KeepLog: true}
+var DefaultLimits = Limits{
+	Sizes: store.Sizes{Segment: 16 << 20, Cache: 8 << 20}, MinLog: 64 << 20, KeepLog: true,
+	Spill: 64 << 10, ScrubEvery: 10 * time.Second, Settle: 10 * time.Minute,
+}

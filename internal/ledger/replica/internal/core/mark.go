@@ -8,37 +8,40 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
-// MarkStore keeps a group's mark outside the replicas. It is called in the mark's lane.
+// MarkStore keeps a group's marks outside the replicas. After any error a swap may have happened.
 type MarkStore interface {
-	// Load returns the mark and its version, which are both zero if the group has never had one.
-	Load() (mark wire.Mark, version string, err error)
-	// Swap replaces the mark if it is at that version. After any error it may have done so.
-	Swap(version string, next wire.Mark) (string, error)
+	// Load and SwapHead are called in the mark's lane. hadHead tells that the group is known to have had one.
+	Load(hadHead bool) (stored.Reading, error)
+	SwapHead(version blob.Version, next wire.Mark, tail stored.Run) (stored.Cell, error)
+	// SwapWitness is called in the witness's lane, and never during a Load.
+	SwapWitness(version blob.Version, next wire.Mark) (stored.Cell, error)
 }
 
-// Errors of a MarkStore.
-var (
-	ErrMarkMoved = errors.New("another replica has moved the mark")
-	ErrMarkLost  = errors.New("its mark in the blob store is missing or damaged")
-	ErrMarkSlow  = errors.New("it is too slow to answer")
-	errMarkStuck = errors.New("the store has not answered, or refuses the write's condition")
-)
+// ErrMarkSlow is a MarkStore's error for a call that it has given up.
+var ErrMarkSlow = errors.New("it is too slow to answer")
+
+var errMarkStuck = errors.New("the store has not answered, or refuses the write's condition")
 
 // marks makes the mark a part of every quorum. Raft counts no vote until the candidate has fenced the mark with its
 // term, which it does only if its log holds the mark. It counts no acknowledgement until the mark covers the entry.
 //
 // So whatever disks and memories forget, a term has one leader, and every leader has all that was committed.
 // model/recovery.pml checks the rule, and journal/marks.md argues it.
+//
+// The mark is in the head, in the blob store. A cluster with a witness has it there too, and each rule then asks for both.
 type marks struct {
-	// seen is the mark as last read or written, if known. It has not changed since seenAt.
-	seen    wire.Mark
-	version string
-	known   bool
-	seenAt  ticks
+	// Reading has the cells as last read or written, if known.
+	stored.Reading
+	known bool
+	// seen is the later of the two, and has not changed since seenAt.
+	seen   wire.Mark
+	seenAt ticks
 	// noted is set once the folder says that the group has a mark.
 	noted bool
 
@@ -47,10 +50,10 @@ type marks struct {
 	// fenced is the last term that this boot fenced, and covered the last index that it marked in that term.
 	fenced, covered uint64
 
-	// One read or write runs at a time. A write takes all that a quorum has acknowledged meanwhile.
+	// One read, or write of the head, runs at a time. A write takes all that a quorum has acknowledged meanwhile.
 	busy bool
-	// round is the round of reads in which it began.
-	round uint64
+	// witnessing is what the witness is being given, and witnessDue what the head has taken since. Either may be zero.
+	witnessing, witnessDue markWrite
 	// stale asks for a read before the next write.
 	stale           bool
 	readAt, retryAt ticks
@@ -62,6 +65,13 @@ type marks struct {
 	// unwritableAt is when a write last failed in a store that can be read. It may be zero.
 	unwritableAt ticks
 	ailsUntil    ticks
+}
+
+// A markWrite is a mark on its way, and the round of reads in which it set out.
+type markWrite struct {
+	wire.Mark
+	round uint64
+	began ticks
 }
 
 // StoreAils reports whether a call of this replica's to the store has lately failed, or been very slow.
@@ -83,8 +93,8 @@ func (r *Replica[T]) givesUpForStore() bool {
 func (r *Replica[T]) tickMark() {
 	m := &r.marks
 	err := cmp.Or(m.readErr, m.writeErr)
-	failed := err != nil && !errors.Is(err, ErrMarkLost) && r.now <= m.retryAt
-	if failed && m.known || m.busy && r.now-m.readAt >= ailsAfter {
+	failed := err != nil && !isVerdict(err) && r.now <= m.retryAt
+	if failed && m.known || m.busy && r.now-m.readAt >= ailsAfter || m.awaitsWitness() && r.now-m.witnessing.began >= ailsAfter {
 		m.ailsUntil = r.now + ailsFor
 	} else if failed {
 		// A node may start a moment before its store is ready, which says nothing of its line once that works.
@@ -98,72 +108,129 @@ func (r *Replica[T]) tickMark() {
 	r.workOnMark()
 }
 
+// isVerdict is true of an error that comes from a store which works.
+func isVerdict(err error) bool {
+	return errors.Is(err, stored.ErrLaterRelease) || errors.Is(err, stored.ErrOutdated)
+}
+
 func (r *Replica[T]) workOnMark() {
 	m := &r.marks
 	if m.busy || r.now < m.retryAt {
 		return
 	}
-	next, wanted := r.nextMark()
 	pause := readMarkEvery
 	if r.leader == 0 {
 		pause = readMarkWithoutLeader
 	}
-	write := wanted && !m.stale
-	if !write && !m.stale && !r.reads.needsMark() && r.now < m.readAt+pause {
-		return
+	switch next, wanted := r.nextMark(); {
+	case wanted && !m.stale:
+		r.writeHead(next)
+	case m.awaitsWitness():
+	case m.stale || r.reads.needsMark() || r.now >= m.readAt+pause:
+		round, hadHead := r.beginMarkCall(), m.noted
+		r.driver.Run(MarkLane, func() func() {
+			reading, err := r.config.Marks.Load(hadHead)
+			return func() { r.finishMarkRead(reading, round, err) }
+		})
 	}
+}
+
+func (r *Replica[T]) beginMarkCall() (round uint64) {
+	m := &r.marks
 	m.busy, m.stale, m.readAt, m.deadline = true, false, r.now, cmp.Or(m.deadline, r.now+markHangsAfter)
-	from := m.version
-	m.round = r.reads.number
-	r.driver.Run(MarkLane, func() func() {
-		if write {
-			version, err := r.config.Marks.Swap(from, next)
-			return func() { r.finishMarkWrite(next, version, err) }
-		}
-		mark, version, err := r.config.Marks.Load()
-		return func() { r.finishMarkRead(mark, version, err) }
-	})
+	return r.reads.number
 }
 
 // nextMark returns what this replica would like the mark to be, if that is something new.
 func (r *Replica[T]) nextMark() (next wire.Mark, wanted bool) {
 	m := &r.marks
-	next = wire.Mark{Fence: r.hard.Term, Boot: r.boot, Position: m.seen.Position, Digest: m.seen.Digest}
-	if !r.leads() {
-		return next, r.elected() && r.holdsMark() && (m.seen.Fence < r.hard.Term || r.ownsMark())
+	if next = m.seen; !r.leads() {
+		next.Fence, next.Boot = r.hard.Term, r.boot
+		return next, !m.awaitsWitness() && r.elected() && r.holdsMark() && r.mayHeal() && (m.seen.Fence < r.hard.Term || r.hasFence(m.seen))
 	}
-	at := wire.Position{Term: r.hard.Term, Index: r.acknowledged()}
-	if at.Index <= m.covered || at.Index < m.seen.Index || !r.log.Has(at) || !r.ownsMark() {
+	if !r.ownsMark() || r.now < r.chain.holdUntil {
 		return next, false
 	}
-	next.Position, next.Digest = at, r.log.Digest(at.Index)
-	return next, true
+	next.Proved = r.doubt.proved
+	underWay := max(m.covered, m.witnessing.Index, m.witnessDue.Index)
+	if at := (wire.Position{Term: r.hard.Term, Index: r.acknowledged()}); at.Index > underWay && at.Index >= m.seen.Index && r.log.Has(at) {
+		next.Position, next.Digest = at, r.log.Digest(at.Index)
+		return next, true
+	}
+	return next, m.covered != 0 && m.covered == m.seen.Index && (next.Proved > m.seen.Proved || r.dropsTail())
 }
 
-func (r *Replica[T]) finishMarkRead(mark wire.Mark, version string, err error) {
+func (r *Replica[T]) writeHead(next wire.Mark) {
 	m := &r.marks
-	if m.busy = false; err == nil && version == "" && m.noted {
-		err = ErrMarkLost
+	// A head that is behind the witness has gone back. Its fence takes the witness's place, in case that is lost next.
+	behind := m.Head.Before(m.Witness.Position)
+	tail, anew := m.Head.Tail, m.Head.Old || behind
+	if r.leads() {
+		tail = r.tailThrough(next.Index)
+	} else {
+		if behind {
+			tail = stored.Run{After: next.Point()}
+		}
+		next.Witness, next.Raised, next.Proved = m.Setting.Number, r.doubtAtFence(), r.doubt.proved
+		if m.Setting.Unread != 0 && m.seen.Witness <= m.Setting.Unread {
+			next.Left = r.log.Last().Index
+		}
 	}
+	write, from, fences := markWrite{Mark: next, round: r.beginMarkCall()}, m.Head.Version, !r.leads()
+	if !m.rebuffed {
+		m.deadline += ticks(TimeToStore(tail) / TickInterval)
+	}
+	r.driver.Run(MarkLane, func() func() {
+		head, err := r.config.Marks.SwapHead(from, next, tail)
+		return func() {
+			if m.busy = false; err != nil {
+				r.failMarkWrite(err)
+				return
+			}
+			m.Head, m.HeadLost, m.ChainEnd = head, false, wire.Point{}
+			if head.Dropped {
+				r.noteDropped()
+			}
+			r.noteMarks()
+			if fences {
+				r.beginChain(anew)
+			} else {
+				r.chain.anew = false
+				r.tickChain()
+			}
+			if m.Setting.HasStore {
+				m.witnessDue = write
+				r.tellWitness()
+			} else {
+				r.finishMarkWrite(write)
+			}
+		}
+	})
+}
+
+func (r *Replica[T]) finishMarkRead(reading stored.Reading, round uint64, err error) {
+	m := &r.marks
+	m.busy = false
 	if m.readErr = err; err != nil {
 		m.writeErr, m.unwritableAt = nil, 0
 		r.retryMark()
 		return
 	}
-	r.noteMark(mark, version)
+	m.Reading = reading
+	r.noteMarks()
 	switch {
-	case r.rulesOut(mark.Position, mark.Digest):
+	case r.rulesOut(m.Head.Position, m.Head.Digest) || r.rulesOut(m.Witness.Position, m.Witness.Digest):
 		r.estrange()
 	case r.raft == nil:
 	case r.leftMark():
 		r.startOver("its log has left the history that the mark records")
-	case mark.Fence > r.hard.Term:
-		r.enterTerm(mark.Fence)
+	case m.seen.Fence > r.hard.Term:
+		r.enterTerm(m.seen.Fence)
 	case r.leads() && !r.ownsMark():
 		r.config.Logger.Warn("giving up the lead, because the mark is not where this replica left it")
 		r.enterTerm(r.hard.Term + 1)
 	default:
-		r.noteMarkOwned()
+		r.noteMarkOwned(round)
 	}
 	r.flushRaft()
 	if _, wanted := r.nextMark(); !wanted || !m.rebuffed {
@@ -171,21 +238,24 @@ func (r *Replica[T]) finishMarkRead(mark wire.Mark, version string, err error) {
 	}
 }
 
-// finishMarkWrite is the only way to lead or to commit. A mark that is merely read back may not be durable yet.
-func (r *Replica[T]) finishMarkWrite(mark wire.Mark, version string, err error) {
+func (r *Replica[T]) failMarkWrite(err error) {
 	m := &r.marks
-	m.busy, m.rebuffed = false, err != nil
-	if errors.Is(err, ErrMarkMoved) {
+	m.rebuffed = true
+	if errors.Is(err, blob.ErrChanged) {
 		m.stale = true
 		return
 	}
-	if err != nil {
-		m.writeErr, m.unwritableAt = err, r.now
-		r.retryMark()
-		return
+	m.writeErr, m.unwritableAt = err, r.now
+	r.retryMark()
+}
+
+// finishMarkWrite is the only way to lead or to commit. A mark that is merely read back may not be durable yet.
+func (r *Replica[T]) finishMarkWrite(mark markWrite) {
+	m := &r.marks
+	m.deadline, m.rebuffed, m.writeErr, m.unwritableAt = 0, false, nil, 0
+	if m.busy || m.awaitsWitness() {
+		m.deadline = r.now + markHangsAfter
 	}
-	r.noteMark(mark, version)
-	m.deadline, m.writeErr, m.unwritableAt = 0, nil, 0
 	if r.raft == nil || mark.Fence != r.hard.Term || mark.Boot != r.boot {
 		return
 	}
@@ -194,10 +264,12 @@ func (r *Replica[T]) finishMarkWrite(mark wire.Mark, version string, err error) 
 		for _, vote := range m.votes {
 			r.step(vote)
 		}
+		r.flushRaft()
+		r.tickChain()
 		return
 	}
 	m.covered, r.writes.acknowledged = mark.Index, true
-	r.noteMarkOwned()
+	r.noteMarkOwned(mark.round)
 	for _, member := range r.active.All() {
 		if acked := r.peer(member.Node).acked; acked.Term == r.hard.Term {
 			r.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(member.Node)), Term: &acked.Term, Index: &acked.Index})
@@ -210,13 +282,16 @@ func (r *Replica[T]) retryMark() {
 	m.stale, m.retryAt, m.deadline = true, r.now+retryMarkAfter, min(m.deadline, r.now+markFailsAfter)
 }
 
-func (r *Replica[T]) noteMark(mark wire.Mark, version string) {
+// noteMarks follows each change of the Reading.
+func (r *Replica[T]) noteMarks() {
 	m := &r.marks
+	mark := later(m.Head.Mark, m.Witness.Mark)
 	if mark != m.seen {
 		m.seenAt, m.writeErr = r.now, nil
 	}
-	m.seen, m.version, m.known = mark, version, true
-	if version != "" && !m.noted {
+	m.seen, m.known = mark, true
+	r.noteDoubt()
+	if m.Head.Sound && !m.noted {
 		m.noted = true
 		r.driver.Run(LogLane, func() func() {
 			err := store.NoteMarked(r.config.FS)
@@ -269,22 +344,61 @@ func (r *Replica[T]) elected() bool {
 
 // fencing reports whether the voters should wait for this candidate, so that an election can end on a slow store.
 func (r *Replica[T]) fencing() bool {
-	return r.marks.busy && r.now < r.marks.deadline && r.elected()
+	return (r.marks.busy || r.marks.awaitsWitness()) && r.now < r.marks.deadline && r.elected()
 }
 
 func (r *Replica[T]) holdsMark() bool {
 	m := &r.marks
-	return m.known && (m.seen.Index <= r.hard.Commit || r.log.Has(m.seen.Position) && r.log.Digest(m.seen.Index) == m.seen.Digest)
+	return m.known && r.holds(m.Head.Point()) && r.holds(m.Witness.Point())
 }
 
-// leftMark reports whether the log goes as far as the mark, and by another way.
+func (r *Replica[T]) holds(p wire.Point) bool {
+	return p.Index <= r.hard.Commit || r.log.Has(p.Position) && r.log.Digest(p.Index) == p.Digest
+}
+
+// mustHeal reports whether the group has lost its marks, and has yet to commit again.
+func (m *marks) mustHeal() bool {
+	return m.seen.Index == 0 && (m.HeadLost || m.seen.Doubt() != wire.Doubt{})
+}
+
+// goal returns how far a leader's log must go. With no mark, the store's chain still shows a part of what was confirmed.
+func (m *marks) goal() wire.Point {
+	if m.mustHeal() {
+		return m.ChainEnd
+	}
+	return m.seen.Point()
+}
+
+func (r *Replica[T]) fallsShort() bool {
+	return r.marks.known && (!r.holdsMark() || r.marks.mustHeal() && r.log.Last().Before(r.marks.ChainEnd.Position))
+}
+
+// mayHeal lets only the best of all voters' logs take the place of marks that are lost, and only if the store has no better.
+func (r *Replica[T]) mayHeal() bool {
+	if !r.marks.mustHeal() {
+		return true
+	}
+	silent, best := r.poll(r.known.Voters)
+	return len(silent) == 0 && best == r.log.Last() && !r.fallsShort()
+}
+
+// leftMark reports whether the log goes as far as a mark, and by another way.
 func (r *Replica[T]) leftMark() bool {
-	return r.marks.known && !r.holdsMark() && !r.log.Last().Before(r.marks.seen.Position)
+	left := func(c stored.Cell) bool { return !r.holds(c.Point()) && !r.log.Last().Before(c.Position) }
+	return r.marks.known && (left(r.marks.Head) || left(r.marks.Witness))
 }
 
+func (r *Replica[T]) hasFence(mark wire.Mark) bool {
+	return mark.Fence == r.hard.Term && mark.Boot == r.boot
+}
+
+// ownsMark reports whether the cells are as this leader left them, under the present setting of the witness.
 func (r *Replica[T]) ownsMark() bool {
 	m := &r.marks
-	return m.seen.Fence == r.hard.Term && m.seen.Boot == r.boot && r.holdsMark() && (!r.leads() || m.seen.Index >= m.covered)
+	owns := func(c stored.Cell) bool {
+		return r.hasFence(c.Mark) && c.Index >= m.covered && c.Witness == m.Setting.Number
+	}
+	return owns(m.Head) && (!m.Setting.HasStore || owns(m.Witness)) && r.holdsMark()
 }
 
 // storeWorks reports whether the store can be read, and has refused no write within the given time.

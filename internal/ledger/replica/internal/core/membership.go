@@ -164,7 +164,8 @@ func (r *Replica[T]) handingOver() bool { return r.raft.BasicStatus().LeadTransf
 // acknowledgements only once they are marked. No entry is added meanwhile, so the mark catches up or the lead is given up.
 func (r *Replica[T]) tickLeadersRaft() {
 	heir := wire.NodeID(r.raft.BasicStatus().LeadTransferee)
-	if r.raft.Tick(); heir == 0 || r.handingOver() || r.raft.BasicStatus().RaftState != raft.StateLeader {
+	r.raft.Tick()
+	if heir == 0 || r.handingOver() || r.raft.BasicStatus().RaftState != raft.StateLeader {
 		return
 	}
 	if r.caughtUp(heir) && min(r.match(heir), r.acknowledged()) > r.marks.covered {

@@ -52,6 +52,14 @@ func (r *Replica[T]) peer(node wire.NodeID) *peer {
 	return p
 }
 
+// recentReport returns a peer's latest report while that counts, or nil. This replica has none of its own.
+func (r *Replica[T]) recentReport(node wire.NodeID) *wire.Report {
+	if p := r.peer(node); node != r.config.Node && r.now-p.reportedAt < reportLasts {
+		return p.report
+	}
+	return nil
+}
+
 // Receive handles a message from a peer.
 func (r *Replica[T]) Receive(m *wire.Message) {
 	r.Do(func() {
@@ -193,7 +201,7 @@ func (r *Replica[T]) sendRaft(message *pb.Message, toBoot uint64) {
 
 // member finds a node's address, or returns the zero Member.
 func (r *Replica[T]) member(node wire.NodeID) wire.Member {
-	lists := [][]wire.Member{r.known.Voters, r.known.Learners, r.active.Voters, r.active.Learners, r.recovery.mentioned, r.config.Seeds}
+	lists := [][]wire.Member{r.known.Voters, r.known.Learners, r.active.Voters, r.active.Learners, r.recovery.mentioned, r.config.Seeds, r.leavers()}
 	for _, list := range lists {
 		for _, m := range list {
 			if m.Node == node {

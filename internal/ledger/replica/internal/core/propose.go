@@ -138,7 +138,8 @@ func (r *Replica[T]) handToMachine(m *pb.Message) {
 	r.driver.Run(MachineLane, func() func() {
 		r.applier.apply(entries, waiters)
 		return func() {
-			if r.applied = last.Index; boot != r.boot {
+			r.applied = last.Index
+			if boot != r.boot {
 				return
 			}
 			for _, response := range m.GetResponses() {

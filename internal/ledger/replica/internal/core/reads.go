@@ -10,17 +10,17 @@ import (
 
 // reads are the callers that need the present state and change nothing. They write neither the log nor the mark.
 //
-// A read has the same two witnesses as an entry, each asked after the read began. A quorum says that no other replica
-// leads. The store says that the mark is still this leader's, so nothing is committed that this log lacks, even if
+// A read has the same two proofs as an entry, each asked for after the read began. A quorum says that no other replica
+// leads. The store, and any witness, say that the mark is still this leader's, so nothing is committed that this log lacks, even if
 // every replica was rolled back. model/marks.pml checks the second.
 type reads struct {
-	// One round asks the witnesses at a time. Reads that come meanwhile share the next.
+	// One round asks for the proofs at a time. Reads that come meanwhile share the next.
 	round, next []func(error)
 	// number counts the rounds.
 	number uint64
 	// after is the last entry that the round waits for.
 	after uint64
-	// These are set once the witness has answered for this round.
+	// These are set once this round has that proof.
 	quorum, mark bool
 	// asked is the last heartbeat that asked for a quorum.
 	asked *pb.Message
@@ -78,9 +78,9 @@ func (r *Replica[T]) noteQuorums(confirmed []raft.ReadState) {
 
 func (s *reads) needsMark() bool { return len(s.round) > 0 && !s.mark }
 
-// noteMarkOwned follows a call to the store that succeeded.
-func (r *Replica[T]) noteMarkOwned() {
-	if s := &r.reads; !s.mark && r.marks.round == s.number && r.leads() && r.ownsMark() {
+// noteMarkOwned follows a read or write of the marks that began in the given round, and succeeded.
+func (r *Replica[T]) noteMarkOwned(round uint64) {
+	if s := &r.reads; !s.mark && round == s.number && r.leads() && r.ownsMark() {
 		// A copy of this machine may have marked the very entries that this log has gained since the round began.
 		s.mark, s.after = true, max(s.after, r.marks.seen.Index)
 	}

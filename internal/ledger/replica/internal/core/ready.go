@@ -127,7 +127,8 @@ func (r *Replica[T]) startWrite() {
 	r.driver.Run(LogLane, func() func() {
 		written, err := writer.Write(appends)
 		return func() {
-			if check(err); boot != r.boot {
+			check(err)
+			if boot != r.boot {
 				batch = nil // nobody awaits its responses
 			}
 			r.finishWrite(batch, appends, written)

@@ -64,13 +64,20 @@ func (r *Replica[T]) probe() {
 func (r *Replica[T]) contacts() []wire.Member {
 	contacts := r.known.All()
 	if !r.recovery.cleared {
-		contacts = union(union(contacts, r.possibleVoters()), r.config.Seeds)
+		contacts = union(union(union(contacts, r.possibleVoters()), r.config.Seeds), r.leavers())
 	}
 	return slices.DeleteFunc(contacts, func(m wire.Member) bool { return m.Node == r.config.Node })
 }
 
 // SetSeeds replaces the seeds. An old disk may name only nodes that have left, and so may the layout that was kept on it.
 func (r *Replica[T]) SetSeeds(seeds []wire.Member) { r.config.Seeds = slices.Clone(seeds) }
+
+func (r *Replica[T]) leavers() []wire.Member {
+	if r.config.Leavers == nil {
+		return nil
+	}
+	return r.config.Leavers()
+}
 
 func union(members, more []wire.Member) []wire.Member {
 	for _, m := range more {
@@ -192,8 +199,7 @@ func (r *Replica[T]) possibleVoters() []wire.Member {
 // freshReport returns a recent answer to the present round from a peer that knew the
 // newest membership, and so had stopped following anyone outside it.
 func (r *Replica[T]) freshReport(node wire.NodeID) *wire.Report {
-	p := r.peer(node)
-	if report := p.report; report != nil && r.now-p.reportedAt < reportLasts && report.Answers == r.recovery.round && report.Known.Index == r.known.Index {
+	if report := r.recentReport(node); report != nil && report.Answers == r.recovery.round && report.Known.Index == r.known.Index {
 		return report
 	}
 	return nil
@@ -201,6 +207,7 @@ func (r *Replica[T]) freshReport(node wire.NodeID) *wire.Report {
 
 // markSuffices reports whether the mark may stand in for voters that are silent or have lost their data.
 // Until it has an entry it cannot: the logs may hold commands that were confirmed before there were marks.
+// Once it is lost and every voter has answered, the best of their logs and the store's is all that there is, and leads under a doubt.
 //
 // The store may have taken the mark back. So a silent voter is done without only by a majority that has kept its data,
 // one of which has each committed entry. A voter that is gone for good answers again once the operator has moved its number.
@@ -213,8 +220,9 @@ func (r *Replica[T]) markSuffices() bool {
 		return report != nil && !report.Lost
 	}
 	silent := func(m wire.Member) bool { return m.Node != r.config.Node && r.freshReport(m.Node) == nil }
-	return r.marks.seen.Index != 0 && r.now-r.recovery.since >= hearAllFor &&
-		(quorum(r.known.Voters, kept) || !slices.ContainsFunc(r.known.Voters, silent))
+	allAnswer := !slices.ContainsFunc(r.known.Voters, silent)
+	return r.now-r.recovery.since >= hearAllFor &&
+		(r.marks.seen.Index != 0 && (allAnswer || quorum(r.known.Voters, kept)) || r.marks.mustHeal() && allAnswer)
 }
 
 // obstacle says why the reports so far cannot admit this replica, if they cannot.
@@ -317,7 +325,7 @@ func (r *Replica[T]) mayVoteFor(request *pb.Message) bool {
 }
 
 func (r *Replica[T]) mayCampaign() bool {
-	return r.recovery.cleared && r.known.IsVoter(r.config.Node) && r.storeWorks(unwritableYields) && r.holdsMark() && !r.standsAside()
+	return r.recovery.cleared && r.known.IsVoter(r.config.Node) && r.storeWorks(unwritableYields) && r.holdsMark() && r.mayHeal() && !r.standsAside()
 }
 
 // namedEntry is a candidate's last entry, the one before those of an append, or the one that is acknowledged.

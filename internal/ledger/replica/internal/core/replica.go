@@ -1,9 +1,10 @@
-// Package core is one replica of one group: Raft, the mark, recovery, elections,
+// Package core is one replica of one group: Raft, the mark, the stored log, recovery, elections,
 // snapshots and membership. It has no goroutines, clock, sockets or unseeded randomness.
 // A driver calls a Replica's methods one at a time and carries out its requests.
 package core
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +14,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"capline/internal/base/blob"
 	"capline/internal/ledger/replica/internal/store"
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
@@ -25,7 +28,10 @@ const (
 	LogLane      Lane = iota // writes the log
 	MachineLane              // calls the machine and the proposers
 	SnapshotLane             // writes snapshots and removes files
-	MarkLane                 // reads and writes the mark
+	MarkLane                 // reads the marks, and writes the head
+	WitnessLane              // writes the witness's mark
+	SpillLane                // stores segments
+	ChainLane                // scrubs the store's copy of the log, or reads it
 	Lanes                    // the number of lanes
 )
 
@@ -43,6 +49,10 @@ type Driver interface {
 	Run(lane Lane, job Job)
 	// LeaderChanged announces the leader; its Node is zero if none is known.
 	LeaderChanged(leader wire.Member)
+	// DoubtChanged announces the doubt that stands in the marks, before any leader that must heed it.
+	DoubtChanged(doubt wire.Doubt)
+	// ChainWhole announces that the leader has found all of its log in the store.
+	ChainWhole()
 	// Failed announces that the Replica has stopped because of its disk or machine.
 	Failed(err error)
 }
@@ -53,8 +63,17 @@ type Config struct {
 	Node  wire.NodeID
 	// Seeds are whom to ask while the disk names no members.
 	Seeds []wire.Member
-	FS    store.FS
-	Marks MarkStore
+	// Leavers, if set, lists the nodes that are leaving the cluster. They are no seeds, and may have the only log that reaches the mark.
+	Leavers func() []wire.Member
+	FS      store.FS
+	Marks   MarkStore
+	// Log is in Store. Context ends the calls to that, of which Parallel may run at once in a lane.
+	Log      stored.Log
+	Store    blob.Store
+	Context  context.Context
+	Parallel int
+	// Now returns seconds of Unix time. It decides only when the store's old pieces go.
+	Now func() int64
 	// Rand must be seeded afresh for every boot.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -95,6 +114,9 @@ type Replica[T any] struct {
 
 	recovery   recovery
 	marks      marks
+	doubt      doubt
+	chain      chain
+	refill     refill
 	election   election
 	succession succession
 	stall      stall
@@ -117,9 +139,11 @@ func New[T any](config Config, machine Machine[T], driver Driver) (*Replica[T], 
 		peers: map[wire.NodeID]*peer{}, handed: disk.Snapshot.Position, applied: disk.Snapshot.Index,
 		recovery:  recovery{lost: disk.Lost},
 		marks:     marks{noted: disk.Marked, stale: true},
+		doubt:     doubt{kept: disk.Doubt},
 		writes:    writes{writer: disk.Writer, durable: disk.Log.Last()},
 		snapshots: snapshots{current: disk.Snapshot, compactTo: disk.Snapshot.Index, compactAt: keepLogFor, sending: map[wire.NodeID]bool{}},
 	}
+	r.chain.scrubber = &stored.Scrubber{Log: config.Log, Store: config.Store, Parallel: config.Parallel, Settle: config.Limits.Settle}
 	r.learnCommittedChanges()
 	if disk.Lost != "" {
 		config.Logger.Warn("replica needs its data from peers", "because", disk.Lost)
@@ -171,11 +195,13 @@ func (r *Replica[T]) Tick(count int64) {
 		r.tickRecovery()
 		r.now++
 		r.tickMark()
+		r.tickRefill()
 		if r.raft != nil {
 			r.tickElection(ticks(count)%heartbeatEvery == 0)
 			r.tickStall()
 			r.tickProposals()
 			r.tickSnapshots()
+			r.tickChain()
 		}
 	})
 }

@@ -78,6 +78,7 @@ func (r *Replica[T]) adoptSnapshot(next store.Snapshot) {
 	s := &r.snapshots
 	if next.Index > s.current.Index {
 		s.current, s.takenAt = next, r.now
+		r.chain.scrubAt = r.now
 	}
 	if s.compactTo == 0 {
 		r.scheduleCompaction()
@@ -194,7 +195,7 @@ func (r *Replica[T]) installSnapshot() {
 	r.learnMembership(next.Membership)
 	r.adoptSnapshot(next)
 	r.abandonProposals()
-	r.config.Logger.Info("installing a snapshot from the leader", "index", next.Index, "bytes", next.Size)
+	r.config.Logger.Info("installing a snapshot", "index", next.Index, "bytes", next.Size)
 	r.driver.Run(MachineLane, func() func() {
 		err := r.applier.restore(file, next.Index)
 		return func() {

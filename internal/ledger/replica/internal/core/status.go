@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"capline/internal/ledger/replica/internal/stored"
 	"capline/internal/ledger/replica/internal/wire"
 )
 
@@ -22,6 +23,10 @@ func (r *Replica[T]) Status() Status {
 	s.Role, s.Waiting = r.role()
 	s.Lost, s.MembersIndex, s.Estranged = r.recovery.lost != "", r.known.Index, r.estranged
 	s.HoldsMark, s.MarkIndex = r.holdsMark() && r.marks.readErr == nil && !r.estranged, r.marks.seen.Index
+	s.Witness, s.Witnessed, s.Doubt = r.marks.setting(), r.marks.Witness.Sound && r.marks.setting() == r.marks.Setting.Number, r.doubt.announced
+	if r.leads() {
+		s.Chain = r.chain.status
+	}
 	if s.Waiting != "" && r.recovery.lost != "" {
 		s.Waiting += " (" + r.recovery.lost + ")"
 	}
@@ -43,6 +48,8 @@ func (r *Replica[T]) role() (role Role, waiting string) {
 		return Stopped, "has stopped"
 	case r.known.Index != 0 && !r.known.Has(r.config.Node):
 		return Outside, r.obstacle()
+	case r.refill.attempt != nil && r.refill.failure == nil:
+		return Recovering, "catches up from the blob store, since no ledger has all that was confirmed"
 	case r.raft == nil:
 		return Recovering, r.obstacle()
 	case !r.recovery.cleared:
@@ -70,41 +77,83 @@ func (r *Replica[T]) halt() (halt Halt, why string) {
 		return RolledBack, estrangedWords
 	}
 	m := &r.marks
-	if err := cmp.Or(m.readErr, m.writeErr); errors.Is(err, ErrMarkLost) {
-		return MarkLost, fmt.Sprintf("cannot tell whether it has been rolled back, because %v: put back the present mark, or restore the cluster", err)
-	} else if err != nil {
+	switch err := cmp.Or(m.readErr, m.writeErr); {
+	case errors.Is(err, stored.ErrLaterRelease):
+		return LaterMark, fmt.Sprintf("cannot go on, because %v", err)
+	case errors.Is(err, stored.ErrOutdated):
+		return WitnessOutdated, fmt.Sprintf("cannot lead, because %v", err)
+	case errors.Is(err, stored.ErrWitness):
+		return WitnessDown, fmt.Sprintf("waits for %v", err)
+	case err != nil:
 		return StoreDown, fmt.Sprintf("waits for the blob store: %v", err)
 	}
-	// Only reports that are newer than the mark can show that a peer falls short of it.
-	if r.leader != 0 || !m.known || r.holdsMark() || r.now-m.seenAt < reportLasts {
+	voters := r.presumedVoters()
+	silent, best := r.poll(voters)
+	if m.mustHeal() && r.leader == 0 && r.now-m.seenAt >= reportLasts && (len(silent) > 0 || !r.fallsShort()) {
+		return r.haltForLostMark(silent, best)
+	}
+	if !r.mayBeBehind() || !best.Before(m.goal().Position) || 2*len(silent) >= len(voters) {
 		return "", ""
 	}
-	voters := r.known.Voters
-	if len(voters) == 0 {
-		voters = r.config.Seeds
-	}
-	var silent []wire.Member
-	best := r.log.Last()
-	for _, voter := range voters {
-		switch p := r.peer(voter.Node); {
-		case voter.Node == r.config.Node:
-		case p.report == nil || r.now-p.reportedAt >= reportLasts:
-			silent = append(silent, voter)
-		case best.Before(p.report.Last):
-			best = p.report.Last
-		}
-	}
 	short := "was rolled back: the mark in the blob store shows confirmed entries that "
+	if best.Before(m.Witness.Position) {
+		short = "was rolled back: the witness shows confirmed entries that "
+	}
 	if best.Index == 0 {
 		short = "has no data, and so " + short
 	}
-	switch {
-	case !best.Before(m.seen.Position) || 2*len(silent) >= len(voters):
-		return "", ""
+	switch failure := r.refill.failure; {
 	case len(silent) > 0:
-		return BehindMark, short + "only " + describe(silent) + " may still have. Start that, or restore the cluster"
+		return BehindMark, short + "only " + describe(silent) + " may still have. Start that, even on an empty disk"
+	case failure == nil:
+		return "", ""
+	case !errors.Is(failure, errNoChain) && !errors.Is(failure, stored.ErrDamaged):
+		return StoreDown, fmt.Sprintf("waits for the blob store, to catch up from it: %v", failure)
+	case m.Witness.Sound && r.holds(m.Witness.Point()):
+		return RolledBack, fmt.Sprintf("has all that the witness shows, and the blob store cannot give what its own mark names (%v). "+
+			"If the witness is sound, remove %s from the store", failure, r.config.Log.Head(nil).Path)
+	default:
+		return RolledBack, fmt.Sprintf("%sno ledger has, and the blob store cannot give them (%v). Bring back a newer disk or store, or restore the cluster", short, failure)
 	}
-	return RolledBack, short + "no ledger has. Bring back a newer disk, or restore the cluster"
+}
+
+func (r *Replica[T]) haltForLostMark(silent []wire.Member, best wire.Position) (halt Halt, why string) {
+	lost := fmt.Sprintf("cannot tell whether it has been rolled back, because %v", stored.ErrLost)
+	switch {
+	case len(silent) > 0:
+		return MarkLost, lost + ", and so waits to hear from " + describe(silent)
+	case best.Index == 0:
+		return MarkLost, lost + ", and no ledger has data: put back the present mark, or restore the cluster"
+	}
+	return "", ""
+}
+
+// mayBeBehind reports whether this replica falls short of a mark that is older than its peers' reports. Only those can show that they do too.
+func (r *Replica[T]) mayBeBehind() bool {
+	return r.leader == 0 && r.fallsShort() && r.now-r.marks.seenAt >= reportLasts
+}
+
+// presumedVoters are the seeds, until this replica or a peer has data.
+func (r *Replica[T]) presumedVoters() []wire.Member {
+	if len(r.known.Voters) == 0 {
+		return r.config.Seeds
+	}
+	return r.known.Voters
+}
+
+// poll returns the members that have not reported lately, and the best log of the others and of this replica.
+func (r *Replica[T]) poll(members []wire.Member) (silent []wire.Member, best wire.Position) {
+	best = r.log.Last()
+	for _, m := range members {
+		switch report := r.recentReport(m.Node); {
+		case m.Node == r.config.Node:
+		case report == nil:
+			silent = append(silent, m)
+		case best.Before(report.Last):
+			best = report.Last
+		}
+	}
+	return silent, best
 }
 
 func describe(members []wire.Member) string {

@@ -101,18 +101,6 @@ func (d Dir) Sync() error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// ReadOnlyDir is a Dir that opens files only to read them, so that it may be on a disk that refuses writes.
-type ReadOnlyDir struct{ Dir }
-
-// Open implements FS.
-func (d ReadOnlyDir) Open(name string) (File, error) {
-	f, err := os.Open(d.path(name))
-	if err != nil {
-		return nil, err
-	}
-	return osFile{f}, nil
-}
-
 type osFile struct{ *os.File }
 
 func (f osFile) Size() (int64, error) {

@@ -2,13 +2,11 @@ package store
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"syscall"
 
 	"capline/internal/ledger/replica/internal/wire"
 )
@@ -32,10 +30,10 @@ type State struct {
 	Lost string
 	// Marked says that the group is known to have a mark.
 	Marked bool
+	// Doubt is what NoteDoubt last recorded.
+	Doubt wire.Doubt
 
 	unusable []string
-	// salvaging keeps the log up to its first damage, where a replica would get all of it from its peers.
-	salvaging bool
 }
 
 // Load reads a folder and readies it for writing. Damage is not an error: the
@@ -62,15 +60,7 @@ func Load(fs FS, sizes Sizes) (*State, error) {
 }
 
 // Read is Load without any change to the folder's contents.
-func Read(fs FS, sizes Sizes) (*State, error) { return read(fs, sizes, false) }
-
-// ReadSound is Read for a folder that no peer can mend. A damaged log ends at its last sound entry.
-func ReadSound(fs FS, sizes Sizes) (*State, error) { return read(fs, sizes, true) }
-
-// errCutOff ends the salvage of a log at entries that do not follow from those before.
-var errCutOff = errors.New("comes after entries that are damaged or missing")
-
-func read(fs FS, sizes Sizes, salvaging bool) (*State, error) {
+func Read(fs FS, sizes Sizes) (*State, error) {
 	names, err := fs.List()
 	if err != nil {
 		return nil, err
@@ -78,11 +68,9 @@ func read(fs FS, sizes Sizes, salvaging bool) (*State, error) {
 	s := &State{
 		Log:    &Log{fs: fs, cacheLimit: sizes.Cache},
 		Writer: &Writer{fs: fs, segmentSize: sizes.Segment},
-
-		salvaging: salvaging,
 	}
 	s.Log.Reset(wire.Position{})
-	s.Marked = slices.Contains(names, markedMarker)
+	s.Marked, s.Doubt = slices.Contains(names, markedMarker), doubtIn(names)
 	if slices.Contains(names, lostMarker) {
 		s.Lost = "an earlier repair did not finish"
 	}
@@ -94,20 +82,9 @@ func read(fs FS, sizes Sizes, salvaging bool) (*State, error) {
 	var broken string
 	for _, number := range segments {
 		s.Writer.number = number
-		if err := s.replay(fs, number, &broken); errors.Is(err, errCutOff) {
-			broken = cmp.Or(broken, fmt.Sprintf("%s %v", segmentName(number), err))
-			break
-		} else if salvaging && errors.Is(err, syscall.EIO) { // A bad sector is damage like any other.
-			broken = fmt.Sprintf("%s has a part that cannot be read (%v)", segmentName(number), syscall.EIO)
-		} else if err != nil {
+		if err := s.replay(fs, number, &broken); err != nil {
 			return nil, fmt.Errorf("%s: %w", segmentName(number), err)
 		}
-	}
-	if salvaging {
-		if s.Marked && len(segments) == 0 {
-			broken = "its log is missing"
-		}
-		s.Lost, broken = cmp.Or(broken, s.Lost), ""
 	}
 	s.joinLogToSnapshot(segments, broken)
 	if len(snapshots) > 0 && slices.Max(snapshots) > s.Log.Last().Index {
@@ -161,9 +138,6 @@ func (s *State) replay(fs FS, number uint64, broken *string) error {
 	if hasLaterFrame(rest, frames.offset) {
 		*broken = fmt.Sprintf("%s has %v", segmentName(number), err)
 	}
-	if s.salvaging { // Nothing will be built on this folder, and its disk may refuse a sync.
-		return nil
-	}
 	// A killed process may have left frames that were written but never synced.
 	return file.Sync()
 }
@@ -181,9 +155,6 @@ func (s *State) replayFrame(frames *frameReader, number uint64) error {
 	}
 	for _, a := range appends {
 		if !s.Log.Has(a.Prev) {
-			if s.salvaging && a.Prev.Index > s.Snapshot.Index {
-				return errCutOff
-			}
 			s.Log.Reset(a.Prev)
 		}
 		s.Log.Append(a)

@@ -27,6 +27,9 @@ type Snapshot struct {
 	Size       int64
 }
 
+// Point returns the last entry that it has.
+func (s Snapshot) Point() wire.Point { return wire.Point{Position: s.Position, Digest: s.Digest} }
+
 // SaveSnapshot durably stores the state that write produces, and returns s with
 // its size. Concurrent calls must differ in scratch, a name for the partial file.
 func SaveSnapshot(fs FS, scratch string, s Snapshot, write func(io.Writer) error) (Snapshot, error) {
@@ -62,7 +65,8 @@ func (w *snapshotWriter) writeAll(s Snapshot, write func(io.Writer) error) error
 		return err
 	}
 	w.frame[frameHeaderSize] = lastChunk
-	if w.flush(); w.err != nil {
+	w.flush()
+	if w.err != nil {
 		return w.err
 	}
 	return w.file.Sync()
@@ -121,10 +125,12 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 			return 0, r.err
 		}
 		var payload []byte
-		if payload, r.err = r.frames.next(); r.err != nil {
+		payload, r.err = r.frames.next()
+		if r.err != nil {
 			return 0, r.err
 		}
-		if r.chunk = payload[1:]; payload[0] == lastChunk {
+		r.chunk = payload[1:]
+		if payload[0] == lastChunk {
 			r.err = io.EOF
 		}
 	}
@@ -161,6 +167,9 @@ func OpenSnapshot(fs FS, index uint64) (*SnapshotFile, error) {
 	}
 	return &SnapshotFile{Closer: file, name: name, raw: io.NewSectionReader(file, 0, size)}, nil
 }
+
+// Bytes returns the file as it is, unverified.
+func (f *SnapshotFile) Bytes() io.Reader { return io.NewSectionReader(f.raw, 0, f.raw.Size()) }
 
 // Stream passes the state to use, if that is not nil, and verifies the whole
 // file. It also copies the file to copyTo, for ReadSnapshot. Call it once.

@@ -13,6 +13,24 @@ type Mark struct {
 	// Position is that of the last committed entry, and Digest its digest. They are zero until the first.
 	Position
 	Digest Digest
+	// Witness is the number of the setting under which it was written.
+	Witness uint32
+	// Raised is the latest doubt, which stands unless Proved, a term, has reached its own.
+	Raised Doubt
+	Proved uint64
+	// Left is the log's last index when it last left a witness that could not be read. That witness can rightly show no later one.
+	Left uint64
+}
+
+// Point returns the last committed entry.
+func (m Mark) Point() Point { return Point{m.Position, m.Digest} }
+
+// Doubt returns the doubt that stands, which is zero if none does.
+func (m Mark) Doubt() Doubt {
+	if m.Raised.Term <= m.Proved {
+		return Doubt{}
+	}
+	return m.Raised
 }
 
 // A Point names one entry of one history.

@@ -12,7 +12,7 @@ type avx struct {
 }
 
 // An address is in one of these registers, and what is left of its slice in R8 and on. CX has the pitch.
-var avxAddresses = []string{"AX", "BX", "SI", "DI"}
+var avxAddresses = []string{"AX", "BX", "SI", "DI", "DX"}
 
 func (x avx) register(n int) string {
 	if x.width == 16 {
@@ -88,7 +88,9 @@ func (x avx) step(s step, resultOffset int) {
 	case "return":
 		x.emit("VMOVSS X%d, ret+%d(FP)", s.a, resultOffset)
 	case "shift":
-		x.emit("VPSLLD $%d, %s, %s", s.lane, a, d)
+		x.emit("%s $%d, %s, %s", map[bool]string{true: "VPSLLD", false: "VPSRLD"}[s.lane > 0], max(s.lane, -s.lane), a, d)
+	case "addWords":
+		x.emit("VPADDD %s, %s, %s", b, a, d)
 	case "swap":
 		x.swap(d, a, s.lane)
 	case "fma":

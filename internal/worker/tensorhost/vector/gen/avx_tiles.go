@@ -8,6 +8,7 @@ func writeAMD64(o *output) {
 	o.writeRows("AVX2", narrow)
 	for _, t := range []avxTile{
 		{avx: wide, name: "bytesAVX512", vectors: 4, product: wide.instruction("VPDPBUSD"), offsets: true},
+		{avx: wide, name: "halfBytesAVX512", vectors: 2, product: wide.instruction("VPDPBUSD"), offsets: true},
 		{avx: wide, name: "wordsAVX512", vectors: 4, product: wide.instruction("VPDPWSSD")},
 		{avx: wide, name: "floatsAVX512", vectors: 4, product: wide.instruction("VFMADD231PS"), floats: true},
 		{avx: wide, name: "fewFloatsAVX512", vectors: 1, product: wide.instruction("VFMADD231PS"), floats: true},
@@ -22,6 +23,8 @@ func writeAMD64(o *output) {
 	} {
 		t.write()
 	}
+	amx{o}.writeFew()
+	amx{o}.writeMany()
 	narrow.writeTranspose()
 }
 
@@ -97,12 +100,8 @@ func (t avxTile) write() {
 			t.passOfIntegers(rows)
 		}
 		t.emit("ADDQ $%d, R9", 4*t.width*t.outputs())
-		if t.floats {
-			t.emit("IMUL3Q $4, Tile_Columns(DI), CX")
-			t.emit("CMPQ R9, CX")
-		} else {
-			t.emit("CMPQ R9, $%d", 4*lanes)
-		}
+		t.emit("IMUL3Q $4, Tile_Columns(DI), CX")
+		t.emit("CMPQ R9, CX")
 		t.emit("JLT columns%d", rows)
 		t.leave()
 		t.label("not%d", rows)

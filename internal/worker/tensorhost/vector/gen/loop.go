@@ -113,6 +113,13 @@ func (l *loop) store(p *parameter, part int, x value) {
 	*l.current = append(*l.current, step{op: "store", a: x, parameter: p, lane: part * l.width})
 }
 
+// storeWords writes the bits of x, as four bytes a lane, whatever the slice is of.
+func (l *loop) storeWords(p *parameter, part int, x value) {
+	words := *p
+	words.size = 4
+	l.store(&words, part, x)
+}
+
 func (l *loop) number(n float32) value { return l.word(math.Float32bits(n)) }
 
 func (l *loop) word(bits uint32) value {
@@ -147,20 +154,26 @@ func (l *loop) repeat(body func()) {
 
 // each is repeat for a body in which the parts of a line have nothing to do with each other.
 func (l *loop) each(body func(part int)) {
-	l.repeat(func() {
-		var parts [][]step
-		for part := range l.lanes / l.width {
-			body(part)
-			parts, l.body = append(parts, l.body), nil
-		}
-		for woven := range slices.Chunk(parts, l.weave) {
-			for i := range woven[0] {
-				for _, part := range woven {
-					l.body = append(l.body, part[i])
-				}
+	l.repeat(func() { l.interleave(l.lanes/l.width, body) })
+}
+
+// interleave records so many parts of the body, whose steps take turns.
+func (l *loop) interleave(count int, body func(part int)) {
+	var parts [][]step
+	earlier := l.body
+	for part := range count {
+		l.body = nil
+		body(part)
+		parts = append(parts, l.body)
+	}
+	l.body = earlier
+	for woven := range slices.Chunk(parts, l.weave) {
+		for i := range woven[0] {
+			for _, part := range woven {
+				l.body = append(l.body, part[i])
 			}
 		}
-	})
+	}
 }
 
 // fold returns the totals as one number, in the order of the portable fold.
@@ -170,13 +183,19 @@ func (l *loop) fold(op string, totals []value) {
 			totals[i] = l.do(op, totals[i], totals[i+half])
 		}
 	}
-	total := totals[0]
-	for half := l.width / 2; half > 0; half /= 2 {
-		total = l.do(op, total, l.swap(total, half))
-	}
+	total := l.across(op, totals[0])
 	l.after, l.returns = append(l.after, step{op: "return", a: total}), true
 }
 
+// across folds one register, into each of its lanes.
+func (l *loop) across(op string, total value) value {
+	for half := l.width / 2; half > 0; half /= 2 {
+		total = l.do(op, total, l.swap(total, half))
+	}
+	return total
+}
+
+// shift goes to the left, or with fewer than no bits to the right.
 func (l *loop) shift(x value, bits int) value {
 	return l.add(l.current, step{op: "shift", a: x, lane: bits})
 }

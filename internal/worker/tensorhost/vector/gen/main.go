@@ -42,6 +42,7 @@ const (
 	tileSignature      = "(t *Tile)"
 	transposeSignature = "(to, from *[Side][]float32, toStep, fromStep, squares int)"
 	lanes              = 64
+	totalLanes         = 16
 	tileRows           = 6
 	sliceBytes         = 24
 	negativeInfinity   = 0xff800000

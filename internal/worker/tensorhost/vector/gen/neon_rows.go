@@ -1,6 +1,6 @@
 package main
 
-// neon has addresses in R0 and on, what is left of their slices in R4 and on, the pitch in R8 and the constants in R9.
+// neon has addresses in R0 and on, what is left of their slices in R10 and on, the pitch in R8 and the constants in R9.
 type neon struct{ *output }
 
 // neonSpare is the vector register that steps may not have.
@@ -9,7 +9,7 @@ const neonSpare = 31
 // neonCodes has the instructions for which Go's assembler has no name, with their registers zero.
 var neonCodes = map[string]uint32{
 	"add": 0x4e20d400, "sub": 0x4ea0d400, "mul": 0x6e20dc00, "div": 0x6e20fc00, "fmla": 0x4e20cc00, "fcmgt": 0x6ea0e400,
-	"and": 0x4e201c00, "or": 0x4ea01c00, "sdot": 0x4e809400, "smlal": 0x0e608000, "smlal2": 0x4e608000,
+	"and": 0x4e201c00, "or": 0x4ea01c00, "xor": 0x6e201c00, "addWords": 0x4ea08400, "sdot": 0x4e809400, "smlal": 0x0e608000, "smlal2": 0x4e608000,
 	"scvtf": 0x4e21d800, "fcvtns": 0x4e21a800, "xtn.h": 0x0e612800, "xtn.b": 0x0e212800,
 }
 
@@ -31,7 +31,7 @@ func (x neon) enter(l *loop) {
 			continue
 		}
 		x.emit("MOVD %s_base+%d(FP), R%d", p.name, p.offset, p.index)
-		x.emit("MOVD %s_len+%d(FP), R%d", p.name, p.offset+8, 4+p.index)
+		x.emit("MOVD %s_len+%d(FP), R%d", p.name, p.offset+8, 10+p.index)
 		if p.hasPitch { // As 32 bits without a sign, no pitch leads backwards.
 			x.emit("MOVD pitch+%d(FP), R8", p.offset+sliceBytes)
 			x.emit("MOVWU R8, R8")
@@ -42,7 +42,7 @@ func (x neon) enter(l *loop) {
 func (x neon) test(l *loop) {
 	for _, p := range l.parameters {
 		if p.walked {
-			x.emit("CMP $%d, R%d", l.lanes, 4+p.index)
+			x.emit("CMP $%d, R%d", l.lanes, 10+p.index)
 			x.emit("BLT done")
 		}
 	}
@@ -52,10 +52,10 @@ func (x neon) advance(l *loop) {
 	for _, p := range l.parameters {
 		if p.pitched {
 			x.emit("ADD R8<<2, R%d", p.index)
-			x.emit("SUB R8, R%d", 4+p.index)
+			x.emit("SUB R8, R%d", 10+p.index)
 		} else if p.walked {
 			x.emit("ADD $%d, R%d", l.lanes*p.size, p.index)
-			x.emit("SUB $%d, R%d", l.lanes, 4+p.index)
+			x.emit("SUB $%d, R%d", l.lanes, 10+p.index)
 		}
 	}
 	x.emit("B loop")
@@ -82,7 +82,7 @@ func (x neon) step(s step, resultOffset int) {
 	case "return":
 		x.emit("FMOVS F%d, ret+%d(FP)", a, resultOffset)
 	case "shift":
-		x.emit("VSHL $%d, V%d.S4, V%d.S4", s.lane, a, d)
+		x.emit("%s $%d, V%d.S4, V%d.S4", map[bool]string{true: "VSHL", false: "VUSHR"}[s.lane > 0], max(s.lane, -s.lane), a, d)
 	case "swap":
 		if s.lane == 1 {
 			x.emit("VREV64 V%d.S4, V%d.S4", a, d)

@@ -140,7 +140,7 @@ func (x neon) passOfIntegers(rows int, step func(rows int)) {
 	x.emit("ADD $%d, R11", 4*lanes)
 	x.emit("SUBS $1, R15")
 	x.emit("BNE group%d", rows)
-	x.emit("MOVD $%d, R9", lanes)
+	x.emit("MOVD Tile_Columns(R0), R9")
 }
 
 func (x neon) sumFloats(rows int) {

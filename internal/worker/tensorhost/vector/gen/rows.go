@@ -14,6 +14,7 @@ var rows = []struct {
 	{"Sum", sum}, {"Squares", squares}, {"Peak", peak}, {"Weigh", weigh}, {"Spread", spread}, {"Butterfly", butterfly},
 	{"RoundBytes", round("int8", 1)}, {"RoundWords", round("int16", 2)}, {"RoundPairs", roundPairs},
 	{"Highest", highest}, {"Powers", powers}, {"PowerPairs", powerPairs}, {"Scale", scale(false)}, {"Divide", scale(true)},
+	{"Greatest", greatest}, {"WeightBytes", weightBytes}, {"WeightWords", weightWords}, {"WholeWeights", wholeWeights}, {"Join", join}, {"Insert", insert},
 	{"Add", add}, {"Normalize", normalize}, {"Turn", turn}, {"Multiply", multiply},
 	{"GELU", activation(gelu)}, {"GELUTanh", activation(geluTanh)}, {"SiLU", activation(silu)},
 	{"ReLU", activation(relu)}, {"Tanh", activation(tanh)},
@@ -156,6 +157,109 @@ func powerPairs(l *loop) {
 			return l.fma(part, whole, l.number(curve.ToInteger))
 		}
 		l.store(a, i, l.pair(power(a), power(b)))
+	})
+}
+
+func greatest(l *loop) {
+	x := l.floats("x")
+	tops := l.parts(func(int) value { return l.add(l.current, step{op: "constant", bits: []uint32{negativeInfinity}}) })
+	l.each(func(i int) { l.accumulate("max", l.load(x, i), tops[i]) })
+	l.fold("max", tops)
+}
+
+// A softmax is what the loops that make weights share.
+type softmax struct {
+	*loop
+	scores, inverses, sums *parameter
+	highest                value
+	totals                 []value
+}
+
+func (l *loop) softmax() *softmax {
+	s := &softmax{loop: l, scores: l.floats("scores"), inverses: l.floats("inverses"), sums: l.line("sums")}
+	s.highest, s.totals = l.scalar("highest"), l.zeros()[:totalLanes/l.width]
+	return s
+}
+
+// weight counts a part in the totals, and returns its weights, rounded by adding magic.
+func (s *softmax) weight(part int, magic float32) value {
+	fraction, whole := s.splitPower(s.do("sub", s.load(s.scores, part), s.highest), 0)
+	y, total := s.fma(s.polynomial(fraction, curve.Weight), whole, s.number(-curve.MostWeight*curve.Least)), s.totals[part%len(s.totals)]
+	s.add(s.current, step{op: "fma", d: total, a: y, b: s.load(s.inverses, part), c: total})
+	return s.fma(y, s.number(256), s.number(magic))
+}
+
+func (s *softmax) end(op string, sums ...value) {
+	for i, sum := range sums {
+		s.store(s.sums, i*len(s.totals), s.across(op, sum))
+	}
+	s.fold("add", s.totals)
+}
+
+// weightBytes takes the bytes from the lowest bits of floats, and moves none between lanes.
+func weightBytes(l *loop) {
+	high, low := l.slice("high", "int8", 1), l.slice("low", "int8", 1)
+	s, highs, all := l.softmax(), l.zeros()[0], l.zeros()[0]
+	even, odd := func(x value) value { return l.do("and", x, l.word(0x00ff00ff)) }, func(x value) value { return l.do("and", x, l.word(0xff00ff00)) }
+	halves := func(x value) value { return l.do("addWords", l.do("and", x, l.word(math.MaxUint16)), l.shift(x, -16)) }
+	l.repeat(func() {
+		for group := range s.totals {
+			var w [4]value
+			l.interleave(len(w), func(i int) { w[i] = s.weight(group+i*len(s.totals), 1<<23+128) })
+			p, q := l.pair(w[0], w[2]), l.pair(w[1], w[3])
+			l.accumulate("addWords", halves(l.do("addWords", p, q)), all)
+			evenHigh, oddHigh := even(l.shift(p, -8)), odd(q)
+			l.accumulate("addWords", halves(l.do("addWords", evenHigh, l.shift(oddHigh, -8))), highs)
+			l.storeWords(high, group, l.do("or", evenHigh, oddHigh))
+			l.storeWords(low, group, l.do("xor", l.do("or", even(p), odd(l.shift(q, 8))), l.word(0x80808080)))
+		}
+	})
+	s.end("addWords", highs, all)
+}
+
+func weightWords(l *loop) {
+	high, low := l.slice("high", "int16", 2), l.slice("low", "int16", 2)
+	s, highs, lows := l.softmax(), l.zeros()[0], l.zeros()[0]
+	l.each(func(i int) {
+		w := l.do("sub", s.weight(i, curve.ToInteger), l.number(curve.ToInteger))
+		// A factor just over 1/256 rounds halves up.
+		upper := l.do("sub", l.fma(w, l.number(0x1.000002p-8), l.number(curve.ToInteger)), l.number(curve.ToInteger))
+		lower := l.fma(upper, l.number(-256), w)
+		l.store(high, i, upper)
+		l.store(low, i, lower)
+		l.accumulate("add", upper, highs)
+		l.accumulate("add", lower, lows)
+	})
+	s.end("add", highs, lows)
+}
+
+func wholeWeights(l *loop) {
+	to := l.slice("to", "int16", 2)
+	s, sum := l.softmax(), l.zeros()[0]
+	l.each(func(i int) {
+		w := l.do("sub", s.weight(i, curve.ToInteger), l.number(curve.ToInteger))
+		l.store(to, i, w)
+		l.accumulate("add", w, sum)
+	})
+	s.end("add", sum)
+}
+
+func join(l *loop) {
+	l.lanes = 16
+	to, high, low, factor := l.floats("to"), l.floats("high"), l.floats("low"), l.scalar("factor")
+	l.each(func(i int) {
+		l.store(to, i, l.clean(l.do("mul", l.fma(l.load(high, i), l.number(256), l.load(low, i)), factor)))
+	})
+}
+
+func insert(l *loop) {
+	to, from, factor, own, others := l.floats("to"), l.floats("from"), l.scalar("factor"), l.scalar("own"), l.scalar("others")
+	l.each(func(i int) {
+		v := l.do("add", l.toInteger(l.load(from, i), factor, l.number(-127), l.number(127)), l.number(128))
+		v = l.do("and", v, l.word(math.MaxUint8))
+		v = l.do("or", v, l.shift(v, 8))
+		v = l.do("or", v, l.shift(v, 16))
+		l.store(to, i, l.do("or", l.do("and", v, own), l.do("and", l.load(to, i), others)))
 	})
 }
 

@@ -1,0 +1,126 @@
+package matter
+
+import (
+	"slices"
+
+	"capline/internal/proto/ident"
+)
+
+// Present is a matter as its records have left it. It takes about 60 bytes a document.
+type Present struct {
+	rows  map[uint64]uint32
+	texts []uint64
+	// versions has that of each document's family.
+	versions []version
+	// gone has the IDs of the attachments that their mails have no more.
+	gone map[uint64]bool
+}
+
+// Fold takes a matter's records, oldest first.
+func Fold(matter []Record) (*Present, error) {
+	p, kin := &Present{rows: map[uint64]uint32{}, gone: map[uint64]bool{}}, Kin{}
+	mails := newMails()
+	for i, record := range matter {
+		err := record.eachRow(func(r Row, _ version) {
+			mails.follow(r, i)
+			if record.Extracted {
+				mails.see(r, i)
+			}
+			row, found := p.rows[r.ID]
+			if !found {
+				row = uint32(len(p.texts))
+				p.rows[r.ID], p.texts = row, append(p.texts, 0)
+				kin = Kin{append(kin.Names, 0), append(kin.Ties, 0), append(kin.Heads, false)}
+			}
+			p.texts[row] = r.Text
+			if !found || !record.NoTies {
+				kin.Names[row], kin.Ties[row], kin.Heads[row] = r.Name, r.Tie, r.Heads
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for id := range mails.attachments {
+		if mails.isGone(id) {
+			p.gone[id], kin.Ties[p.rows[id]], kin.Heads[p.rows[id]] = true, 0, false
+		}
+	}
+	tops := kin.index().tops()
+	p.versions = make([]version, len(tops))
+	for id, row := range p.rows {
+		p.versions[tops[row]] += versionOfOne(id, p.texts[row])
+	}
+	for row, top := range tops {
+		p.versions[row] = p.versions[top]
+	}
+	return p, nil
+}
+
+// Has reports whether the matter has a document.
+func (p *Present) Has(id uint64) bool {
+	_, found := p.rows[id]
+	return found
+}
+
+// IsGone reports whether a document is an attachment that its mail has no more.
+func (p *Present) IsGone(id uint64) bool { return p.gone[id] }
+
+// Outdated returns the IDs of the documents that a job of the matter ran with a text that they no longer have.
+// With byFamily, it also has those that it ran with other members, or other texts of those, than their families have now.
+func (p *Present) Outdated(r Record, byFamily bool) (map[uint64]bool, error) {
+	outdated := map[uint64]bool{}
+	return outdated, r.eachRow(func(member Row, made version) {
+		row := p.rows[member.ID]
+		if member.Role != Left && (p.gone[member.ID] || p.texts[row] != member.Text || byFamily && !r.Alone && p.versions[row] != made) {
+			outdated[member.ID] = true
+		}
+	})
+}
+
+// RunAgain is Outdated for a job of the matter that has no record. It returns the IDs that a later one ran beside their families.
+func RunAgain(matter []Record, job ident.Job) (map[uint64]bool, error) {
+	again := map[uint64]bool{}
+	for _, record := range matter {
+		if !slices.Contains(record.Same, job) {
+			continue
+		}
+		if err := record.eachRow(func(r Row, _ version) {
+			if r.Role == Beside {
+				again[r.ID] = true
+			}
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return again, nil
+}
+
+// Replaced returns for each of some records, which are oldest first, the IDs whose rows a later one has made anew.
+// A document that was only sent again, just as it was, has two rows of which neither is the later.
+func Replaced(records []Record) (map[ident.Job]map[uint64]bool, error) {
+	type made struct {
+		version version
+		record  uint32
+	}
+	replaced, last := map[ident.Job]map[uint64]bool{}, map[uint64]made{}
+	if len(records) < 2 {
+		return replaced, nil
+	}
+	for i, record := range records {
+		replaced[record.Job] = map[uint64]bool{}
+		err := record.eachRow(func(r Row, v version) {
+			if r.Role < Kept {
+				return
+			}
+			if earlier, found := last[r.ID]; found && (r.Role == Kept || v != earlier.version) {
+				replaced[records[earlier.record].Job][r.ID] = true
+			}
+			last[r.ID] = made{v, uint32(i)}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return replaced, nil
+}

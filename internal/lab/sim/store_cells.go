@@ -1,0 +1,6 @@
+package sim
+
+import "capline/internal/base/blob"
+
+// CellLimit is a bucket's.
+func (storeLine) CellLimit() int { return blob.MaxBucketCell }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package tensorhost
+
+func preferHugePages([]byte) {}
