@@ -114,14 +114,7 @@ func (k *Kernel) follow(update *feed.Update, dated bool) {
 		return
 	}
 	k.version, k.epoch = update.To, update.Epoch
-	for i, merge := range update.Merges {
-		if update.FirstMerge+i == len(k.roster.Merges()) {
-			k.roster.Merge(merge)
-			for _, j := range k.jobs {
-				j.applyMerge(update.MergeTags.In(merge, j.order.ID))
-			}
-		}
-	}
+	k.merge(k.jobs, update.Merges[min(k.MergeCount()-update.FirstMerge, len(update.Merges)):], update.MergeTags, false)
 	for _, order := range update.Open {
 		if _, known := k.byID[order.ID]; !known {
 			k.opened++

@@ -126,15 +126,8 @@ func (v JobView) Tickets() (held, most int) { return len(v.j.tickets.Tickets()),
 // HasTicket reports whether the enrollment's owner holds one.
 func (v JobView) HasTicket(e ident.Enrollment) bool { return v.j.tickets.Has(e) }
 
-// Entrants counts the holders of tickets who have so much room.
-func (v JobView) Entrants(leastRoom uint32) (n int) {
-	for _, e := range v.j.tickets.Tickets() {
-		if v.Room(e) >= leastRoom {
-			n++
-		}
-	}
-	return n
-}
+// Holders yields the enrollments that hold one.
+func (v JobView) Holders() iter.Seq[ident.Enrollment] { return slices.Values(v.j.tickets.Tickets()) }
 
 // Listed returns the enrollments that the policy last listed, one for each owner.
 func (v JobView) Listed() []ident.Enrollment { return slices.Clone(v.j.listed.Tickets()) }

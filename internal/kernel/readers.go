@@ -89,25 +89,27 @@ func (j *Job) admitted(enrollments []ident.Enrollment) []ident.Enrollment {
 }
 
 // checkReaders follows a merge that left these enrollments one owner, with these tags. In a job that has ended it goes by those and its own dates alone.
-func (j *Job) checkReaders(members []ident.Enrollment, tags job.Tags) {
+func (j *Job) checkReaders(members []ident.Enrollment, r *recount, tags job.Tags) {
 	readers, owner := &j.terms().Readers, members[0]
 	if readers.IsZero() {
 		return
 	}
 	hasRead := j.Exposure(owner) > 0
-	if found, forbidden := j.judgeReader(members, tags, hasRead); forbidden {
+	if found, forbidden := j.judgeReader(members, r, tags, hasRead); forbidden {
 		j.addOverrun(transcript.Forbidden, found)
 	}
 	if hasRead && j.ended == 0 && !j.shard.HasTags(owner, readers.Require) {
 		j.recordTags(owner)
 	}
-	j.weedList()
+	if j.listed.Has(owner) && !j.Admits(owner) || len(j.bars) > 0 { // Nobody else's standing has changed, but by a ruling.
+		j.weedList()
+	}
 }
 
 // judgeReader leaves out what an earlier run gave, which that run answers for by its own terms.
-func (j *Job) judgeReader(members []ident.Enrollment, tags job.Tags, hasRead bool) (_ job.Overrun, forbidden bool) {
+func (j *Job) judgeReader(members []ident.Enrollment, r *recount, tags job.Tags, hasRead bool) (_ job.Overrun, forbidden bool) {
 	if !hasRead {
 		return job.Overrun{}, false
 	}
-	return j.terms().Readers.Judge(members, j.tagsOfOwner(members, tags), j.overruns, func(to []ident.Enrollment) []uint32 { return j.givenTo(to, false) })
+	return j.terms().Readers.Judge(members, j.tagsOfOwner(members, tags), j.overruns, r.given)
 }

@@ -26,7 +26,7 @@ func (j *Job) Charges(skip func(group uint32) bool) (parts [][]byte, sum ident.H
 		slices.Sort(readers)
 		part = codec.AppendList(codec.AppendBool(part, skip(group)), slices.Compact(readers))
 		if (group+1)%partGroups == 0 || group+1 == j.terms().Groups {
-			parts, sum, part = append(parts, part), chain(sum, part), nil
+			parts, sum, part = append(parts, part), Chain(sum, part), nil
 		}
 	}
 	return parts, sum
@@ -48,10 +48,19 @@ func (j *Job) appendReaders(readers []ident.Enrollment, group uint32) []ident.En
 	return readers
 }
 
-func chain(sum ident.Hash, part []byte) ident.Hash { return sha256.Sum256(append(sum[:], part...)) }
+// Chain adds a part of [Job.Charges] to their digest.
+func Chain(sum ident.Hash, part []byte) ident.Hash { return sha256.Sum256(append(sum[:], part...)) }
 
 // Inherited reports whether the job has the charges of every run before it.
 func (j *Job) Inherited() bool { return j.order.Rerun == nil || j.counts.Stored == j.terms().Groups }
+
+// InheritedAttempts is how many of the attempts stand for the charges of earlier runs. They are the first.
+func (j *Job) InheritedAttempts() (n int) {
+	for n < j.attempts.Len() && j.attempts.Peek(n).state() == inherited {
+		n++
+	}
+	return n
+}
 
 // inherit takes the next part of the earlier runs' charges. A rerun has nothing stored, and so no card and no room,
 // until the parts add up to the digest in its order. Parts that do not are thrown away.
@@ -59,7 +68,7 @@ func (j *Job) inherit(n uint32, part []byte) {
 	if j.ended != 0 || j.Inherited() || uint64(n)*partGroups != uint64(j.groups.Len()) {
 		return
 	}
-	j.inherited = chain(j.inherited, part)
+	j.inherited = Chain(j.inherited, part)
 	r, end := codec.NewReader(part), min(j.groups.Len()+partGroups, int(j.terms().Groups))
 	var readers []ident.Enrollment
 	for j.groups.Len() < end {
@@ -100,11 +109,8 @@ func (j *Job) openInherited() {
 	}
 	j.record(transcript.Event{Kind: transcript.Inherit, List: transcript.InheritList(j.inherited, j.order.Rerun.After)})
 	j.countAccounts()
-	for owner, groups := range j.accounts.All() {
-		if groups > j.terms().Cap {
-			members := j.shard.roster.Members(owner)
-			j.checkOverrun(members, j.overlapOf(members).groups)
-		}
+	for _, o := range j.overrunsAbove(j.terms().Cap) {
+		j.checkOverrun(o.Enrollments, o.Groups)
 	}
 	j.counts.Stored, j.counts.Unsettled = j.terms().Groups, j.terms().Groups-j.counts.Skipped
 	j.fillWindow()

@@ -54,9 +54,10 @@ func (j *Job) TagDates() job.TagDates {
 // tagsOfOwner returns the tags by which the job judges a merge that leaves some enrollments these in common.
 func (j *Job) tagsOfOwner(members []ident.Enrollment, common job.Tags) job.Tags {
 	dates := job.TagDates{Lost: map[ident.Enrollment]uint32{}, LastKey: map[ident.Enrollment]uint32{}}
-	for _, e := range members {
+	for i := 0; j.dates.losses > 0 && i < len(members); i++ {
+		e := members[i]
 		dates.Lost[e], dates.LastKey[e] = j.dates.lost.Get(e), j.dates.lastKey.Get(e)
-		if j.dates.losses > 0 && j.ended == 0 && j.shard.tagsOf(e).HasAll(j.terms().Readers.Require) {
+		if j.ended == 0 && j.shard.tagsOf(e).HasAll(j.terms().Readers.Require) {
 			dates.Lost[e] = j.dates.losses + 1
 		}
 	}

@@ -57,12 +57,7 @@ func (j *Job) Overruns() (overruns []job.Overrun) {
 	}
 	// Those who are over only the share of an upload that broke off hold nothing, so they are not on record.
 	if most := j.capInForce(); most < j.terms().Cap && !j.isSlice() {
-		for e := range j.Exposures() {
-			if e.Groups > most && !j.overCap(e.Owner) {
-				members := slices.Clone(j.shard.roster.Members(e.Owner))
-				overruns = append(overruns, job.Overrun{Owner: e.Owner, Enrollments: members, Groups: j.GivenTo(members)})
-			}
-		}
+		overruns = append(overruns, slices.DeleteFunc(j.overrunsAbove(most), func(o job.Overrun) bool { return j.overCap(o.Owner) })...)
 	}
 	return overruns
 }

@@ -10,6 +10,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/archive"
 	"capline/internal/proto/ident"
 )
 
@@ -19,9 +20,9 @@ func TestAMergeFindsAnOverrunInTheArchiveOfAJobThatFewOwnersRead(t *testing.T) {
 	f.enroll(9000, 1)
 	j := f.submit(terms(50, 2))
 	f.finish(j, time.Minute)
-	var archive bytes.Buffer
-	must.Get(0, j.Snapshot()(&archive))
-	if loaded := must.Get(kernel.LoadArchive(bytes.NewReader(archive.Bytes()), nil, nil)); !reflect.DeepEqual(slices.Collect(loaded.Exposures()), slices.Collect(j.Exposures())) {
+	var stored bytes.Buffer
+	must.Get(0, j.Snapshot()(&stored))
+	if loaded := must.Get(kernel.LoadArchive(bytes.NewReader(stored.Bytes()), nil, nil)); !reflect.DeepEqual(slices.Collect(loaded.Exposures()), slices.Collect(j.Exposures())) {
 		t.Error("the archive has other accounts")
 	}
 	var readers []ident.Enrollment
@@ -30,8 +31,9 @@ func TestAMergeFindsAnOverrunInTheArchiveOfAJobThatFewOwnersRead(t *testing.T) {
 			readers = append(readers, e)
 		}
 	}
-	merged := must.Get(kernel.LoadArchive(&archive, []roster.Merge{readers}, nil))
-	if want := len(j.GivenTo(readers)); int(merged.Exposure(readers[0])) != want || len(merged.Overruns()) != 1 {
+	merged := must.Get(kernel.LoadArchive(&stored, []roster.Merge{readers}, nil))
+	given := archive.GrantsIn(j, 0, j.Attempts(), func(ident.Enrollment) bool { return true })
+	if want := len(given.To(readers)); int(merged.Exposure(readers[0])) != want || len(merged.Overruns()) != 1 {
 		t.Errorf("an owner of %d groups has the exposure %d, and the overruns are %v", want, merged.Exposure(readers[0]), merged.Overruns())
 	}
 }

@@ -80,7 +80,17 @@ func (n *entrants) holdersAreEnough(fanIn, room int) bool {
 	if held, _ := n.job.Tickets(); held < tickets/2 && n.mostLackTickets() {
 		return false
 	}
-	return n.upTo(n.enough(fanIn), n.holding, room, func() int { return n.job.Entrants(uint32(room)) }) == n.enough(fanIn)
+	return n.upTo(n.enough(fanIn), n.holding, room, func() int { return n.holdersWith(uint32(room)) }) == n.enough(fanIn)
+}
+
+// holdersWith counts the holders of tickets who have so much room.
+func (n *entrants) holdersWith(room uint32) (count int) {
+	for e := range n.job.Holders() {
+		if n.job.Room(e) >= room {
+			count++
+		}
+	}
+	return count
 }
 
 // mostLackTickets reports whether further fresh cards could still make the holders many more.

@@ -112,6 +112,7 @@ func (r *replay) draw(event transcript.Event, t *task) error {
 			record.groups = append(record.groups, group)
 		}
 	}
+	r.noteGiven(owner, t)
 	t.attempts = append(t.attempts, attempt{reader: who})
 	if event.Number != freshDeck && !t.id.IsCombine() {
 		r.counts.Retries++

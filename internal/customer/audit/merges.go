@@ -19,7 +19,7 @@ func (r *replay) merge(event transcript.Event) error {
 		if i == 0 {
 			owner = part
 		}
-		owner = r.owners.join(owner, part, r.shares)
+		owner = r.owners.join(owner, part, r.shares, r.wasGiven)
 	}
 	r.counts.Merges++
 	r.tickets.Refill(r.tickets.Tickets())
@@ -28,6 +28,9 @@ func (r *replay) merge(event transcript.Event) error {
 	r.awaitsRuling = r.isSlice()
 	r.expectOverrun(owner)
 	r.owners.list[owner].lacksTag = false // The record says that anew, even if nobody was joined.
+	if record := &r.owners.list[owner]; len(record.forbidden) > 0 { // A running job's record may end before it says so.
+		record.forbidden = r.givenInThisRun(owner)
+	}
 	r.step.forbidden = !r.admits(owner) && len(r.givenInThisRun(owner)) > 0
 	return nil
 }

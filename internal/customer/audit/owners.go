@@ -15,6 +15,8 @@ type owner struct {
 	enrollments []ident.Enrollment
 	// groups has each group once, so its length is the owner's exposure.
 	groups []uint32
+	// given has those that this run gave it, in a rerun that says who may read. Both lists only grow.
+	given []uint32
 	// acknowledged is the exposure at which the customer last chose to go on without this owner.
 	acknowledged int
 	// isBarred tells that a ruling has shut it out of a slice.
@@ -60,7 +62,7 @@ func (o *owners) rootOf(e ident.Enrollment) reader { return o.root(o.readerOf(e)
 func (o *owners) merge(enrollments []uint32) reader {
 	owner := o.rootOf(ident.Enrollment(enrollments[0]))
 	for _, e := range enrollments[1:] {
-		owner = o.join(owner, o.rootOf(ident.Enrollment(e)), nil)
+		owner = o.join(owner, o.rootOf(ident.Enrollment(e)), nil, nil)
 	}
 	return owner
 }
@@ -68,8 +70,8 @@ func (o *owners) merge(enrollments []uint32) reader {
 func (o *owners) exposure(root reader) int { return len(o.list[root].groups) }
 
 // join makes two owners one, and returns its root. It goes through the groups of the one that has read less,
-// so a long chain of merges stays cheap. shared tells whether the other has read that group too.
-func (o *owners) join(a, b reader, shared func(larger reader, group uint32) bool) reader {
+// so a long chain of merges stays cheap. shared tells whether the other has read that group too, and given whether it has in this run.
+func (o *owners) join(a, b reader, shared, given func(larger reader, group uint32) bool) reader {
 	if a == b {
 		return a
 	}
@@ -80,6 +82,11 @@ func (o *owners) join(a, b reader, shared func(larger reader, group uint32) bool
 	for _, group := range from.groups {
 		if !shared(a, group) {
 			into.groups = append(into.groups, group)
+		}
+	}
+	for _, group := range from.given {
+		if !given(a, group) {
+			into.given = append(into.given, group)
 		}
 	}
 	if len(into.enrollments) < len(from.enrollments) {

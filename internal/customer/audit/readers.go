@@ -13,15 +13,18 @@ import (
 type admission struct {
 	// lacksTag is the operator's word, as the record gives it.
 	lacksTag bool
-	// forbidden has the groups that this run had given it, if a merge has shown that it may not read.
+	// forbidden has, in no order, the groups that this run had given it, if a merge has shown that it may not read.
 	// answered is how many those were when the customer last chose to go on.
 	forbidden []uint32
 	answered  int
 }
 
-// join is the admission of two owners together. The record must say anew whether that one lacks a tag.
+// join is the admission of two owners together. The record must say anew whether that one lacks a tag, and what it was given.
 func (a admission) join(other admission) admission {
-	return admission{forbidden: slices.Concat(a.forbidden, other.forbidden), answered: max(a.answered, other.answered)}
+	if len(a.forbidden) < len(other.forbidden) {
+		a.forbidden = other.forbidden
+	}
+	return admission{forbidden: a.forbidden, answered: max(a.answered, other.answered)}
 }
 
 func (r *replay) isExcluded(owner reader) bool {
@@ -34,12 +37,29 @@ func (r *replay) admits(owner reader) bool {
 	return r.terms.Readers.IsZero() || !record.lacksTag && len(record.forbidden) == 0 && !r.isExcluded(owner)
 }
 
-// givenInThisRun lists an owner's groups, but for those that it has only from earlier runs.
+// givenInThisRun lists, in no order, an owner's groups, but for those that it has only from earlier runs. The job must say who may read.
 func (r *replay) givenInThisRun(owner reader) []uint32 {
-	return slices.DeleteFunc(sorted(r.owners.list[owner].groups), func(group uint32) bool {
-		t := &r.groups[group]
-		return !r.hasRead(owner, t) && !r.has(owner, t, glimpsed) && !r.onOtherSide(owner, t)
-	})
+	if r.manifest.Rerun == nil {
+		return slices.Clip(r.owners.list[owner].groups)
+	}
+	return slices.Clip(r.owners.list[owner].given)
+}
+
+func (r *replay) wasGiven(owner reader, group uint32) bool {
+	t := &r.groups[group]
+	return r.hasRead(owner, t) || r.has(owner, t, glimpsed) || r.onOtherSide(owner, t)
+}
+
+// noteGiven comes before a draw is added to its task.
+func (r *replay) noteGiven(owner reader, t *task) {
+	if r.manifest.Rerun == nil || r.terms.Readers.IsZero() {
+		return
+	}
+	for _, group := range r.groupsUnder(t) {
+		if record := &r.owners.list[owner]; !r.wasGiven(owner, group) {
+			record.given = append(record.given, group)
+		}
+	}
 }
 
 func (r *replay) tagged(event transcript.Event) error {
@@ -80,7 +100,7 @@ func (run *run) forbiddenSoFar() []job.Overrun {
 	}
 	for _, o := range run.owners.list {
 		if len(o.forbidden) > 0 {
-			found = append(found, job.Overrun{Owner: o.lowest, Enrollments: sorted(o.enrollments), Groups: o.forbidden, Acknowledged: o.answered == len(o.forbidden), Forbidden: true})
+			found = append(found, job.Overrun{Owner: o.lowest, Enrollments: sorted(o.enrollments), Groups: sorted(o.forbidden), Acknowledged: o.answered == len(o.forbidden), Forbidden: true})
 		}
 	}
 	return found

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"capline/internal/base/image"
+	"capline/internal/base/sparse"
 	"capline/internal/proto/ident"
 )
 
@@ -28,7 +29,7 @@ type Merge []ident.Enrollment
 type Roster struct {
 	// owners reaches only as far as the highest merged enrollment, and holds zero for one that is its own owner.
 	owners  []ident.Enrollment
-	members map[ident.Enrollment][]ident.Enrollment
+	members sparse.Map[ident.Enrollment, []ident.Enrollment]
 	merges  []Merge
 }
 
@@ -45,24 +46,36 @@ func (r *Roster) Merged(e ident.Enrollment) bool { return int(e) < len(r.owners)
 
 // Members returns the enrollments of e's owner in order. The caller must not change them.
 func (r *Roster) Members(e ident.Enrollment) []ident.Enrollment {
-	if members := r.members[r.Owner(e)]; members != nil {
+	if members := r.members.Get(r.Owner(e)); members != nil {
 		return members
 	}
 	return []ident.Enrollment{e}
 }
 
 // Union returns, in order, the enrollments that would be one owner after the merge.
-func (r *Roster) Union(merge Merge) []ident.Enrollment {
-	var union []ident.Enrollment
-	taken := map[ident.Enrollment]bool{}
-	for _, e := range merge {
-		if owner := r.Owner(e); !taken[owner] {
-			taken[owner] = true
-			union = append(union, r.Members(e)...)
-		}
+func (r *Roster) Union(merge Merge) (union []ident.Enrollment) {
+	for _, owner := range r.ownersIn(merge) {
+		union = append(union, r.Members(owner)...)
 	}
 	slices.Sort(union)
 	return union
+}
+
+func (r *Roster) ownersIn(merge Merge) (owners Merge) {
+	for _, e := range merge {
+		owners = append(owners, r.Owner(e))
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// Bags returns an empty bag of numbers below a limit for each owner that the merges name, under all its enrollments.
+func (r *Roster) Bags(merges []Merge, limit uint32) *sparse.Bags[ident.Enrollment] {
+	bags := &sparse.Bags[ident.Enrollment]{Limit: limit}
+	for _, owner := range r.ownersIn(slices.Concat(merges...)) {
+		bags.Join(r.Members(owner))
+	}
+	return bags
 }
 
 // Implies reports whether a merge's enrollments are one owner already.
@@ -70,19 +83,19 @@ func (r *Roster) Implies(merge Merge) bool {
 	return !slices.ContainsFunc(merge, func(e ident.Enrollment) bool { return r.Owner(e) != r.Owner(merge[0]) })
 }
 
-// Merge applies a merge of one or more enrollments.
-func (r *Roster) Merge(merge Merge) {
-	union := r.Union(merge)
-	if r.members == nil {
-		r.members = map[ident.Enrollment][]ident.Enrollment{}
-	}
+// Merge applies a merge of one or more enrollments, and returns the owners that it joins.
+func (r *Roster) Merge(merge Merge) (parts Merge) {
+	parts, union := r.ownersIn(merge), r.Union(merge)
 	r.owners = Grow(r.owners, union[len(union)-1])
-	for _, e := range union {
-		r.owners[e] = union[0]
-		delete(r.members, e)
+	for _, part := range parts[1:] {
+		for _, e := range r.Members(part) {
+			r.owners[e] = union[0]
+		}
+		r.members.Delete(part)
 	}
-	r.members[union[0]] = union
-	r.merges = append(r.merges, merge)
+	r.owners[union[0]], r.merges = union[0], append(r.merges, merge)
+	r.members.Set(union[0], union)
+	return parts
 }
 
 // Merges returns every merge so far, in order. The caller must not change them.

@@ -177,7 +177,7 @@ func (s *Store) ReadCharges(ctx context.Context, stored *directory.Archive, visi
 }
 
 // ChargesFor shows visit each part of what a rerun inherits from a run.
-func (s *Store) ChargesFor(ctx context.Context, manifest *pack.Manifest, after ident.Job, visit func(part []byte) error) (read kernel.ChargeReader, err error) {
+func (s *Store) ChargesFor(ctx context.Context, manifest *pack.Manifest, after ident.Job, visit func(part []byte) error) (read ChargeReader, err error) {
 	_, err = s.ReadCharges(ctx, ChargesOf(manifest.Rerun.Job, after), func(part []byte) error {
 		return visit(read.Next(part, func(group uint32, _ []ident.Enrollment) bool { return manifest.Skipped.Has(group) }))
 	})

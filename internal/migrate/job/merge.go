@@ -3,6 +3,7 @@ package job
 import (
 	"slices"
 
+	"capline/internal/base/sparse"
 	"capline/internal/migrate/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
@@ -11,10 +12,22 @@ import (
 // ApplyMerge follows the roster's newest merge. What was read cannot be unread, so the owner's count becomes
 // the union of its parts, and work on which they vouched for each other is judged again. An ended job only reports that.
 func (j *Job) ApplyMerge() {
+	j.applyMergeBy(&recount{named: j.world.Roster.Merges()[j.merges]})
+	j.sortOverruns()
+}
+
+func (j *Job) sortOverruns() {
+	for _, o := range j.overruns {
+		slices.Sort(o.Groups)
+	}
+}
+
+// applyMergeBy leaves the groups of overruns in no order.
+func (j *Job) applyMergeBy(r *recount) {
 	merge := j.world.Roster.Merges()[j.merges]
 	j.noteMerge(merge)
 	members := j.world.Roster.Members(merge[0])
-	j.joinAccounts(members, j.overlapOf(members))
+	j.joinAccounts(members, j.overlapOf(members, r))
 	if j.Ended() {
 		j.transcript.CloseRecord()
 		return
@@ -35,14 +48,44 @@ func (j *Job) noteMerge(merge roster.Merge) {
 // An overlap is what some enrollments have read between them.
 type overlap struct {
 	exposure uint32
-	// groups is left out when only one of them has an account, and is under the cap.
+	// groups is in no order. It is left out when only one of them has an account, and is under the cap.
 	groups []uint32
 	// dependent lists the tasks with an attempt that would not be independent if they were one owner.
 	dependent []ident.Task
 }
 
-// overlapOf takes enrollments in order. It passes over the whole job, which a merge is rare enough to afford.
-func (j *Job) overlapOf(members []ident.Enrollment) overlap {
+// A recount has the groups of the owners of some enrollments, from one pass over the job.
+type recount struct {
+	named []ident.Enrollment
+	bags  *sparse.Bags[ident.Enrollment]
+}
+
+func (j *Job) gather(named []ident.Enrollment) *sparse.Bags[ident.Enrollment] {
+	bags := &sparse.Bags[ident.Enrollment]{Limit: j.terms().Groups}
+	for _, e := range named {
+		if bags.Of(e) == nil {
+			bags.Join(j.world.Roster.Members(e))
+		}
+	}
+	add := func(group int, t *task) {
+		for _, a := range j.peekAttempts(t) {
+			if bag := bags.Of(a.enrollment()); bag != nil {
+				bag.Add(uint32(group))
+			}
+		}
+	}
+	for first, page := range j.groupTasks.Pages() {
+		for i := range page {
+			if add(first+i, &page[i]); page[i].combine != 0 {
+				add(first+i, j.peek(ident.CombineTask(page[i].combine-1)))
+			}
+		}
+	}
+	return bags
+}
+
+// overlapOf takes an owner's enrollments. Its work can depend on itself only at a group that it has read twice, or at the combine over it.
+func (j *Job) overlapOf(members []ident.Enrollment, r *recount) overlap {
 	var found overlap
 	accounts := 0
 	for _, e := range members {
@@ -54,15 +97,14 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 	if accounts < 2 && found.exposure <= j.terms().Cap {
 		return found
 	}
-	likely := newSieve(members)
-	isMember := func(e ident.Enrollment) bool {
-		_, is := slices.BinarySearch(members, e)
-		return is
+	if r.bags == nil {
+		r.bags = j.gather(r.named)
 	}
+	read := r.bags.Join(members)
 	// readings counts the members' attempts at a task: all of them, and those that are not void.
 	readings := func(id ident.Task) (all, live int) {
 		for _, a := range j.peekAttempts(j.peek(id)) {
-			if likely.passes(a) && isMember(a.enrollment()) {
+			if r.bags.Of(a.enrollment()) == read {
 				if all++; a.stage() != void {
 					live++
 				}
@@ -70,66 +112,32 @@ func (j *Job) overlapOf(members []ident.Enrollment) overlap {
 		}
 		return all, live
 	}
-	combined := make([]bool, j.combineTasks.Len()+1)
-	for n := range j.combineTasks.Len() {
-		id := ident.CombineTask(uint32(n))
-		all, live := readings(id)
-		combined[n+1] = all > 0
-		if live > 0 && j.task(id).verdict != split && (live > 1 || slices.ContainsFunc(j.inputs(id), func(group uint32) bool {
-			read, _ := readings(ident.GroupTask(group))
-			return read > 0
+	groups := read.TakeRepeats()
+	slices.Sort(groups)
+	groups = slices.Compact(groups)
+	var combines []uint32
+	for _, group := range groups {
+		if covering := j.peek(ident.GroupTask(group)).combine; covering != 0 {
+			combines = append(combines, covering-1)
+		}
+	}
+	slices.Sort(combines)
+	for _, n := range slices.Compact(combines) {
+		id := ident.CombineTask(n)
+		if _, live := readings(id); live > 0 && j.peek(id).verdict != split && (live > 1 || slices.ContainsFunc(j.inputs(id), func(group uint32) bool {
+			all, _ := readings(ident.GroupTask(group))
+			return all > 0
 		})) {
 			found.dependent = append(found.dependent, id)
 		}
 	}
-	for _, group := range j.suspects(likely, combined) {
-		id := ident.GroupTask(group)
-		all, live := readings(id)
-		if all > 0 || combined[j.peek(id).combine] {
-			found.groups = append(found.groups, group)
-		}
-		if live > 1 {
-			found.dependent = append(found.dependent, id)
+	for _, group := range groups {
+		if _, live := readings(ident.GroupTask(group)); live > 1 {
+			found.dependent = append(found.dependent, ident.GroupTask(group))
 		}
 	}
-	found.exposure = uint32(len(found.groups))
+	found.groups, found.exposure = read.Distinct(), uint32(len(read.Distinct()))
 	return found
-}
-
-// A sieve passes the attempts of some enrollments, and of those that share their low bits.
-type sieve [1 << 16]bool
-
-func newSieve(members []ident.Enrollment) *sieve {
-	s := new(sieve)
-	for _, e := range members {
-		s[uint16(e)] = true
-	}
-	return s
-}
-
-func (s *sieve) passes(a attempt) bool { return s[uint16(a.enrollment())] }
-
-// suspects returns, in order, the groups that the enrollments may have read. Dealing waits for these loops, so they go
-// through memory in order, and no branch turns on how far a task has got: the processor would guess half of those wrong.
-func (j *Job) suspects(likely *sieve, combined []bool) (groups []uint32) {
-	for first, page := range j.groupTasks.Pages() {
-		for i := range page {
-			if t := &page[i]; likely.passes(t.inline[0]) || likely.passes(t.inline[1]) || combined[t.combine] {
-				groups = append(groups, uint32(first+i))
-			}
-		}
-	}
-	for _, page := range j.spills.list.Pages() {
-		for i := range page {
-			for _, a := range page[i].attempts {
-				if likely.passes(a) && !page[i].task.IsCombine() {
-					groups = append(groups, page[i].task.Index())
-				}
-			}
-		}
-	}
-	slices.Sort(groups)
-	return slices.Compact(groups)
 }
 
 func (j *Job) joinAccounts(members []ident.Enrollment, found overlap) {

@@ -3,6 +3,7 @@ package job
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"capline/internal/base/image"
 	present "capline/internal/kernel/roster"
@@ -34,13 +35,15 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 		world.Roster.Merge(roster.Merge(merge))
 	}
 	// The release went by position, which comes to the same unless a restore has changed the list.
+	later := &recount{named: slices.Concat(merges...)}
 	for _, merge := range merges {
 		if !known.Implies(present.Merge(merge)) {
 			known.Merge(present.Merge(merge))
 			world.Roster.Merge(merge)
-			j.ApplyMerge()
+			j.applyMergeBy(later)
 		}
 	}
+	j.sortOverruns()
 	return j, nil
 }
 

@@ -3,6 +3,7 @@ package kernel1
 import (
 	"slices"
 
+	"capline/internal/base/sparse"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -12,10 +13,16 @@ import (
 // applyMerge follows the shard's newest merge. What was read cannot be unread, so the owner's account becomes the union
 // of its parts, and work on which they checked each other is judged again. An ended job only reports that.
 func (j *Job) applyMerge() {
+	j.applyMergeBy(&recount{merges: j.shard.roster.Merges()[j.merges:]})
+	job.SortGroups(j.overruns)
+}
+
+// applyMergeBy leaves the groups of overruns in no order.
+func (j *Job) applyMergeBy(r *recount) {
 	merge := j.shard.roster.Merges()[j.merges]
 	j.recordMerge(merge)
 	members := j.shard.roster.Members(merge[0])
-	if found := j.overlapOf(members); found.exposure > 0 {
+	if found := j.overlapOf(members, r); found.exposure > 0 {
 		for _, e := range members {
 			if int(e) < len(j.accounts) {
 				j.counts.Reads -= uint64(j.accounts[e])
@@ -46,14 +53,34 @@ func (j *Job) recordMerge(merge roster.Merge) {
 // An overlap is what some enrollments have read between them.
 type overlap struct {
 	exposure uint32
-	// groups is left out when only one of them has an account, and is under the cap.
+	// groups is in no order. It is left out when only one of them has an account, and is under the cap.
 	groups []uint32
 	// dependent lists the tasks with an attempt that would not be independent if they were one owner.
 	dependent []ident.Task
 }
 
-// overlapOf takes enrollments in order. It counts from the attempts, in one pass that a merge is rare enough to afford.
-func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
+// A recount has the groups of the owners whom some merges name, from one pass over the attempts.
+type recount struct {
+	merges []roster.Merge
+	bags   *sparse.Bags[ident.Enrollment]
+}
+
+func (j *Job) gather(merges []roster.Merge) *sparse.Bags[ident.Enrollment] {
+	bags := j.shard.roster.Bags(merges, j.terms().Groups)
+	for _, page := range j.attempts.Pages() {
+		for i := range page {
+			if bag, id := bags.Of(page[i].enrollment()), page[i].task; bag != nil && id.IsCombine() {
+				bag.Add(j.Inputs(id)...)
+			} else if bag != nil {
+				bag.Add(id.Index())
+			}
+		}
+	}
+	return bags
+}
+
+// overlapOf takes an owner's enrollments. Its work can depend on itself only at a group that it has read twice, or at the combine over it.
+func (j *Job) overlapOf(members []ident.Enrollment, r *recount) (found overlap) {
 	accounts := 0
 	for _, e := range members {
 		if int(e) < len(j.accounts) && j.accounts[e] > 0 {
@@ -64,44 +91,32 @@ func (j *Job) overlapOf(members []ident.Enrollment) (found overlap) {
 	if accounts < 2 && found.exposure <= j.terms().Cap {
 		return found
 	}
-	isMember := make([]bool, members[len(members)-1]+2)
-	for _, e := range members {
-		isMember[e] = true
+	if r.bags == nil {
+		r.bags = j.gather(r.merges)
 	}
-	// live counts the members' votes, given or to come, at each task that one of them drew.
-	live := map[ident.Task]int{}
-	for _, page := range j.attempts.Pages() {
-		for i := range page {
-			a := &page[i]
-			if !isMember[min(int(a.enrollment()), len(isMember)-1)] {
-				continue
-			}
-			if a.task.IsCombine() {
-				found.groups = append(found.groups, j.Inputs(a.task)...)
-			} else {
-				found.groups = append(found.groups, a.task.Index())
-			}
-			if a.live() {
-				live[a.task]++
-			} else if a.state() == void {
-				live[a.task] += 0
-			}
+	read := r.bags.Join(members)
+	var suspects []ident.Task
+	for _, group := range read.TakeRepeats() {
+		suspects = append(suspects, ident.GroupTask(group))
+		if covering := j.peek(ident.GroupTask(group)).combine; covering != 0 {
+			suspects = append(suspects, ident.CombineTask(covering-1))
 		}
 	}
-	drew := func(group uint32) bool {
-		_, drawn := live[ident.GroupTask(group)]
-		return drawn
-	}
-	for id, votes := range live {
+	slices.Sort(suspects)
+	drew := func(group uint32) bool { return j.acquaintance(members[0], ident.GroupTask(group)) == firstHand }
+	for _, id := range slices.Compact(suspects) {
+		votes := 0
+		for _, a := range j.attemptsAt(id) {
+			if a.live() && j.owner(a.enrollment()) == members[0] {
+				votes++
+			}
+		}
 		crossed := votes > 0 && id.IsCombine() && slices.ContainsFunc(j.Inputs(id), drew)
 		if (votes > 1 || crossed) && j.peek(id).verdict != Retired {
 			found.dependent = append(found.dependent, id)
 		}
 	}
-	slices.Sort(found.dependent)
-	slices.Sort(found.groups)
-	found.groups = slices.Compact(found.groups)
-	found.exposure = uint32(len(found.groups))
+	found.groups, found.exposure = read.Distinct(), uint32(len(read.Distinct()))
 	return found
 }
 

@@ -7,6 +7,7 @@ import (
 	"capline/internal/base/codec"
 	"capline/internal/base/paged"
 	"capline/internal/kernel/roster"
+	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )
@@ -85,7 +86,7 @@ func (j *Job) openInherited() {
 	for owner, groups := range j.accounts {
 		if groups > j.terms().Cap {
 			members := j.shard.roster.Members(ident.Enrollment(owner))
-			j.checkOverrun(members, j.overlapOf(members).groups)
+			j.checkOverrun(members, j.gather([]roster.Merge{members}).Join(members).Sorted())
 		}
 	}
 	j.counts.Stored, j.counts.Unsettled = j.terms().Groups, j.terms().Groups-j.counts.Skipped

@@ -42,12 +42,14 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 		return nil, err
 	}
 	// The release went by position, which comes to the same unless a restore has changed the list.
+	r := &recount{merges: merges}
 	for _, merge := range merges {
 		if !j.shard.roster.Implies(merge) {
 			j.shard.roster.Merge(merge)
-			j.applyMerge()
+			j.applyMergeBy(r)
 		}
 	}
+	job.SortGroups(j.overruns)
 	return j, nil
 }
 

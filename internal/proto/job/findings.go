@@ -32,3 +32,10 @@ func AddOverrun(overruns []Overrun, o Overrun) (_ []Overrun, isNews bool) {
 	})
 	return append(slices.DeleteFunc(slices.Clone(overruns), o.covers), o), !o.Acknowledged
 }
+
+// SortGroups ends a series of merges, through which a finding's groups are only counted and may be in any order.
+func SortGroups(overruns []Overrun) {
+	for _, o := range overruns {
+		slices.Sort(o.Groups)
+	}
+}
