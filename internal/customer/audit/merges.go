@@ -27,7 +27,7 @@ func (r *replay) merge(event transcript.Event) error {
 	r.step.merged, r.step.owner, r.merges = true, owner, append(r.merges, event.List)
 	r.awaitsRuling = r.isSlice()
 	r.expectOverrun(owner)
-	r.owners.list[owner].lacksTag = false // The record says that anew, even if nobody was joined.
+	r.owners.list[owner].lacksTag = false                           // The record says that anew, even if nobody was joined.
 	if record := &r.owners.list[owner]; len(record.forbidden) > 0 { // A running job's record may end before it says so.
 		record.forbidden = r.givenInThisRun(owner)
 	}

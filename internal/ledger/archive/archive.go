@@ -55,7 +55,7 @@ type Store struct {
 // New returns a Store that has no archive loaded.
 func New(config Config) *Store {
 	s := &Store{Config: config, checking: semaphore.NewWeighted(1)}
-	s.cache = newArchiveCache(s.loadArchive, min(archiveCacheBytes, config.Memory))
+	s.cache = newArchiveCache(s.loadArchive, s.catchUpArchive, min(archiveCacheBytes, config.Memory))
 	s.Usage = s.newUsageBook()
 	return s
 }
@@ -67,6 +67,7 @@ func (s *Store) Mount(mux *http.ServeMux) {
 	keepOwnersRPC.Mount(mux, s.serveKeepOwners)
 	archivedRPC.Mount(mux, s.serveArchived)
 	mergesRPC.Mount(mux, s.serveMerges)
+	mergeTagsRPC.Mount(mux, s.serveMergeTags)
 	saveChargesRPC.Mount(mux, s.serveSaveCharges)
 	saveHandoutRPC.Mount(mux, s.serveSaveHandout)
 	unwantedRPC.Mount(mux, s.serveUnwanted)

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,10 +13,8 @@ import (
 	"capline/internal/base/sleep"
 	"capline/internal/jobstatus"
 	"capline/internal/kernel"
-	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
-	"capline/internal/migrate"
 )
 
 const (
@@ -35,9 +32,15 @@ const (
 	roomWithin = 10 * time.Minute
 )
 
+type (
+	loader  func(context.Context, *directory.Archive) (*kernel.Job, error)
+	catcher func(context.Context, *directory.Archive, *kernel.Job, mergeList) (*kernel.Job, error)
+)
+
 // An archiveCache keeps the archives that are being read in memory.
 type archiveCache struct {
-	load     func(context.Context, *directory.Archive) (*kernel.Job, error)
+	load     loader
+	catchUp  catcher
 	capacity int64
 	// admission lets one load at a time wait for room, in order of arrival.
 	admission *semaphore.Weighted
@@ -63,14 +66,15 @@ type cachedArchive struct {
 	// paged tells that a reader may come back for more.
 	paged bool
 
-	mu     sync.Mutex
+	// turn guards these two, and may be held through a call to the directory.
+	turn   *semaphore.Weighted
 	job    *kernel.Job
 	merges int
 }
 
-func newArchiveCache(load func(context.Context, *directory.Archive) (*kernel.Job, error), capacity int64) *archiveCache {
+func newArchiveCache(load loader, catchUp catcher, capacity int64) *archiveCache {
 	return &archiveCache{
-		load: load, capacity: capacity, admission: semaphore.NewWeighted(1), glancing: semaphore.NewWeighted(capacity),
+		load: load, catchUp: catchUp, capacity: capacity, admission: semaphore.NewWeighted(1), glancing: semaphore.NewWeighted(capacity),
 		entries: map[string]*cachedArchive{}, statuses: newStatusCache(leastStatusBytes + capacity/16),
 	}
 }
@@ -116,19 +120,16 @@ func (c *archiveCache) visit(ctx context.Context, entry *cachedArchive, archive 
 	if entry.err != nil {
 		return entry.err
 	}
-	entry.mu.Lock()
-	defer entry.mu.Unlock()
-	if merges := list.Merges; len(merges) > entry.merges {
-		if migrate.CanCatchUp(entry.job) {
-			entry.job.CatchUp(merges, list.Tags)
-		} else if lacksAny(entry.job, merges) {
-			loaded, err := c.load(ctx, archive)
-			if err != nil {
-				return err
-			}
-			entry.job = loaded
+	if err := entry.turn.Acquire(ctx, 1); err != nil {
+		return stillLoading(archive, err)
+	}
+	defer entry.turn.Release(1)
+	if len(list) > entry.merges {
+		caughtUp, err := c.catchUp(ctx, archive, entry.job, list)
+		if err != nil {
+			return err
 		}
-		entry.merges = len(merges)
+		entry.job, entry.merges = caughtUp, len(list)
 	}
 	read(entry.job)
 	return nil
@@ -151,21 +152,12 @@ func (e *cachedArchive) await(ctx context.Context) error {
 	}
 }
 
-// lacksAny does not go by their number, since the job may have a merge that a restore has lost.
-func lacksAny(j *kernel.Job, merges []roster.Merge) bool {
-	var seen roster.Roster
-	for _, merge := range j.Merges() {
-		seen.Merge(merge)
-	}
-	return slices.ContainsFunc(merges, func(merge roster.Merge) bool { return !seen.Implies(merge) })
-}
-
 func (c *archiveCache) open(archive *directory.Archive, paged bool) *cachedArchive {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry := c.entries[archive.Key]
 	if entry == nil {
-		entry = &cachedArchive{loaded: make(chan struct{}), readers: 1}
+		entry = &cachedArchive{loaded: make(chan struct{}), turn: semaphore.NewWeighted(1), readers: 1}
 		c.entries[archive.Key] = entry
 		go c.fill(entry, archive)
 	}

@@ -33,7 +33,7 @@ func TestMoreDownloadsThanFitStayInBoundsAndLoadEachArchiveOnce(t *testing.T) {
 				t.Errorf("%d bytes are loaded, with room for %d", cache.used, cache.capacity)
 			}
 			return nil, nil
-		}, room*loadedOverhead)
+		}, nil, room*loadedOverhead)
 		var wg sync.WaitGroup
 		for i := range downloads {
 			wg.Go(func() {
@@ -68,7 +68,7 @@ func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
 			}
 			time.Sleep(3 * rpc.AnswerWithin / 2)
 			return nil, nil
-		}, 1)
+		}, nil, 1)
 		for _, want := range []error{down, context.DeadlineExceeded, nil} {
 			ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
 			if err := cache.read(ctx, &directory.Archive{Key: "larger than the cache"}, mergeList{}, func(*kernel.Job) {}); !errors.Is(err, want) {
@@ -85,7 +85,7 @@ func TestALoadOutlivesItsCallerAndAFailedOneIsTriedAgain(t *testing.T) {
 func TestAnArchiveBeyondTheCachesCapacityIsNotHeldWhileAnotherIsChecked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var loads atomic.Int32
-		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) { loads.Add(1); return nil, nil }, loadedOverhead/2)
+		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) { loads.Add(1); return nil, nil }, nil, loadedOverhead/2)
 		read := func() {
 			_ = cache.read(t.Context(), &directory.Archive{Key: "large"}, mergeList{}, func(*kernel.Job) {})
 		}
@@ -122,7 +122,7 @@ func TestRetriesGetThroughMoreStatusesWithFindingsThanFitOrLoadInTime(t *testing
 			loads.Add(1)
 			time.Sleep(3 * rpc.AnswerWithin / 2)
 			return j, nil
-		}, loadedOverhead)
+		}, nil, loadedOverhead)
 		call := func() (err error) {
 			ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
 			defer cancel()
@@ -149,7 +149,7 @@ func TestAListOfManyJobsKeepsNoDownloadWaiting(t *testing.T) {
 		cache := newArchiveCache(func(context.Context, *directory.Archive) (*kernel.Job, error) {
 			time.Sleep(time.Second)
 			return j, nil
-		}, loadedOverhead)
+		}, nil, loadedOverhead)
 		ctx, cancel := context.WithTimeout(t.Context(), rpc.AnswerWithin)
 		defer cancel()
 		for i := range 100 {

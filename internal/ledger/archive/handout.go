@@ -75,22 +75,33 @@ func (h *Handout) CatchUp(run *job.Order, merges []roster.Merge, tags job.MergeT
 	for _, merge := range h.Merges {
 		owners.Merge(merge)
 	}
+	bags := owners.Bags(merges, run.Terms.Groups)
+	for e, groups := range h.Grants {
+		if bag := bags.Of(e); bag != nil {
+			bag.Add(groups...)
+		}
+	}
+	given := func(members []ident.Enrollment) []uint32 { return bags.Join(members).Distinct() }
 	for _, merge := range merges {
 		if owners.Implies(merge) {
 			continue
 		}
 		owners.Merge(merge)
-		members := slices.Clone(owners.Members(merge[0]))
-		if found, is := h.Judge(run.Terms.Readers, members, tags.In(merge, run.ID)); is {
+		if found, is := h.judgeBy(given, run.Terms.Readers, owners.Members(merge[0]), tags.In(merge, run.ID)); is {
 			h.Forbidden, _ = job.AddOverrun(h.Forbidden, found)
 		}
 	}
+	job.SortGroups(h.Forbidden)
 	h.Merges = owners.Merges()
 }
 
 // Judge returns the run's finding about the owner that a merge makes of some enrollments, in order, with these tags in common.
 func (h *Handout) Judge(readers job.Readers, members []ident.Enrollment, tags job.Tags) (_ job.Overrun, forbidden bool) {
-	return readers.Judge(members, h.Dates.TagsOf(members, tags, readers), h.Forbidden, h.Grants.To)
+	return h.judgeBy(h.Grants.To, readers, members, tags)
+}
+
+func (h *Handout) judgeBy(given func([]ident.Enrollment) []uint32, readers job.Readers, members []ident.Enrollment, tags job.Tags) (job.Overrun, bool) {
+	return readers.Judge(members, h.Dates.TagsOf(members, tags, readers), h.Forbidden, given)
 }
 
 const handoutSuffix = "-handout"

@@ -6,45 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 
 	"capline/internal/base/headway"
 	"capline/internal/kernel"
-	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/escrow"
-	"capline/internal/ledger/rpc"
 	"capline/internal/migrate"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
-	"capline/internal/proto/layout"
 )
-
-// A mergeList is some of the directory's merges, with their tags. It never changes.
-type mergeList struct {
-	Merges []roster.Merge
-	Tags   job.MergeTags `json:",omitempty"`
-}
-
-// mergesRPC returns the directory's merges, in the register's order, from a number on.
-var mergesRPC = rpc.Path[int, mergeList]("/v1/control/merges")
-
-func (s *Store) serveMerges(ctx context.Context, from int) (list mergeList, err error) {
-	d, err := s.Directory.Leading()
-	var closed bool
-	if err == nil {
-		err = d.Barrier(ctx, func(state *directory.State) {
-			merges := state.RegisterMerges(0)
-			list.Merges = merges[max(0, min(from, len(merges))):]
-			closed, list.Tags = state.Closed(), state.TagsOfMerges(list.Merges, func(j *directory.Job) bool { return !j.Place.Gone() })
-		})
-	}
-	if err == nil && closed {
-		return mergeList{}, d.ErrClosed() // Their order is not settled, and the caller keeps what it is told.
-	}
-	return list, err
-}
 
 // Inspect loads an archive that the directory does not have yet, and shows it to read.
 func (s *Store) Inspect(ctx context.Context, archive *directory.Archive, read func(*kernel.Job)) error {
@@ -92,15 +62,30 @@ func (s *Store) Check(ctx context.Context, archive *directory.Archive) error {
 type source func(ctx context.Context, key string) (io.ReadCloser, error)
 
 // loadFrom reads an archive, and applies those of the directory's merges that this node knows and the job does not.
-func (s *Store) loadFrom(ctx context.Context, get source, archive *directory.Archive) (loaded *kernel.Job, err error) {
+func (s *Store) loadFrom(ctx context.Context, get source, archive *directory.Archive) (*kernel.Job, error) {
 	merges, err := s.mergesUpTo(ctx, archive.Merges)
-	if err == nil {
-		err = s.streamFrom(ctx, get, archive, func(plain io.Reader) (err error) {
-			loaded, err = migrate.LoadArchive(plain, merges.Merges, merges.Tags)
-			return err
-		})
+	if err != nil {
+		return nil, err
 	}
+	loaded, err := s.decodeJob(ctx, get, archive, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.catchUp(ctx, get, archive, loaded, merges)
+}
+
+// decodeJob takes merges only for a job that requires no tags.
+func (s *Store) decodeJob(ctx context.Context, get source, archive *directory.Archive, merges mergeList) (loaded *kernel.Job, err error) {
+	err = s.streamFrom(ctx, get, archive, func(plain io.Reader) (err error) {
+		loaded, err = migrate.LoadArchive(plain, merges, nil)
+		return err
+	})
 	return loaded, err
+}
+
+// catchUpArchive is catchUp for an archive that the directory has.
+func (s *Store) catchUpArchive(ctx context.Context, archive *directory.Archive, j *kernel.Job, merges mergeList) (*kernel.Job, error) {
+	return s.catchUp(ctx, s.Blobs.Get, archive, j, merges)
 }
 
 // streamArchive gives read an archive's plaintext, and then checks that the whole of it is sound.
@@ -167,27 +152,6 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 		w.err = err
 	}
 	return n, err
-}
-
-// mergesUpTo returns the directory's merges. It asks for the latest if it has fewer than count.
-func (s *Store) mergesUpTo(ctx context.Context, count int) (mergeList, error) {
-	var known mergeList
-	if cached := s.knownMerges.Load(); cached != nil {
-		known = *cached
-	}
-	if len(known.Merges) >= count {
-		return known, nil
-	}
-	later, err := mergesRPC.Call(ctx, s.Mesh, layout.Directory, len(known.Merges))
-	if err != nil {
-		return mergeList{}, err
-	}
-	tags := job.MergeTags{}
-	maps.Copy(tags, known.Tags)
-	maps.Copy(tags, later.Tags)
-	known = mergeList{slices.Concat(known.Merges, later.Merges), tags}
-	s.knownMerges.Store(&known)
-	return known, nil
 }
 
 // Read runs read on an archived job that has seen at least so many merges.

@@ -1,12 +1,14 @@
 package directory
 
 import (
+	"math"
 	"slices"
 	"sort"
 
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // A feeder makes the updates that shards follow, and knows how far each has come.
@@ -19,31 +21,68 @@ type feeder struct {
 // Update returns what brings a shard from a version that it has applied to the present one.
 // It shares no memory that later commands change.
 func (s *feeder) Update(shard ident.Shard, from uint64) feed.Update {
-	update := feed.Update{From: from, To: s.Latest}
+	return s.Portion(shard, from, false, Cursor{}, math.MaxInt).Update
+}
+
+// addStandings adds those that changed after a version, and their tags, or else everybody's standing. It begins at one owner's
+// place and one machine's. Unless it is done within about so many bytes, it returns the places to go on from.
+func (s *feeder) addStandings(update *feed.Update, from uint64, everybody bool, owner, machine, bytes int) (nextOwner, nextMachine int, done bool) {
 	// An inherited standing keeps the version that set it, which the shard may have passed without hearing of it.
 	news := func(changed uint64) bool { return max(changed, s.Restated) > from || changed > 0 && s.Inherited > from }
-	barred := s.Barring > from
+	barred, touched := s.Barring > from, from
+	if everybody {
+		touched = 0
+	}
 	var retagged []ident.Enrollment
-	for i := range s.AccountsAfter(Owner, from) {
+	defer func() { update.Tags = s.byTags(retagged) }()
+	alike := map[job.Tags]int{}
+	for i := range s.AccountsAfter(Owner, touched) {
+		if i < owner {
+			continue
+		} else if bytes < 0 {
+			return i, 0, false
+		}
 		a := &s.accounts[Owner][i]
-		if barred && news(a.Changed) || a.Attended > from {
-			update.Enrollments = append(update.Enrollments, s.standingAt(i))
+		if everybody || barred && news(a.Changed) || a.Attended > from {
+			update.Enrollments, bytes = append(update.Enrollments, s.standingAt(i)), bytes-standingBytes
 		}
 		if a.Tagged > 0 && news(a.Tagged) {
-			retagged = append(retagged, ident.Enrollment(i+1))
+			retagged, bytes = append(retagged, ident.Enrollment(i+1)), bytes-standingBytes
+			if alike[a.Tags]++; alike[a.Tags]%mostAlike == 1 {
+				bytes -= machineBytes + 3*len(a.Tags)
+			}
 		}
 	}
-	for i := range s.MachinesAfter(from) {
-		if m := &s.machines[i]; barred && news(m.Changed) {
-			update.Machines = append(update.Machines, feed.Machine{ID: ident.Machine(i + 1), Barred: m.Standing != Active, Suspended: m.Standing == Suspended})
+	for i := range s.MachinesAfter(touched) {
+		if i < machine {
+			continue
+		} else if bytes < 0 {
+			return len(s.accounts[Owner]), i, false
+		}
+		m, id := &s.machines[i], ident.Machine(i+1)
+		if barred && news(m.Changed) {
+			update.Machines, bytes = append(update.Machines, feed.Machine{ID: id, Barred: m.Standing != Active, Suspended: m.Standing == Suspended}), bytes-machineBytes
+		}
+		if everybody && m.Standing == Suspended {
+			update.SuspendedMachines, bytes = append(update.SuspendedMachines, id), bytes-standingBytes
 		}
 	}
+	return 0, 0, true
+}
+
+// addEvents adds the merges, and the shard's jobs to open and drop, in about so many bytes.
+func (s *feeder) addEvents(update *feed.Update, shard ident.Shard, bytes int) {
+	from := update.From
 	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
 	update.Merges = s.Merges()[update.FirstMerge:]
-	update.Tags, update.MergeTags = s.byTags(retagged), s.TagsOfMerges(update.Merges, onShardsAt(from))
-	if s.Pressing <= from {
-		return update
+	if s.Pressing > from {
+		s.addJobs(update, shard)
 	}
+	s.cutEvents(update, func(j *Job) bool { return j.Shard == shard && onShardsAt(from)(j) }, bytes)
+}
+
+func (s *feeder) addJobs(update *feed.Update, shard ident.Shard) {
+	from := update.From
 	for j := range s.JobsAfter(from) {
 		switch {
 		case j.Shard != shard:
@@ -53,31 +92,11 @@ func (s *feeder) Update(shard ident.Shard, from uint64) feed.Update {
 			update.Open = append(update.Open, j.Order)
 		}
 	}
-	return update
 }
 
 func (s *feeder) standingAt(i int) feed.Enrollment {
 	a := &s.accounts[Owner][i]
 	return feed.Enrollment{ID: ident.Enrollment(i + 1), Presence: a.Presence, Barred: a.Standing != Active, Suspended: a.Standing == Suspended}
-}
-
-// MakeWhole adds to an update what a shard's leader keeps outside its log, and so a new one lacks.
-func (s *feeder) MakeWhole(update *feed.Update) {
-	update.Whole, update.Enrollments = true, s.Standings()
-	for i := range s.machines {
-		if s.machines[i].Standing == Suspended {
-			update.SuspendedMachines = append(update.SuspendedMachines, ident.Machine(i+1))
-		}
-	}
-}
-
-// Standings returns every enrollment's.
-func (s *feeder) Standings() []feed.Enrollment {
-	all := make([]feed.Enrollment, len(s.accounts[Owner]))
-	for i := range all {
-		all[i] = s.standingAt(i)
-	}
-	return all
 }
 
 // Shares gives each of a shard's jobs its part of the fleet. Every customer with a job gets one whole,

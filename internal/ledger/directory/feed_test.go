@@ -15,8 +15,7 @@ func TestAWholeUpdateNamesTheMachinesThatWereSuspendedBeforeIt(t *testing.T) {
 		bar.Standing.Machines = []ident.Machine{ident.Machine(i + 1)}
 		do(t, s, bar)
 	}
-	update := s.Update(1, s.Version())
-	if s.MakeWhole(&update); !slices.Equal(update.SuspendedMachines, []ident.Machine{2}) || len(update.Machines) > 0 {
+	if update := s.Portion(1, s.Version(), true, Cursor{}, 1<<20); !slices.Equal(update.SuspendedMachines, []ident.Machine{2}) || len(update.Machines) > 0 {
 		t.Errorf("a new leader is told %+v", update)
 	}
 }

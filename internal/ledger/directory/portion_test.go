@@ -21,8 +21,7 @@ func TestAShardThatFollowsInPortionsMissesNothing(t *testing.T) {
 	}
 	follow := func(bytes int) (k *kernel.Kernel, jobs []ident.Job, largest int) {
 		for k = new(kernel.Kernel); k.Version() < s.Version(); {
-			update := s.Update(1, k.Version())
-			s.Portion(&update, bytes)
+			update := s.Portion(1, k.Version(), false, Cursor{}, bytes).Update
 			entry := kernel.NewEntry(nil).Follow(&update)
 			k.Apply(entry, false)
 			largest = max(largest, len(entry))

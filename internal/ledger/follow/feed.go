@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/kernel"
 	"capline/internal/ledger/capacity"
@@ -12,6 +13,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/lead"
+	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/muster"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/rpc"
@@ -25,12 +27,13 @@ import (
 const (
 	// pollWait is the longest that a poll waits for pressing news, and so the most that presence lags.
 	pollWait = 500 * time.Millisecond
-	// pollTimeout gives up on a frozen directory leader long before the shard would stop granting.
+	// pollTimeout gives up on a frozen directory leader long before the shard would stop granting. It does not run while a reply arrives.
 	pollTimeout = 3 * time.Second
 	// standingsPerEntry keeps an update for a very large fleet under replica.MaxCommand.
 	standingsPerEntry = 50_000
-	// tagsPerEntry and portionBytes do the same for its tags, and for its merges and jobs.
+	// tagsPerEntry does the same for its tags.
 	tagsPerEntry = 1000
+	// portionBytes does so for its merges and jobs, and bounds the standings and tags of one reply.
 	portionBytes = 2 << 20
 )
 
@@ -43,6 +46,8 @@ type poll struct {
 	Lag time.Duration `json:",omitempty"`
 	// Whole asks for every enrollment's presence, which a shard keeps outside its log.
 	Whole bool
+	// At is where the last reply left off, if that was only a page.
+	At directory.Cursor `json:",omitzero"`
 	// RolledBack is the kernel's verdict.
 	RolledBack bool      `json:",omitempty"`
 	Muster     mustering `json:",omitzero"`
@@ -52,15 +57,15 @@ type poll struct {
 	Overgrown  map[ident.Job]capacity.Overgrowth `json:",omitempty"`
 }
 
-// pollRPC has a path that no earlier release knows, since one would overlook the attached standings.
-var pollRPC = rpc.Path[poll, reply]("/v1/control/updates")
+// pollRPC has a path that no earlier release knows, since one would take a page for the whole.
+var pollRPC = rpc.Path[poll, reply]("/v1/control/portions")
 
 func (f *Feed) servePoll(ctx context.Context, poll poll) (reply, error) {
 	update, err := f.updateFor(ctx, poll)
 	return replyOf(update), err
 }
 
-func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, err error) {
+func (f *Feed) updateFor(ctx context.Context, poll poll) (update directory.Portion, err error) {
 	d, err := f.Directory.Leading()
 	if err != nil {
 		return update, err
@@ -72,7 +77,7 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 		if poll.RolledBack {
 			sleep.For(ctx, pollWait)
 		}
-		return feed.Update{From: poll.Version, To: poll.Version, RolledBack: true}, nil
+		return directory.Portion{Update: feed.Update{From: poll.Version, To: poll.Version, RolledBack: true}}, nil
 	}
 	if err := f.judgePolled(ctx, d, poll.Watermarks); err != nil {
 		return update, err
@@ -95,23 +100,22 @@ func (f *Feed) updateFor(ctx context.Context, poll poll) (update feed.Update, er
 	}
 	waiting, cancel := context.WithTimeout(ctx, pollWait)
 	defer cancel()
-	if err := d.Await(waiting, func(v *dirlog.View) bool { return v.Pressing > poll.Version || poll.Whole }); lead.Deposed(err) {
+	if err := d.Await(waiting, func(v *dirlog.View) bool { return v.Pressing > poll.Version || poll.Whole || poll.At.Version > 0 }); lead.Deposed(err) {
 		return update, err
 	}
 	// The update comes from a state that is proved current, so a deposed leader cannot keep a shard granting.
 	read := func(state *directory.State) {
-		if update = state.Update(poll.Shard, poll.Version); poll.Whole {
-			state.MakeWhole(&update)
+		if update = state.Portion(poll.Shard, poll.Version, poll.Whole, poll.At, portionBytes); update.Next != (directory.Cursor{}) {
+			return
 		}
 		if poll.Whole || state.LastPressing() > poll.Version {
 			update.Shares, update.CustomerShares = state.Shares(poll.Shard), directory.CustomerShares(state)
 			update.Revoked, update.Suspended = state.JobsOf(directory.Revoked, poll.Shard), state.JobsOf(directory.Suspended, poll.Shard)
 		}
-		state.Portion(&update, portionBytes)
 		if update.Epoch = state.EpochOf(update.To); state.Followers.Has(poll.Shard, poll.Version+1) {
 			update.Confirmed = poll.Version + 1
 		}
-		f.musters.answer(d, state, poll, &update)
+		f.musters.answer(d, state, poll, &update.Update)
 		update.Unfounded = state.Unfounded(poll.Shard)
 		update.Watermark, update.WatermarkInterim = state.Watermark()
 		update.WatermarkEpoch = state.EpochOf(update.Watermark)
@@ -153,8 +157,9 @@ func (f *Feed) follow(ctx context.Context, sh lead.Shard, ended, waiting chan<- 
 			return
 		}
 	}
+	var ahead pages
 	for failing := false; ctx.Err() == nil; {
-		err := f.sync(ctx, sh, progress, &progress.Lag, read)
+		err := f.sync(ctx, sh, progress, &ahead, &progress.Lag, read)
 		if err != nil && !failing && ctx.Err() == nil && !lead.Deposed(err) {
 			f.Logger.Warn("shard cannot follow the directory", "shard", sh.ID(), "error", err)
 		} else if err == nil && failing {
@@ -179,31 +184,36 @@ func signalIf(due bool, to chan<- struct{}) {
 	}
 }
 
-func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, lag *time.Duration, read func(*kernel.Kernel, *policy.Policy)) error {
-	polling, cancel := context.WithTimeout(ctx, pollTimeout)
+func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, ahead *pages, lag *time.Duration, read func(*kernel.Kernel, *policy.Policy)) error {
+	polling, cancel := headway.Within(ctx, pollTimeout)
 	defer cancel()
 	progress.Muster.Call, progress.Muster.Overdue = sh.Muster().Overdue()
 	log := sh.Replica().Status()
 	progress.Muster.Witnessed, progress.Muster.Unproven, progress.Muster.Done = log.Witnessed, unprovenOf(sh.ID(), log.Doubt), sh.Muster().Done()
-	progress.Muster.Since, progress.Watermarks = f.starts.since(), f.Vault.Unjudged()
-	answer, err := pollRPC.Call(polling, f.Mesh, layout.Directory, progress)
+	progress.Muster.Since, progress.Watermarks, progress.At = f.starts.since(), f.Vault.Unjudged(), ahead.next
+	answer, err := pollRPC.Call(mesh.FollowHeadway(polling), f.Mesh, layout.Directory, progress)
 	if err != nil {
 		return err
 	}
-	update, err := answer.update()
-	if err == nil && !update.RolledBack {
+	portion, err := answer.portion()
+	if err != nil {
+		return err
+	}
+	update, complete := ahead.add(portion)
+	if !complete {
+		return nil
+	}
+	if !update.RolledBack {
 		f.Vault.NoteJudged(progress.Watermarks)
 	}
-	if err == nil {
-		f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch, update.WatermarkInterim)
-		if update.Muster.Since != 0 {
-			f.starts.told.Store(sh.Muster(), start{progress.Muster.Call, update.Muster.Since})
-		}
-		sh.Muster().Obey(muster.Orders{Proof: update.Muster.Proof, Waived: update.Muster.Waived})
-		sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
-		sh.Muster().FollowDoubt(update.Muster.Doubt, update.Muster.Respondents...)
-		err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
+	f.Vault.RaiseWatermark(update.Watermark, update.WatermarkEpoch, update.WatermarkInterim)
+	if update.Muster.Since != 0 {
+		f.starts.told.Store(sh.Muster(), start{progress.Muster.Call, update.Muster.Since})
 	}
+	sh.Muster().Obey(muster.Orders{Proof: update.Muster.Proof, Waived: update.Muster.Waived})
+	sh.Muster().Discount(progress.Muster.Call, update.Muster.Newcomers)
+	sh.Muster().FollowDoubt(update.Muster.Doubt, update.Muster.Respondents...)
+	err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
 	if err == nil {
 		err = f.Archives.Usage.BeforeDrop(ctx, sh, update.Drop)
 	}

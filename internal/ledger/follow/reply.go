@@ -3,19 +3,20 @@ package follow
 import (
 	"capline/internal/base/codec"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
 	"capline/internal/ledger/rpc"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
 
-// A reply is an update on its way to a shard, with its enrollments attached.
-// After a cold start every shard asks for all of them at once, which as JSON would outlast pollTimeout in a large fleet.
+// A reply is a portion of an update on its way to a shard, with its enrollments attached.
+// After a cold start every shard asks for all of them at once, which as JSON would take ten times the pages.
 type reply struct {
-	feed.Update
+	directory.Portion
 	rpc.Attachment
 }
 
-func replyOf(update feed.Update) reply {
+func replyOf(update directory.Portion) reply {
 	var attached []byte
 	var last ident.Enrollment
 	for _, e := range update.Enrollments {
@@ -26,7 +27,7 @@ func replyOf(update feed.Update) reply {
 	return reply{update, rpc.Attachment{Attached: attached}}
 }
 
-func (p reply) update() (feed.Update, error) {
+func (p reply) portion() (directory.Portion, error) {
 	const leastBytes = 4
 	p.Enrollments = make([]feed.Enrollment, 0, len(p.Attached)/leastBytes)
 	r := codec.NewReader(p.Attached)
@@ -34,5 +35,5 @@ func (p reply) update() (feed.Update, error) {
 		id += codec.Uint[ident.Enrollment](&r)
 		p.Enrollments = append(p.Enrollments, feed.Enrollment{ID: id, Presence: codec.Uint[roster.Presence](&r), Barred: r.Bool(), Suspended: r.Bool()})
 	}
-	return p.Update, r.Err()
+	return p.Portion, r.Err()
 }

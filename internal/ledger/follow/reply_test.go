@@ -7,6 +7,7 @@ import (
 
 	"capline/internal/base/must"
 	"capline/internal/kernel/roster"
+	"capline/internal/ledger/directory"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
@@ -22,15 +23,15 @@ func wholeUpdate(owners int) feed.Update {
 func TestAReplyCarriesEveryStandingInAFewBytes(t *testing.T) {
 	sent := wholeUpdate(10_000)
 	sent.Enrollments = append(sent.Enrollments, feed.Enrollment{ID: 16_000_000}, feed.Enrollment{ID: 7, Barred: true})
-	r := replyOf(sent)
+	r := replyOf(directory.Portion{Update: sent})
 	if size := len(must.Get(json.Marshal(r))) + len(r.Attached); size > 5*len(sent.Enrollments) {
 		t.Errorf("it has %d bytes", size)
 	}
-	if got, err := r.update(); err != nil || !got.Whole || !slices.Equal(got.Enrollments, sent.Enrollments) {
+	if got, err := r.portion(); err != nil || !got.Whole || !slices.Equal(got.Enrollments, sent.Enrollments) {
 		t.Errorf("it gave %d other standings, and %v", len(got.Enrollments), err)
 	}
 	r.Attached = r.Attached[:len(r.Attached)-1]
-	if _, err := r.update(); err == nil {
+	if _, err := r.portion(); err == nil {
 		t.Error("one that was cut short was read")
 	}
 }
@@ -39,8 +40,8 @@ func BenchmarkWholeUpdate(b *testing.B) {
 	sent := wholeUpdate(500_000)
 	b.Run("attached", func(b *testing.B) {
 		for b.Loop() {
-			r := replyOf(sent)
-			must.Get(r.update())
+			r := replyOf(directory.Portion{Update: sent})
+			must.Get(r.portion())
 			b.ReportMetric(float64(len(r.Attached)), "bytes")
 		}
 	})

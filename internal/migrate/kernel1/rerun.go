@@ -7,7 +7,6 @@ import (
 	"capline/internal/base/codec"
 	"capline/internal/base/paged"
 	"capline/internal/kernel/roster"
-	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/transcript"
 )

@@ -42,11 +42,11 @@ func LoadArchive(r io.Reader, merges []roster.Merge) (*Job, error) {
 		return nil, err
 	}
 	// The release went by position, which comes to the same unless a restore has changed the list.
-	r := &recount{merges: merges}
+	later := &recount{merges: merges}
 	for _, merge := range merges {
 		if !j.shard.roster.Implies(merge) {
 			j.shard.roster.Merge(merge)
-			j.applyMergeBy(r)
+			j.applyMergeBy(later)
 		}
 	}
 	job.SortGroups(j.overruns)
