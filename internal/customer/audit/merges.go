@@ -27,8 +27,10 @@ func (r *replay) merge(event transcript.Event) error {
 	r.step.merged, r.step.owner, r.merges = true, owner, append(r.merges, event.List)
 	r.awaitsRuling = r.isSlice()
 	r.expectOverrun(owner)
-	r.owners.list[owner].lacksTag = false                           // The record says that anew, even if nobody was joined.
-	if record := &r.owners.list[owner]; len(record.forbidden) > 0 { // A running job's record may end before it says so.
+	record := &r.owners.list[owner]
+	record.lacksTag = false // The record says that anew, even if nobody was joined.
+
+	if len(record.forbidden) > 0 { // A running job's record may end before it says that too.
 		record.forbidden = r.givenInThisRun(owner)
 	}
 	r.step.forbidden = !r.admits(owner) && len(r.givenInThisRun(owner)) > 0
