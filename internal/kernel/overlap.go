@@ -100,8 +100,9 @@ func (r *recount) overlapOf(parts, members []ident.Enrollment) (found overlap) {
 	slices.Sort(suspects)
 	theirs := func(e ident.Enrollment) bool { return r.all.Of(e) == read }
 	return overlap{uint32(len(read.Distinct())), read.Distinct(), slices.DeleteFunc(slices.Compact(suspects), func(id ident.Task) bool {
-		votes := j.liveAttempts(id, theirs)
-		return j.peek(id).verdict == Retired || len(votes) == 0 || !(len(votes) > 1 || j.crosses(id, theirs) || len(j.prompted(id, theirs)) > 0)
+		votes := len(j.liveAttempts(id, theirs))
+		depends := votes > 1 || votes == 1 && (j.crosses(id, theirs) || len(j.prompted(id, theirs)) > 0)
+		return !depends || j.peek(id).verdict == Retired
 	})}
 }
 

@@ -55,7 +55,7 @@ var bugs = []bug{
 	{"a job finishes with groups uncombined", "job.go", "j.Uncovered() == 0", "(BUG || @)"},
 	{"a merge keeps the larger account", "overlap.go", "accounts < 2 &&", "(BUG || accounts < 2) &&"},
 	{"a merge overlooks combines", "overlap.go", "bag.Add(j.Inputs(id)...)", "if !BUG { @ }"},
-	{"a merge leaves an owner two votes", "overlap.go", "len(votes) > 1 ||", "len(votes) > 1 && !BUG ||"},
+	{"a merge leaves an owner two votes", "overlap.go", "votes > 1 ||", "votes > 1 && !BUG ||"},
 	{"a merge leaves an owner on both sides", "merge.go", "at != best || crossed", "@ && !BUG"},
 	{"a merge lets an owner confirm what it was shown", "overlap.go", "if !shown {", "if !shown || BUG {"},
 	{"a merge leaves a vote that was prompted", "overlap.go", "(recheck ||", "(recheck && !BUG ||"},

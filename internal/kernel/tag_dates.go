@@ -56,8 +56,7 @@ func (j *Job) tagsOfOwner(members []ident.Enrollment, common job.Tags) job.Tags 
 	dates := job.TagDates{Lost: map[ident.Enrollment]uint32{}, LastKey: map[ident.Enrollment]uint32{}}
 	for i := 0; j.dates.losses > 0 && i < len(members); i++ {
 		e := members[i]
-		dates.Lost[e], dates.LastKey[e] = j.dates.lost.Get(e), j.dates.lastKey.Get(e)
-		if j.ended == 0 && j.shard.tagsOf(e).HasAll(j.terms().Readers.Require) {
+		if dates.Lost[e], dates.LastKey[e] = j.dates.lost.Get(e), j.dates.lastKey.Get(e); j.ended == 0 && j.shard.tagsOf(e).HasAll(j.terms().Readers.Require) {
 			dates.Lost[e] = j.dates.losses + 1
 		}
 	}
