@@ -44,6 +44,20 @@ func TestATagThatIsRetiredAfterAJobMakesNoFinding(t *testing.T) {
 	m.hasFindings(1, "a merge with one who lacked the tag while the job ran")
 }
 
+func TestReplacingAnInvitationAfterATagIsRetiredMakesNoFinding(t *testing.T) {
+	m := newMatter(t)
+	a, b, stranger := m.enroll(true), m.enroll(true), m.enroll(false)
+	m.run(needsNDA)
+	m.tag(a, false)
+	m.tag(b, false)
+	replacement := m.enroll(false)
+	m.runs[0].tagged[replacement] = true // It stands for its owner, who had the tag.
+	m.merge(a, replacement)
+	m.hasFindings(0, "a merge with the replacement")
+	m.merge(replacement, stranger)
+	m.hasFindings(1, "a merge with one who lacked the tag while the job ran")
+}
+
 func TestTagsThatARestoreTakesMakeNoFinding(t *testing.T) {
 	m := newMatter(t)
 	a, b := m.enroll(true), m.enroll(true)

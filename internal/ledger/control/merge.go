@@ -13,7 +13,7 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 	if err := checkBatch(request.Names, 0); err != nil {
 		return reply, err
 	}
-	command := directory.Merge{Seen: c.seen, Names: request.Names, Dated: true}
+	command := directory.Merge{Seen: c.seen, Names: request.Names, Dated: true, ByOwner: true}
 	var merge roster.Merge
 	describe := func(state *directory.State) {
 		if merge, err = state.Resolve(command); err == nil {

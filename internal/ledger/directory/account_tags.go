@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"math"
 	"slices"
 
 	"capline/internal/proto/ident"
@@ -14,10 +13,7 @@ func (s *accountTable) allHad(members []ident.Enrollment, tags job.Tags, version
 
 // allHadAtLastChance reports whether all of some enrollments had a job's tags at the last moment at which any of them could get a key.
 func (s *accountTable) allHadAtLastChance(members []ident.Enrollment, j *Job) bool {
-	required, end := j.Order.Terms.Readers.Require, j.end()
-	if end == 0 && j.Place == Live {
-		end = math.MaxUint64
-	}
+	required, end := j.Order.Terms.Readers.Require, j.dealsUntil()
 	var last uint64
 	for _, e := range members {
 		last = max(last, s.accounts[Owner][e-1].lastHad(required, end))

@@ -26,6 +26,14 @@ type FormerTags struct {
 // end returns a version after which the job's record has no grant, or zero if none is known.
 func (j *Job) end() uint64 { return cmp.Or(j.Ended, j.Dropped) }
 
+// dealsUntil is end, or the last of all versions for a job that may be dealing still.
+func (j *Job) dealsUntil() uint64 {
+	if j.end() == 0 && j.Place == Live {
+		return math.MaxUint64
+	}
+	return j.end()
+}
+
 // beforeAnyTag is the end of a job whose fuller record a restore has found, with no word of when that was made.
 const beforeAnyTag = 1
 
@@ -95,26 +103,6 @@ func (a *Account) lastHad(tags job.Tags, upTo uint64) (last uint64) {
 
 // endOfLife returns the highest version that the life of another could make.
 func endOfLife(version uint64) uint64 { return version | (1<<lifeShift - 1) }
-
-// Cleared lists the jobs whose tags the owner of just these enrollments lacks only by what it has lost since it could last read them.
-func (s *tagTable) Cleared(members []ident.Enrollment) (cleared []ident.Job) {
-	if !slices.ContainsFunc(members, func(e ident.Enrollment) bool { return len(s.accounts[Owner][e-1].Former) > 0 }) {
-		return nil
-	}
-	common := s.CommonTags(members)
-	for i := range s.Bindings {
-		j := &s.Bindings[i]
-		required := j.Order.Terms.Readers.Require
-		lacked := func(e ident.Enrollment) bool {
-			a := &s.accounts[Owner][e-1]
-			return !a.Tags.With(a.tagsAt(j.end())).HasAll(required)
-		}
-		if !common.HasAll(required) && s.MayHaveRead(j, members) && (!slices.ContainsFunc(members, lacked) || s.allHadAtLastChance(members, j)) {
-			cleared = append(cleared, j.Order.ID)
-		}
-	}
-	return cleared[max(0, len(cleared)-mostCleared):]
-}
 
 // TagsOfMerges returns a copy of what some merges left their owners, as it counts for the jobs that are wanted.
 func (s *tagTable) TagsOfMerges(merges []roster.Merge, wanted func(*Job) bool) (tags job.MergeTags) {

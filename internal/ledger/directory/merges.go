@@ -36,6 +36,8 @@ type Merge struct {
 	Names []string `json:"names"`
 	// Dated has it count the tags that were held when each job ended. Earlier releases' commands lack it.
 	Dated bool `json:"dated,omitempty"`
+	// ByOwner has it excuse enrollments that were made after a job: see lawful.go. Earlier releases' commands lack it.
+	ByOwner bool `json:"by_owner,omitempty"`
 }
 
 // Resolve numbers the enrollments of a merge, in order.
@@ -56,10 +58,14 @@ func (s *tagTable) merge(c *Merge) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
+	var cleared []ident.Job
+	if c.ByOwner {
+		cleared = s.Cleared(s.Union(merge))
+	} else if c.Dated {
+		cleared = s.clearedByEnrollment(s.Union(merge))
+	}
 	if s.unite(merge) {
-		if c.Dated {
-			s.setCleared(merge, s.Cleared(s.Union(merge)))
-		}
+		s.setCleared(merge, cleared)
 		return Outcome{Version: s.Latest}
 	}
 	// They are one owner already, and that is in force once the last merge that formed it is.

@@ -83,7 +83,7 @@ func (s *restorer) yieldName(ref accountRef, holder uint32, withTags bool) {
 			s.putTags(ref.id, held.Tags, s.Latest)
 		}
 		if merge := convert[ident.Enrollment]([]uint32{min(ref.id, holder), max(ref.id, holder)}); s.unite(merge) && withTags {
-			s.setCleared(merge, s.Cleared(s.Union(merge)))
+			s.setCleared(merge, s.clearedByEnrollment(s.Union(merge)))
 		}
 	case Customer:
 		if quota := s.quotaRuling(holder); quota.Changed > s.quotaRuling(ref.id).Changed {

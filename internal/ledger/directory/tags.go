@@ -167,15 +167,25 @@ func (s *tagTable) MayRead(readers job.Readers, e ident.Enrollment) bool {
 // any merge counts if its owner is shut out still. lostReads asks about those that a restore has cut from the run's record.
 func (s *tagTable) ShutOutSince(run *Job, readers job.Readers, lostReads bool) map[ident.Enrollment]bool {
 	owners := map[ident.Enrollment]bool{}
+	// An owner may have been in thousands of merges, and its enrollments are gone through once for all.
+	type standing struct{ excluded, admitted, allHad, eldersHad bool }
+	standings, lostReads := map[ident.Enrollment]standing{}, lostReads && LifeOf(run.end()) < s.Life
 	for _, record := range s.MergeLog {
 		members := s.owners.Members(record.Enrollments[0])
+		now, known := standings[members[0]]
+		if !known {
+			now = standing{excluded: slices.ContainsFunc(members, readers.Exclude.Has), admitted: s.Admits(readers, members)}
+			if lostReads {
+				now.allHad, now.eldersHad = s.allHadAtRestore(members, run), s.allHadAtRestore(s.madeBy(members, endOfLife(run.end())), run)
+			}
+			standings[members[0]] = now
+		}
 		cleared := slices.Contains(s.MergeCleared[job.MergeKey(record.Enrollments)], run.Order.ID)
-		if lostReads && LifeOf(run.end()) < s.Life {
-			cleared = s.allHadAtRestore(members, run)
+		if lostReads {
+			cleared = now.allHad || cleared && now.eldersHad
 		}
 		hadTags := cleared || s.MergeTags.Of(record.Enrollments).HasAll(readers.Require)
-		shutOut := slices.ContainsFunc(members, readers.Exclude.Has) || !hadTags
-		if shutOut && (record.Version > run.Bound || run.Dropped == 0 && !s.Admits(readers, members)) {
+		if (now.excluded || !hadTags) && (record.Version > run.Bound || run.Dropped == 0 && !now.admitted) {
 			owners[members[0]] = true
 		}
 	}
