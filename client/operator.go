@@ -47,7 +47,7 @@ const (
 	Revoked   = api.Revoked
 )
 
-// Invite makes an account for each name. With an error it returns those that were made before it.
+// Invite makes an account for each name. With an error it returns those that were made, and as Unconfirmed those that may have been.
 func (c *Client) Invite(ctx context.Context, role Role, names ...string) ([]Invitation, error) {
 	return c.caller.Invite(ctx, role, names...)
 }
@@ -81,7 +81,7 @@ func (c *Client) Machines(ctx context.Context, owner string) ([]Machine, error) 
 
 // SetStanding returns once every shard obeys the change, and a restore would keep it.
 func (c *Client) SetStanding(ctx context.Context, request StandingRequest) error {
-	_, err := api.SetStanding.Call(ctx, c.caller, request)
+	_, err := c.caller.SetStanding(ctx, request)
 	return err
 }
 
@@ -122,7 +122,7 @@ func (c *Client) PreviewMerge(ctx context.Context, names ...string) (MergeReply,
 	return api.Merge.Call(ctx, c.caller, api.MergeRequest{Names: names, DryRun: true})
 }
 
-// Merges lists the latest merges, oldest first.
+// Merges lists every merge, oldest first.
 func (c *Client) Merges(ctx context.Context) ([]MergeRecord, error) {
 	list, err := api.Merges.Call(ctx, c.caller, api.None{})
 	return list.Merges, err

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
@@ -35,19 +34,10 @@ func (c *Client) Tags(ctx context.Context) ([]TagCount, error) {
 }
 
 // SetTags is the operator's. It returns once every shard obeys the change, and a restore would keep it.
-// Over 5,000 names take several calls, so after an error repeat it.
-func (c *Client) SetTags(ctx context.Context, request TagsRequest) (all TagsReply, _ error) {
-	named := map[string]bool{}
-	for names := range slices.Chunk(request.Names, api.MaxBatch) {
-		reply, err := api.SetTags.Call(ctx, c.caller, TagsRequest{Names: names, Give: request.Give, Take: request.Take})
-		if err != nil {
-			return TagsReply{}, err
-		}
-		for _, name := range names {
-			named[name] = true
-		}
-		all.Lacking = append(all.Lacking, reply.Lacking...)
+// It takes effect for all of the names at once, however many they are, or for none.
+func (c *Client) SetTags(ctx context.Context, request TagsRequest) (TagsReply, error) {
+	if len(request.Names) == 0 {
+		return TagsReply{}, nil
 	}
-	all.Lacking = slices.DeleteFunc(all.Lacking, func(name string) bool { return named[name] })
-	return all, nil
+	return c.caller.SetTags(ctx, request)
 }

@@ -223,7 +223,7 @@ func (a *accountCommands) setStanding(ctx context.Context, request api.StandingR
 	if err != nil {
 		return err
 	}
-	reply, err := api.SetStanding.Call(ctx, c.Caller(), request)
+	reply, err := c.Caller().SetStanding(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -192,3 +192,27 @@ func (a *clusterCommands) changeLayout(ctx context.Context, path string, change 
 		}
 	}
 }
+
+// takeOut removes something from the layout, and shows the result. What is not there is a mistake, unless an earlier try has removed it.
+func (a *clusterCommands) takeOut(cmd *cobra.Command, path, what string, remove func(layout.Layout, string) (layout.Layout, error), show func(layout.Layout) error) error {
+	config, err := a.ledgerConfig(path)
+	if err != nil {
+		return err
+	}
+	note := a.unfinished(config.Vault().Authority().Root(), cmd.Name(), what)
+	tried := note.exists()
+	_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) {
+		next, absent := remove(l, what)
+		if absent != nil && tried {
+			return l, nil
+		} else if absent == nil {
+			tried = true
+			note.begin()
+		}
+		return next, absent
+	})
+	if err != nil {
+		return err
+	}
+	return note.end(show(next))
+}

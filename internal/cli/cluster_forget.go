@@ -25,7 +25,7 @@ func (a *clusterCommands) clusterForgetCommand() *cobra.Command {
 		Example: "  capline cluster forget 10.0.1.7:443 --config /var/lib/capline-ledger",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			_, ledgers, err := a.dialLedgers(cmd.Context(), path)
+			config, ledgers, err := a.dialLedgers(cmd.Context(), path)
 			if err != nil {
 				return err
 			}
@@ -34,7 +34,8 @@ func (a *clusterCommands) clusterForgetCommand() *cobra.Command {
 				return usageErrorf("placer %s is running: stop it first", args[0])
 			}
 			var failures []error
-			known := health.SignedOff(args[0]) // which leaves nothing to do at the ledgers that it reached
+			note := a.unfinished(config.Vault().Authority().Root(), cmd.Name(), args[0])
+			known := note.exists() || health.SignedOff(args[0]) // which leaves nothing to do at the ledgers that it reached
 			for _, node := range health.Nodes {
 				known = known || slices.ContainsFunc(node.Replaced, func(placer netip.AddrPort) bool { return placer.String() == args[0] })
 				for placer := range node.Attendance {
@@ -47,12 +48,15 @@ func (a *clusterCommands) clusterForgetCommand() *cobra.Command {
 					failures = append(failures, fmt.Errorf("ledger %d does not answer, and may still expect the placer: run this again when it is back", node.ID))
 				}
 			}
+			if known {
+				note.begin()
+			}
 			if err := errors.Join(failures...); err != nil {
 				return exitErrorf(exitUnreachable, "%w", err)
 			} else if !known {
 				return exitErrorf(exitNotFound, "no ledger expects a placer at %q: `capline cluster status` lists them", args[0])
 			}
-			return a.emit(map[string]string{"forgotten": args[0]}, func(p *page) { p.linef("The ledgers no longer expect placer %s.", args[0]) })
+			return note.end(a.emit(map[string]string{"forgotten": args[0]}, func(p *page) { p.linef("The ledgers no longer expect placer %s.", args[0]) }))
 		},
 	}
 	addConfigFlag(cmd, &path)

@@ -10,38 +10,46 @@ import (
 )
 
 func (a *clusterCommands) clusterAddMirrorCommand() *cobra.Command {
-	return a.changeMirrors(layout.Layout.AddMirror, &cobra.Command{
+	var path string
+	cmd := &cobra.Command{
 		Use:   "add-mirror URL",
 		Short: "Have machines take jobs' data from an HTTPS server or CDN",
 		Long: "Have machines take jobs' data from URL, which serves a folder that fill-mirror keeps.\n" +
 			"They check every part, follow no redirect, and take from a placer what the mirror does not give.",
 		Example: "  capline cluster add-mirror https://cdn.example.com/capline --config /var/lib/capline-ledger",
-	})
-}
-
-func (a *clusterCommands) clusterRemoveMirrorCommand() *cobra.Command {
-	return a.changeMirrors(layout.Layout.RemoveMirror, &cobra.Command{
-		Use:     "remove-mirror URL",
-		Short:   "Undo add-mirror",
-		Example: "  capline cluster remove-mirror https://cdn.example.com/capline --config /var/lib/capline-ledger",
-	})
-}
-
-func (a *clusterCommands) changeMirrors(change func(layout.Layout, string) (layout.Layout, error), cmd *cobra.Command) *cobra.Command {
-	var path string
-	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return change(l, args[0]) })
-		if err != nil {
-			return err
-		}
-		return a.emit(map[string]any{"layout": next}, func(p *page) {
-			showMirrors(p, next)
-			p.linef("Machines hear of the change within two minutes.")
-		})
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, next, err := a.changeLayout(cmd.Context(), path, func(l layout.Layout) (layout.Layout, error) { return l.AddMirror(args[0]) })
+			if err != nil {
+				return err
+			}
+			return a.showMirrorsChanged(next)
+		},
 	}
 	addConfigFlag(cmd, &path)
 	return cmd
+}
+
+func (a *clusterCommands) clusterRemoveMirrorCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:     "remove-mirror URL",
+		Short:   "Undo add-mirror",
+		Example: "  capline cluster remove-mirror https://cdn.example.com/capline --config /var/lib/capline-ledger",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.takeOut(cmd, path, args[0], layout.Layout.RemoveMirror, a.showMirrorsChanged)
+		},
+	}
+	addConfigFlag(cmd, &path)
+	return cmd
+}
+
+func (a *clusterCommands) showMirrorsChanged(next layout.Layout) error {
+	return a.emit(map[string]any{"layout": next}, func(p *page) {
+		showMirrors(p, next)
+		p.linef("Machines hear of the change within two minutes.")
+	})
 }
 
 func showMirrors(p *page, l layout.Layout) {

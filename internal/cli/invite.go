@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,10 +19,11 @@ import (
 
 // An invitation is a new account, as invite prints it.
 type invitation struct {
-	Name       string           `json:"name"`
-	Role       api.Role         `json:"role"`
-	Enrollment ident.Enrollment `json:"enrollment,omitempty"`
-	Token      string           `json:"token"`
+	Name        string           `json:"name"`
+	Role        api.Role         `json:"role"`
+	Enrollment  ident.Enrollment `json:"enrollment,omitempty"`
+	Token       string           `json:"token"`
+	Unconfirmed bool             `json:"unconfirmed,omitempty"`
 }
 
 func (a *accountCommands) inviteCommand() *cobra.Command {
@@ -36,7 +38,9 @@ func (a *accountCommands) inviteCommand() *cobra.Command {
 		Long: `Make an account for each name, and print its token. The cluster keeps only a hash, so a token is shown once.
 
 The cap binds owners as you know them. Give each person or organisation one invitation, however many machines
-they have. If two invitations turn out to be one owner, use "capline owners merge".`,
+they have. If two invitations turn out to be one owner, use "capline owners merge".
+
+If it stops part way, it prints every token that may have been made. Keep those, and run it again for the rest.`,
 		Example: `  capline invite alice
   capline invite --role customer smith-llp
   capline invite --names-from owners.txt --json > invitations.json
@@ -45,8 +49,10 @@ they have. If two invitations turn out to be one owner, use "capline owners merg
 			if !api.Role(role).Valid() {
 				return usageErrorf("--role must be owner, customer, operator or placer, not %q", role)
 			}
-			if _, err := job.TagsOf(tags...); err != nil {
+			if given, err := job.TagsOf(tags...); err != nil {
 				return usageErrorf("%w", err)
+			} else if n := len(given.List()); n > job.MaxTags {
+				return usageErrorf("--tag gives %d tags, and an enrollment has at most %d", n, job.MaxTags)
 			} else if len(tags) > 0 && api.Role(role) != api.Owner {
 				return usageErrorf("--tag is only for owners")
 			}
@@ -70,7 +76,7 @@ func (a *accountCommands) invite(ctx context.Context, role api.Role, names, addr
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(checkAddrs(addrs), checkDistinct(names)); err != nil {
+	if err := errors.Join(checkAddrs(addrs), api.CheckDistinct(names)); err != nil {
 		return err
 	}
 	if role == api.Customer {
@@ -82,22 +88,83 @@ func (a *accountCommands) invite(ctx context.Context, role api.Role, names, addr
 			return !customer.Unclaimed || slices.ContainsFunc(names, func(name string) bool { return words.Fold(name) == words.Fold(customer.Name) })
 		}))
 	}
-	// Accounts made before an error are printed too, since their tokens exist nowhere else.
-	made, err := c.Invite(ctx, role, names...)
-	if code := api.CodeOf(err); err != nil && len(made) > 0 && (code == "" || code == api.Unavailable) {
-		a.notef("These accounts may have been made. Keep the tokens, and see with `capline %ss list` which were.", role)
-	}
-	if err = errors.Join(err, a.showInvitations(role, made, len(names), addrs)); err != nil || len(tags) == 0 {
+	order := api.InviteOrder{Role: role, Names: names, Tags: tags, Earlier: map[string]ident.Hash{}}
+	note := a.unfinished(c.Caller().Token().Cluster.CA, slices.Concat([]string{"invite", string(role), strings.Join(tags, " ")}, names)...)
+	note.read(&order.Earlier)
+	made, err := c.Caller().InviteAll(ctx, order)
+	if err == nil {
+		return note.end(a.showInvitations(role, made, without(names, made), len(names), addrs))
+	} else if len(made) == 0 {
 		return err
 	}
-	if _, err := c.SetTags(ctx, api.TagsRequest{Names: names, Give: tags}); err != nil {
-		return fmt.Errorf("the owners are invited, and may lack their tags, which `capline owners tag` gives: %w", err)
+	// Accounts made before an error are printed too, since their tokens exist nowhere else.
+	if unwritten := a.showInvitations(role, made, nil, len(names), addrs); unwritten != nil {
+		return stoppedPartWay(ctx, err, unwritten.Error())
 	}
-	return nil
+	next := "Keep the tokens that were printed, which cannot be shown again. The same command, from this profile, then finishes the work and prints any further ones."
+	for _, one := range made {
+		order.Earlier[one.Name] = one.Token.Secret.Hash()
+	}
+	if err := note.write(order.Earlier); err != nil {
+		next = fmt.Sprintf("Keep the tokens that were printed, and invite the names that `capline %ss list` lacks. A repeat would be refused, since the profile cannot be written: %v", role, err)
+	}
+	return stoppedPartWay(ctx, err, invitedSoFar(names, made)+" "+next)
 }
 
-func (a *accountCommands) showInvitations(role api.Role, made []api.Invitation, asked int, addrs []string) error {
-	if len(made) == 0 {
+// without returns the names that have none of some invitations.
+func without(names []string, made []api.Invitation) []string {
+	has := map[string]bool{}
+	for _, one := range made {
+		has[one.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return has[name] })
+}
+
+func unconfirmedOf(made []api.Invitation) (names []string) {
+	for _, one := range made {
+		if one.Unconfirmed {
+			names = append(names, one.Name)
+		}
+	}
+	return names
+}
+
+// invitedSoFar relies on accounts being made in the order of their names.
+func invitedSoFar(names []string, made []api.Invitation) string {
+	reached := 1 + slices.Index(names, made[len(made)-1].Name)
+	sure := reached
+	if unconfirmed := unconfirmedOf(made); len(unconfirmed) > 0 {
+		sure = slices.Index(names, unconfirmed[0])
+	}
+	var sentences []string
+	for _, span := range []struct {
+		fate  string
+		names []string
+	}{{"Invited", names[:sure]}, {"Perhaps invited", names[sure:reached]}, {"Not invited by this run", names[reached:]}} {
+		if n := len(span.names); n == 1 {
+			sentences = append(sentences, fmt.Sprintf("%s: %q.", span.fate, span.names[0]))
+		} else if n > 1 {
+			sentences = append(sentences, fmt.Sprintf("%s: the %s names from %q to %q.", span.fate, words.Number(n), span.names[0], span.names[n-1]))
+		}
+	}
+	return strings.Join(sentences, " ")
+}
+
+// stoppedPartWay is the error of a command that has done some of its work, and so must not say that nothing changed.
+// Its account is part of the error, which a script sees too.
+func stoppedPartWay(ctx context.Context, cause error, account string) error {
+	code := exitCode(cause)
+	if ctx.Err() != nil {
+		code, cause = exitInterrupted, errors.New("interrupted")
+	} else if code == exitUsage {
+		code = exitFailed
+	}
+	return exitErrorf(code, "%w\n%s", cause, account)
+}
+
+// showInvitations also names those that an earlier run of the command has printed.
+func (a *accountCommands) showInvitations(role api.Role, made []api.Invitation, earlier []string, asked int, addrs []string) error {
+	if len(made)+len(earlier) == 0 {
 		return nil
 	}
 	invitations := make([]invitation, len(made))
@@ -105,9 +172,12 @@ func (a *accountCommands) showInvitations(role api.Role, made []api.Invitation, 
 		if len(addrs) > 0 {
 			m.Token.Addrs = addrs
 		}
-		invitations[i] = invitation{m.Name, role, m.Enrollment, m.Token.Encode()}
+		invitations[i] = invitation{m.Name, role, m.Enrollment, m.Token.Encode(), m.Unconfirmed}
 	}
-	err := a.emit(map[string]any{"invitations": invitations}, func(p *page) {
+	err := a.emit(struct {
+		Invitations []invitation `json:"invitations"`
+		Earlier     []string     `json:"invited_earlier,omitempty"`
+	}{invitations, earlier}, func(p *page) {
 		for _, in := range invitations {
 			if asked == 1 {
 				p.linef("%s", in.Token)
@@ -122,6 +192,9 @@ func (a *accountCommands) showInvitations(role api.Role, made []api.Invitation, 
 			names = "the same names, or the same --names-from,"
 		}
 		return fmt.Errorf("the tokens of %s were made, and could not be written: %w. `capline %ss reissue` with %s replaces them", words.Count(len(made), string(role)), err, role, names)
+	}
+	if len(earlier) > 0 {
+		a.notef("The earlier run of this command printed the tokens of %s, which stand. If they are lost, `capline %ss reissue` replaces them.", words.Count(len(earlier), string(role)), role)
 	}
 	a.notef("A token is a secret and cannot be shown again. %s", useOfToken(role))
 	return nil

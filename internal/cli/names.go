@@ -49,6 +49,11 @@ func (f nameFlags) read(args []string) ([]string, error) {
 	}); i >= 0 {
 		return nil, usageErrorf("the name %.80q is in another encoding than UTF-8: save the list as UTF-8, which Excel calls CSV UTF-8", args[i])
 	}
+	for _, name := range args {
+		if err := words.CheckName(name); err != nil {
+			return nil, usageErrorf("%w", err)
+		}
+	}
 	return args, nil
 }
 
@@ -156,16 +161,4 @@ func columnBy(separator rune, table, column string) (names []string, _ error) {
 		}
 	}
 	return filledOf(names), nil
-}
-
-// checkDistinct looks at all of the names before any account is made, where the cluster sees a batch at a time.
-func checkDistinct(names []string) error {
-	seen := map[string]string{}
-	for _, name := range names {
-		if other, found := seen[words.Fold(name)]; found {
-			return usageErrorf("%q and %q are one name given twice, and would give one person two caps: remove one, or tell them apart", other, name)
-		}
-		seen[words.Fold(name)] = name
-	}
-	return nil
 }

@@ -129,16 +129,14 @@ func (a *accountCommands) setTags(ctx context.Context, request client.TagsReques
 	if err != nil {
 		return err
 	}
-	// A misspelt tag must not seem to have been taken away. The change is made even so, since this may repeat one that is not yet in force.
-	_, unknown := c.Readers(ctx, client.ReadersRequest{Require: request.Take})
-	if unknown != nil && client.CodeOf(unknown) != client.Invalid {
-		return unknown
+	if len(request.Take) > 0 { // A misspelt tag must not seem to have been taken away.
+		if _, err := api.KnowTags.Call(ctx, c.Caller(), request.Take); err != nil {
+			return err
+		}
 	}
 	reply, err := c.SetTags(ctx, request)
 	if err != nil {
 		return err
-	} else if unknown != nil {
-		return unknown
 	}
 	return a.emit(struct {
 		client.TagsRequest

@@ -40,13 +40,14 @@ An operator may reissue their own. If no operator's token is left, give any ledg
 			if err == nil {
 				a.notef("The old token no longer works. This one cannot be shown again. %s", useOfToken(role))
 			} else {
-				a.notef("This token may have replaced the old one. Keep it until this command has been repeated with success.")
+				a.notef("This token may have replaced the old one. Keep it until this command has been repeated with success. " +
+					"If it is your own, and the old one is refused, give it to `capline login`.")
 			}
 			if reply.Keyless {
 				a.notef("This account has no key, since its jobs are all from release 59ac79b or earlier. So whoever has this token can read their transcripts, " +
 					"which say who was given which groups. Keep no copy, and have the customer run `capline login --share` with it, which gives the account a key.")
 			}
-			return errors.Join(err, a.emit(invitation{Name: args[0], Role: role, Token: token.Encode()}, func(p *page) { p.linef("%s", token.Encode()) }))
+			return errors.Join(err, a.emit(invitation{Name: args[0], Role: role, Token: token.Encode(), Unconfirmed: err != nil}, func(p *page) { p.linef("%s", token.Encode()) }))
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "act with any ledger's config `file` or folder, in place of an operator's token")

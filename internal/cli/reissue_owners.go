@@ -2,17 +2,15 @@ package cli
 
 import (
 	"errors"
-	"slices"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
+	"capline/internal/base/words"
 	"capline/internal/cli/profile"
 	"capline/internal/proto/api"
 )
-
-// reissuesAtOnce lets many reissues share each write of the register.
-const reissuesAtOnce = 32
 
 func (a *accountCommands) reissueOwnersCommand() *cobra.Command {
 	var names nameFlags
@@ -27,34 +25,36 @@ For such an owner, invite a new name and merge the two.`,
 		Example: "  capline owners reissue alice\n  capline owners reissue --names-from owners.txt --json > invitations.json",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			all, err := names.read(args)
-			if err = errors.Join(err, checkDistinct(all), checkAddrs(addrs)); err != nil {
+			if err = errors.Join(err, api.CheckDistinct(all), checkAddrs(addrs)); err != nil {
 				return err
 			}
 			caller, err := a.caller(profile.Operator)
 			if err != nil {
 				return err
 			}
-			made, failures := make([]api.Invitation, len(all)), make([]error, len(all))
-			calls, ctx := errgroup.WithContext(cmd.Context())
-			calls.SetLimit(reissuesAtOnce)
-			for i, name := range all {
-				calls.Go(func() error {
-					token, err := caller.Reissue(ctx, api.Owner, name)
-					if code := api.CodeOf(err); code == api.NotFound || code == api.Conflict { // The others are still of use.
-						failures[i] = err
-						return nil
-					} else if err == nil {
-						made[i] = api.Invitation{Name: name, Token: token}
-					}
-					return err
-				})
+			made, refused, failed := caller.ReissueOwners(cmd.Context(), all)
+			unwritten := a.showInvitations(api.Owner, made, nil, len(all), addrs)
+			if err = errors.Join(failed, refused); err != nil && len(made) > 0 && unwritten == nil {
+				return stoppedPartWay(cmd.Context(), err, reissuedSoFar(made, len(all), failed != nil))
+			} else if err != nil && len(made) > 0 {
+				return stoppedPartWay(cmd.Context(), err, unwritten.Error())
 			}
-			err = errors.Join(calls.Wait(), errors.Join(failures...))
-			made = slices.DeleteFunc(made, func(m api.Invitation) bool { return m.Name == "" })
-			return errors.Join(err, a.showInvitations(api.Owner, made, len(all), addrs))
+			return errors.Join(err, unwritten)
 		},
 	}
 	cmd.Flags().StringSliceVar(&addrs, "addr", nil, "a placer's `host:port` to put in the invitations, if not those in your own token and the added ones (repeatable)")
 	names.addTo(cmd)
 	return cmd
+}
+
+func reissuedSoFar(made []api.Invitation, asked int, stopped bool) string {
+	unconfirmed := unconfirmedOf(made)
+	text := fmt.Sprintf("Printed the new invitations of %s of %s. The others keep their old ones.", words.Number(len(made)), words.Count(asked, "owner"))
+	if len(unconfirmed) > 0 {
+		text += fmt.Sprintf(" Of those printed, these may not have replaced the old ones: %s.", strings.Join(unconfirmed, ", "))
+	}
+	if stopped {
+		text += " Run this again to replace them all, and pass on what that prints."
+	}
+	return text
 }

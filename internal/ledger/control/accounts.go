@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"capline/internal/ledger/presence"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 var (
@@ -32,8 +34,8 @@ func roleOf(role api.Role) (directory.Role, error) {
 
 // checkBatch keeps what goes in the log within bounds.
 func checkBatch(names []string, others int) error {
-	if count := len(names) + others; count == 0 || count > api.MaxBatch {
-		return api.Errorf(api.Invalid, "the call names %d accounts or machines, but must name 1 to %d", count, api.MaxBatch)
+	if len(names)+others == 0 || len(names) > api.MaxBatch {
+		return api.Errorf(api.Invalid, "the call names %d accounts, but must name 1 to %d", len(names), api.MaxBatch)
 	}
 	for _, name := range names {
 		if err := directory.CheckName(name); err != nil {
@@ -43,23 +45,41 @@ func checkBatch(names []string, others int) error {
 	return nil
 }
 
-func (c *caller) invite(ctx context.Context, request api.InviteRequest) (api.InviteReply, error) {
-	role, err := roleOf(request.Role)
-	if err != nil {
-		return api.InviteReply{}, err
+func inviteCommand(request api.InviteRequest) (invite directory.Invite, err error) {
+	invite.Unlike = true
+	if invite.Role, err = roleOf(request.Role); err != nil {
+		return invite, err
 	}
-	invite := directory.Invite{Role: role, Unlike: true}
+	if invite.Tags, err = tagsOf(request.Tags); err != nil {
+		return invite, err
+	} else if invite.Tags != "" && invite.Role != directory.Owner {
+		return invite, api.Errorf(api.Invalid, "only owners have tags")
+	}
 	var names []string
 	for _, invitee := range request.Invitees {
 		invite.Invitees, names = append(invite.Invitees, directory.Invitee(invitee)), append(names, invitee.Name)
 	}
-	if err := checkBatch(names, 0); err != nil {
+	return invite, checkBatch(names, 0)
+}
+
+// checkInvite waits for the commands before it, since one may be an earlier try's, which its caller has given up on.
+func (c *caller) checkInvite(ctx context.Context, request api.InviteRequest) (unmade []string, refusal error) {
+	invite, err := inviteCommand(request)
+	if err == nil {
+		err = c.directory.Drain(ctx, func(state *directory.State) { unmade, refusal = state.Unmade(&invite) })
+	}
+	return unmade, cmp.Or(err, refusal)
+}
+
+func (c *caller) invite(ctx context.Context, request api.InviteRequest) (api.InviteReply, error) {
+	invite, err := inviteCommand(request)
+	if err != nil {
 		return api.InviteReply{}, err
 	}
 	outcome, err := c.commitInvite(ctx, invite)
 	if err == nil {
-		c.Logger.Info("accounts invited", "by", c.name, "role", role, "count", len(names), "first", names[0])
-		err = c.enforce(ctx, role)
+		c.Logger.Info("accounts invited", "by", c.name, "role", invite.Role, "count", len(invite.Invitees), "first", invite.Invitees[0].Name, "tags", invite.Tags)
+		err = c.enforce(ctx, invite.Role)
 	}
 	return api.InviteReply{IDs: outcome.IDs}, err
 }
@@ -74,7 +94,7 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 	}
 	number, _ := strconv.Atoi(strings.TrimPrefix(strings.ToLower(request.Search), "owner ")) // No account has the number 0.
 	c.directory.Inspect(func(state *directory.State) {
-		all := state.Accounts(role)
+		all, ownersTags := state.Accounts(role), map[ident.Enrollment]job.Tags{}
 		for i := int(request.After); i < len(all); i++ {
 			if all[i].Vacant() || request.Search != "" && !words.Mentions(request.Search, all[i].Name) && i+1 != number && !all[i].Tags.Has(strings.ToLower(request.Search)) {
 				continue
@@ -89,10 +109,14 @@ func (c *caller) accounts(_ context.Context, request api.AccountsRequest) (list 
 				account.Machines, account.Presence = int(all[i].Machines), presenceWords[all[i].Presence]
 				account.Outvoted = state.OutvotedOf(ident.Enrollment(account.ID))
 				account.Results, account.Tags = state.ResultsOf(ident.Enrollment(account.ID))-account.Outvoted, all[i].Tags
+				owner := state.OwnerOf(ident.Enrollment(account.ID))
 				if account.Tags != "" {
-					account.VoidTags = account.Tags.Without(state.CommonTags(state.Union([]ident.Enrollment{ident.Enrollment(account.ID)})))
+					if _, known := ownersTags[owner]; !known {
+						ownersTags[owner] = state.CommonTags(state.Union([]ident.Enrollment{owner}))
+					}
+					account.VoidTags = account.Tags.Without(ownersTags[owner])
 				}
-				if owner := state.OwnerOf(ident.Enrollment(account.ID)); uint32(owner) != account.ID {
+				if uint32(owner) != account.ID {
 					account.MergedInto = all[owner-1].Name
 				}
 			}
@@ -180,7 +204,7 @@ func (c *caller) fleet(ctx context.Context, _ api.None) (summary api.FleetSummar
 }
 
 func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (reply api.StandingReply, _ error) {
-	command, err := c.standingCommand(request)
+	command, names, err := c.standingCommand(request)
 	if err == nil && len(request.Machines) > 0 {
 		c.inspectNumbers(func(n numbering) { err = n.checkMachines(request) })
 	}
@@ -191,7 +215,8 @@ func (c *caller) setStanding(ctx context.Context, request api.StandingRequest) (
 	if err != nil {
 		return reply, err
 	}
-	c.Logger.Info("standing set", "by", c.name, "standing", command.Standing, "role", command.Role, "names", command.Names, "machines", command.Machines)
+	c.logNames("standing set", names, "standing", command.Standing, "role", command.Role, "machines", command.Machines)
+	command.Names = names
 	c.directory.Inspect(func(state *directory.State) {
 		reply.Merged, reply.Unmoved = state.AlsoSet(command), map[string]api.Standing{}
 		for name, standing := range state.Unmoved(command) {
@@ -216,19 +241,20 @@ func (c *caller) awaitInForce(ctx context.Context, version uint64, role director
 	return err
 }
 
-func (c *caller) standingCommand(request api.StandingRequest) (command *directory.SetStanding, err error) {
+func (c *caller) standingCommand(request api.StandingRequest) (command *directory.SetStanding, names []string, err error) {
 	standing := slices.Index(apiStandings[:directory.Left], request.Standing)
 	if standing < 0 {
-		return nil, api.Errorf(api.Invalid, "%.40q is not a standing: use one of %v", request.Standing, apiStandings[:directory.Left])
+		return nil, nil, api.Errorf(api.Invalid, "%.40q is not a standing: use one of %v", request.Standing, apiStandings[:directory.Left])
 	}
 	command = &directory.SetStanding{By: c.id, Seen: c.seen, Standing: directory.Standing(standing), Names: request.Names, Machines: request.Machines}
-	if len(request.Names) > 0 {
+	if len(request.Names) > 0 || request.Numbered != nil {
 		command.Role, err = roleOf(request.Role)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return command, checkBatch(request.Names, len(request.Machines))
+	names, command.Numbered, err = c.spell(command.Role, request.Names, request.Numbered, len(request.Machines))
+	return command, names, err
 }
 
 func (c *caller) setQuota(ctx context.Context, request api.QuotaRequest) (api.None, error) {

@@ -47,19 +47,20 @@ func (c *caller) endedRequiring(ctx context.Context, tags job.Tags) []ident.Job 
 func (c *caller) setTags(ctx context.Context, request api.TagsRequest) (reply api.TagsReply, _ error) {
 	give, errGive := tagsOf(request.Give)
 	take, errTake := tagsOf(request.Take)
-	if err := cmp.Or(errGive, errTake, checkBatch(request.Names, 0)); err != nil {
+	names, numbers, errNames := c.spell(directory.Owner, request.Names, request.Numbered, 0)
+	if err := cmp.Or(errGive, errTake, errNames); err != nil {
 		return reply, err
 	} else if give == take || give.Common(take) != "" {
 		return reply, api.Errorf(api.Invalid, "the call must give or take a tag, and cannot do both to one")
 	}
-	command := directory.SetTags{By: c.id, Seen: c.seen, Names: request.Names, Give: give, Take: take, Dated: true, Ended: c.endedRequiring(ctx, take)}
+	command := directory.SetTags{By: c.id, Seen: c.seen, Names: request.Names, Numbered: numbers, Give: give, Take: take, Dated: true, Ended: c.endedRequiring(ctx, take)}
 	outcome, err := c.directory.Commit(ctx, directory.Command{Tags: &command}, nil)
 	if err != nil {
 		return reply, err
 	}
-	c.Logger.Info("tags set", "by", c.name, "given", give, "taken", take, "names", request.Names)
+	c.logNames("tags set", names, "given", give, "taken", take)
 	c.directory.Inspect(func(state *directory.State) {
-		ids, _ := state.Find(directory.Owner, request.Names, c.seen) // The command has just found them.
+		ids, _ := state.Find(directory.Owner, names, c.seen) // The command has just found them.
 		var named roster.Merge
 		for _, id := range ids {
 			named = append(named, ident.Enrollment(id))
@@ -69,6 +70,14 @@ func (c *caller) setTags(ctx context.Context, request api.TagsRequest) (reply ap
 		}))
 	})
 	return reply, c.awaitInForce(ctx, outcome.Version, directory.Owner)
+}
+
+func (c *caller) knowTags(_ context.Context, list []string) (_ api.None, err error) {
+	tags, err := tagsOf(list)
+	if err == nil {
+		c.directory.Inspect(func(state *directory.State) { err = state.CheckEverHeld(tags) })
+	}
+	return api.None{}, err
 }
 
 func (c *caller) nameReaders(_ context.Context, request api.ReadersRequest) (readers job.Readers, err error) {

@@ -100,6 +100,9 @@ func routes() map[string]handler {
 	handle(h, api.ReadFunction, slowPaged, (*caller).readFunction)
 
 	handle(h, api.Invite, quick, (*caller).invite)
+	handle(h, api.CheckInvite, paged, (*caller).checkInvite)
+	handle(h, api.NumberAccounts, paged, (*caller).numberAccounts)
+	handle(h, api.KnowTags, quick, (*caller).knowTags)
 	handle(h, api.Accounts, paged, (*caller).accounts)
 	handle(h, api.Machines, paged, (*caller).machines)
 	handle(h, api.SetStanding, quick, (*caller).setStanding)

@@ -120,6 +120,18 @@ func (s *accountTable) Find(role Role, names []string, seen uint64) ([]uint32, e
 	return ids, nil
 }
 
+// Spelt returns the names of a command that has them either as they are or by number. A number that is nobody's gives an empty one.
+func (s *accountTable) Spelt(role Role, names []string, numbered ident.Set) []string {
+	for id := range numbered.All {
+		account := s.account(role, id)
+		if account == nil {
+			return []string{""}
+		}
+		names = append(names, account.Name)
+	}
+	return names
+}
+
 // Names names enrollments.
 func (s *accountTable) Names(enrollments []ident.Enrollment) []string {
 	names := make([]string, len(enrollments))

@@ -119,7 +119,7 @@ func (s *State) do(c Command) Outcome {
 	}
 	switch {
 	case c.Invite != nil:
-		return s.invite(c.Invite)
+		return s.inviteWithTags(c.Invite)
 	case c.Enroll != nil:
 		return s.enroll(c.Enroll)
 	case c.Leave != nil:

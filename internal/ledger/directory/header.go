@@ -58,6 +58,7 @@ type header struct {
 	Bindings       []Job                      `json:"jobs"`
 	MergeTags      job.MergeTags              `json:"merge_tags,omitempty"`
 	MergeCleared   map[ident.Hash][]ident.Job `json:"merge_cleared,omitempty"`
+	RetiredTags    map[string]bool            `json:"retired_tags,omitempty"`
 	Unsaved        []Job                      `json:"unsaved,omitempty"`
 	Memory         map[layout.NodeID]int64    `json:"memory,omitempty"`
 	Quotas         []QuotaRuling              `json:"quotas,omitempty"`

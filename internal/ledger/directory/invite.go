@@ -3,6 +3,7 @@ package directory
 import (
 	"capline/internal/base/words"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 // An issuer makes accounts, and replaces their tokens.
@@ -23,6 +24,8 @@ type Invite struct {
 	Numbers *Numbers `json:"numbers,omitempty"`
 	// FiledAs has the spelling that some of the names had before a restore lost them.
 	FiledAs map[string]string `json:"filed_as,omitempty"`
+	// Tags are those that owners are made with.
+	Tags job.Tags `json:"tags,omitempty"`
 }
 
 // An Invitee is a name and the hash of its token.
@@ -51,6 +54,17 @@ func (s *issuer) invite(c *Invite) Outcome {
 		}
 	}
 	return Outcome{IDs: ids}
+}
+
+// Unmade returns the names to which an Invite would give their tokens, or why it would be refused.
+// Unlike NewNames it has those of the customers who wait to be claimed.
+func (s *issuer) Unmade(c *Invite) (names []string, _ error) {
+	for _, invitee := range c.Invitees {
+		if _, made := s.byHash[invitee.Hash]; !made {
+			names = append(names, invitee.Name)
+		}
+	}
+	return names, s.checkInvite(c)
 }
 
 // NewNames returns the names that an Invite would make accounts for, or why it would be refused.

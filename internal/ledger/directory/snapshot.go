@@ -33,7 +33,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	frozen.Followers, frozen.Bindings = s.Following(), slices.Clone(s.Bindings)
 	frozen.Unsaved, frozen.Quotas = slices.Clone(s.Unsaved), slices.Clone(s.Quotas)
 	frozen.Lists, frozen.Results = slices.Clone(s.Lists), slices.Clone(s.Results)
-	frozen.Outvoted = slices.Clone(s.Outvoted)
+	frozen.Outvoted, frozen.RetiredTags = slices.Clone(s.Outvoted), maps.Clone(s.RetiredTags)
 	frozen.MergeTags, frozen.MergeCleared = maps.Clone(s.MergeTags), maps.Clone(s.MergeCleared)
 	for role := range roleCount {
 		frozen.accounts[role] = slices.Clone(s.accounts[role])

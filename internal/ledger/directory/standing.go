@@ -41,6 +41,8 @@ type SetStanding struct {
 	Role     Role            `json:"role"`
 	Names    []string        `json:"names,omitempty"`
 	Machines []ident.Machine `json:"machines,omitempty"`
+	// Numbered takes the place of Names that would not fit in an entry.
+	Numbered ident.Set `json:"numbered,omitempty"`
 }
 
 // A subject is an account or machine whose standing is to be set.
@@ -61,6 +63,8 @@ func (s *standings) setStanding(c *SetStanding) Outcome {
 	if err := s.Admit(Operator, c.By); err != nil {
 		return Outcome{Err: err}
 	}
+	spelt := *c
+	spelt.Names, c = s.Spelt(c.Role, c.Names, c.Numbered), &spelt
 	subjects, err := s.subjects(c)
 	if err != nil {
 		return Outcome{Err: err}

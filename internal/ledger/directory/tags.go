@@ -18,6 +18,8 @@ type tagTable struct {
 	tagTableUses
 
 	byTag map[string]*holders
+	// RetiredTags has those that have lost their last holder, so that to take one again does not pass for a misspelling.
+	RetiredTags map[string]bool
 }
 
 // SetTags gives tags to the named enrollments, and takes others away.
@@ -29,8 +31,10 @@ type SetTags struct {
 	// Seen is the version that the operator had seen. The command cannot undo a later change, and so neither can its replay.
 	Seen  uint64   `json:"seen"`
 	Names []string `json:"names"`
-	Give  job.Tags `json:"give,omitempty"`
-	Take  job.Tags `json:"take,omitempty"`
+	// Numbered takes the place of Names that would not fit in an entry.
+	Numbered ident.Set `json:"numbered,omitempty"`
+	Give     job.Tags  `json:"give,omitempty"`
+	Take     job.Tags  `json:"take,omitempty"`
 	// Dated keeps the tags that it replaces, for the jobs that have ended. Earlier releases' commands lack it.
 	// Ended has those of such jobs that their shards still hold.
 	Dated bool        `json:"dated,omitempty"`
@@ -41,11 +45,17 @@ func (s *tagTable) setTags(c *SetTags) Outcome {
 	if err := s.Admit(Operator, c.By); err != nil {
 		return Outcome{Err: err}
 	}
-	ids, err := s.Find(Owner, c.Names, c.Seen)
+	ids, err := s.Find(Owner, s.Spelt(Owner, c.Names, c.Numbered), c.Seen)
 	if err != nil {
 		return Outcome{Err: err}
 	}
-	revised := func(a *Account) job.Tags { return a.Tags.With(c.Give).Without(c.Take) }
+	revisions := map[job.Tags]job.Tags{} // Most enrollments share theirs with many.
+	revised := func(a *Account) job.Tags {
+		if _, known := revisions[a.Tags]; !known {
+			revisions[a.Tags] = a.Tags.With(c.Give).Without(c.Take)
+		}
+		return revisions[a.Tags]
+	}
 	var changing []uint32
 	var version uint64
 	for _, id := range ids {
@@ -91,11 +101,35 @@ func (s *tagTable) putTags(id uint32, tags job.Tags, version uint64) {
 		h.count--
 		if h.count == 0 {
 			delete(s.byTag, tag)
+			s.noteRetired(tag)
 		}
 	}
 	a.Tags, a.Tagged = tags, version
 	s.indexTags(e, tags)
 	s.touchAccount(Owner, id)
+}
+
+func (s *tagTable) noteRetired(tag string) {
+	if s.RetiredTags == nil {
+		s.RetiredTags = map[string]bool{}
+	}
+	s.RetiredTags[tag] = true
+}
+
+// inviteWithTags makes owners and gives them their tags in one step, so that none is ever left without.
+func (s *State) inviteWithTags(c *Invite) Outcome {
+	before := s.Latest
+	outcome := s.invite(c)
+	if c.Tags == "" || c.Role != Owner || s.Latest == before {
+		return outcome
+	}
+	s.Barring = s.nextPressingVersion()
+	for _, id := range outcome.IDs {
+		if s.account(Owner, id).Made > before {
+			s.putTags(id, c.Tags, s.Barring)
+		}
+	}
+	return outcome
 }
 
 func (s *tagTable) indexTags(e ident.Enrollment, tags job.Tags) {
@@ -205,6 +239,16 @@ func (s *tagTable) CheckTags(tags job.Tags) error {
 	for _, tag := range tags.List() {
 		if s.byTag[tag] == nil {
 			return errorf(ErrInvalid, "no owner has the tag %q: `capline readers` lists the tags, which the operator gives", tag)
+		}
+	}
+	return nil
+}
+
+// CheckEverHeld is CheckTags, but passes those that some enrollment once had.
+func (s *tagTable) CheckEverHeld(tags job.Tags) error {
+	for _, tag := range tags.List() {
+		if err := s.CheckTags(job.Tags(tag)); err != nil && !s.RetiredTags[tag] {
+			return err
 		}
 	}
 	return nil

@@ -1,16 +1,13 @@
 package api
 
 import (
-	"context"
-	"slices"
-
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
 // Limits on operators' calls.
 const (
-	// MaxBatch is the most names or machines in one call.
+	// MaxBatch is the most names in one call. See many.go for longer lists.
 	MaxBatch = 5000
 	// MaxPage is the most accounts, machines, merges or hints in one reply.
 	MaxPage = 10_000
@@ -18,14 +15,10 @@ const (
 
 // Calls by which an operator runs the fleet.
 var (
-	// Invite makes all of the accounts or none. Use Caller.Invite. It is dated because a restore may forget a revocation.
-	Invite   = Method[InviteRequest, InviteReply]{Name: "invite", Roles: operators, Dated: true}
 	Accounts = Method[AccountsRequest, AccountList]{Name: "accounts", Roles: operators}
 	Machines = Method[MachinesRequest, MachineList]{Name: "machines", Roles: operators}
 	// SetStanding suspends, reinstates or revokes. It answers once every shard obeys, and a restore would keep the change.
 	SetStanding = Method[StandingRequest, StandingReply]{Name: "standing", Roles: operators, Dated: true}
-	// Reissue replaces a customer's or an operator's token. Use Caller.Reissue.
-	Reissue = Method[ReissueRequest, ReissueReply]{Name: "reissue", Roles: operators, Dated: true}
 	// SetQuota answers once a restore would keep the change.
 	SetQuota = Method[QuotaRequest, None]{Name: "quota", Roles: operators, Dated: true}
 	// Vouch gives the operator's word that the cluster has lost nothing, in place of machines' evidence.
@@ -47,110 +40,6 @@ const (
 	Revoked   Standing = "revoked"
 	Left      Standing = "left"
 )
-
-// An InviteRequest names new accounts of one role. A name is never used twice in a role.
-type InviteRequest struct {
-	Role     Role      `json:"role"`
-	Invitees []Invitee `json:"invitees"`
-}
-
-// An Invitee is a name and the hash of its token's secret.
-type Invitee struct {
-	Name string     `json:"name"`
-	Hash ident.Hash `json:"hash"`
-}
-
-// An InviteReply numbers the accounts, in the order asked. An owner's number is its enrollment.
-type InviteReply struct {
-	IDs []uint32 `json:"ids"`
-}
-
-// An Invitation is a new account and its token, of which no other copy exists.
-type Invitation struct {
-	Name string
-	// Enrollment is set for owners.
-	Enrollment ident.Enrollment
-	Token      Token
-}
-
-// Invite makes accounts, MaxBatch to a call. Their tokens have the caller's own addresses.
-// With an error it returns those that were made before it. Unless that is a refusal it returns those of the call
-// that failed too, with no Enrollment, because they may have been made.
-func (c *Caller) Invite(ctx context.Context, role Role, names ...string) ([]Invitation, error) {
-	if _, err := WhoAmI.Call(ctx, c, None{}); err != nil {
-		return nil, err // so that a cluster which is out of reach leaves no token in doubt
-	}
-	var made []Invitation
-	for batch := range slices.Chunk(names, MaxBatch) {
-		request, invitations := InviteRequest{Role: role}, make([]Invitation, len(batch))
-		for i, name := range batch {
-			token := Token{Role: role, Secret: NewSecret(), Cluster: c.token.Cluster}
-			invitations[i] = Invitation{Name: name, Token: token}
-			request.Invitees = append(request.Invitees, Invitee{Name: name, Hash: token.Secret.Hash()})
-		}
-		reply, err := Invite.Call(ctx, c, request)
-		if code := CodeOf(err); code != "" && code != Unavailable {
-			return made, err
-		}
-		for i := range invitations {
-			invitations[i].Token.Addrs = c.ListedPlacers() // The call has brought any news of them.
-		}
-		if role == Owner {
-			for i, id := range reply.IDs {
-				invitations[i].Enrollment = ident.Enrollment(id)
-			}
-		}
-		if made = append(made, invitations...); err != nil {
-			return made, err
-		}
-	}
-	return made, nil
-}
-
-// A ReissueRequest names an account, and the hash of its new token's secret.
-type ReissueRequest struct {
-	Role Role `json:"role"`
-	Invitee
-}
-
-// A ReissueReply says what the new token can do.
-type ReissueReply struct {
-	// Keyless tells that the customer has jobs, and no key that would keep their transcripts from whoever has the token.
-	Keyless bool `json:"keyless,omitempty"`
-}
-
-// Reissued returns t with a fresh secret, once send has made that the named account's.
-// If the error's code is Unavailable the token is returned as well, because it may have replaced the old one.
-func (t Token) Reissued(name string, send func(Token, ReissueRequest) error) (Token, error) {
-	t.Secret = NewSecret()
-	err := send(t, ReissueRequest{t.Role, Invitee{name, t.Secret.Hash()}})
-	if err != nil && CodeOf(err) != Unavailable {
-		return Token{}, err
-	}
-	return t, err
-}
-
-// Reissue replaces the token of a customer or an operator, which keeps all that it has. It returns what Reissued does.
-func (c *Caller) Reissue(ctx context.Context, role Role, name string) (Token, error) {
-	token, _, err := c.ReissueWithReply(ctx, role, name)
-	return token, err
-}
-
-// ReissueWithReply is Reissue, and also returns the cluster's reply.
-func (c *Caller) ReissueWithReply(ctx context.Context, role Role, name string) (_ Token, reply ReissueReply, _ error) {
-	reissued, err := Token{Role: role, Cluster: c.token.Cluster}.Reissued(name, func(token Token, request ReissueRequest) (err error) {
-		reply, err = Reissue.Call(ctx, c, request)
-		if CodeOf(err) == Unauthorized && role == Operator {
-			// An attempt that went unanswered may have replaced the caller's own token.
-			reply, err = Reissue.Call(ctx, c.As(token), request)
-		}
-		return err
-	})
-	if reissued.Role != "" {
-		reissued.Addrs = c.ListedPlacers() // The call has brought any news of them.
-	}
-	return reissued, reply, err
-}
 
 // An AccountsRequest asks for a page of one role's accounts. After is the Next of the page before.
 type AccountsRequest struct {
@@ -245,6 +134,8 @@ type StandingRequest struct {
 	Role     Role            `json:"role,omitempty"`
 	Names    []string        `json:"names,omitempty"`
 	Machines []ident.Machine `json:"machines,omitempty"`
+	// Numbered is set by Caller.SetStanding, in place of Names that are too many for a call.
+	Numbered *Numbered `json:"numbered,omitempty"`
 	// Checks has the Check of each of those machines that has one.
 	Checks map[ident.Machine]string `json:"checks,omitempty"`
 }
@@ -292,7 +183,7 @@ type JobEffect struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// A MergeList has the latest MaxPage merges, oldest first.
+// A MergeList has every merge, oldest first.
 type MergeList struct {
 	Merges []MergeRecord `json:"merges"`
 }

@@ -6,6 +6,8 @@ import "capline/internal/proto/job"
 var (
 	// SetTags answers once every shard obeys, and a restore would keep the change.
 	SetTags = Method[TagsRequest, TagsReply]{Name: "set-tags", Roles: operators, Dated: true}
+	// KnowTags refuses any that no owner has ever had, which may be a misspelling.
+	KnowTags = Method[[]string, None]{Name: "know-tags", Roles: operators}
 	// NameReaders turns tags and owners' names into a job's terms. It refuses any that the cluster does not know.
 	NameReaders = Method[ReadersRequest, job.Readers]{Name: "name-readers", Roles: watchers}
 	// NumberOwner returns the Number of the owner with a name or number.
@@ -20,6 +22,8 @@ type TagsRequest struct {
 	Names []string `json:"names"`
 	Give  []string `json:"give,omitempty"`
 	Take  []string `json:"take,omitempty"`
+	// Numbered is set by Caller.SetTags, in place of Names that are too many for a call.
+	Numbered *Numbered `json:"numbered,omitempty"`
 }
 
 // A TagsReply names, in Lacking, the enrollments that keep an owner from a tag that it was given, since they are merged with it and lack that.
