@@ -33,6 +33,8 @@ These failed only when a ledger stood still for a second or more at one moment. 
 | `TestALedgerCannotLeaveShardsThatHaveNoQuorum` | `backup` goes by its last survey too, and names more shards as left out |
 | `TestALedgerThatStallsInBurstsGivesWayAndIsNamed` | A slow ledger rightly keeps the lead if its heir has stalled too. Without stalls it passed 12 runs of 12, at ten times the host's cores |
 
+The first two have [since been mended](bugs/recovery/commands-trust-their-last-survey.md).
+
 At 30 times the cores, four more ran out of time once, and were not looked into: `TestTheWayBackToTheSixthReleaseWorks`, `TestParametersThatQuoteADocumentAreRefused`, the deletion in the test of a kept list, and an invitation in that of a rehearsal.
 
 ## Wrong guesses

@@ -3,9 +3,7 @@ package cli
 import (
 	"context"
 	"slices"
-	"time"
 
-	"capline/internal/base/sleep"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/layout"
 )
@@ -20,9 +18,14 @@ func (a *clusterCommands) moveIfStuck(ctx context.Context, path string, id layou
 		return false, err
 	}
 	defer ledgers.Close()
-	health := ledgers.Survey(ctx)
-	for began := time.Now(); health.NeedsMove(id) && time.Since(began) < electionPatience && sleep.For(ctx, 250*time.Millisecond); {
-		health = ledgers.Survey(ctx)
+	var health layout.Health
+	for health = range ledgers.Watch(ctx, electionPatience) {
+		if !health.NeedsMove(id) {
+			break
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return false, err
 	}
 	if !health.NeedsMove(id) || !anyAnswers(health) {
 		return false, nil

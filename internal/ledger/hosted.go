@@ -25,6 +25,8 @@ const handOverTimeout = time.Second
 type group interface {
 	Status() replica.Status
 	Inspect(func())
+	Reach() replica.Reach
+	WriteWhole(context.Context, io.Writer) error
 	IsLeader() bool
 	Leader() (replica.Member, <-chan struct{})
 	PreferLeader(replica.NodeID)

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"capline/internal/base/sleep"
 	"capline/internal/kernel"
 	"capline/internal/ledger/control"
 	"capline/internal/ledger/directory"
@@ -47,8 +46,9 @@ func (n *node) mountPeerCalls(mux *http.ServeMux) {
 	mux.Handle("POST "+warmPath, mesh.Handle(n.serveWarm))
 	mux.Handle("POST "+mesh.LayoutPath, mesh.Handle(n.serveLayout))
 	mux.Handle("POST "+mesh.CopiesPath, pki.Require(http.HandlerFunc(n.serveCopies), pki.Ledger))
-	mux.Handle("POST "+mesh.SnapshotPath+"{group}", n.serveState(takeCurrent))
-	mux.Handle("POST "+mesh.StrandedPath+"{group}", n.serveState(takeStranded))
+	mux.Handle("POST "+mesh.SnapshotPath+"{group}", n.serveOfReplica(takeCurrent))
+	mux.Handle("POST "+mesh.LogReachPath+"{group}", n.serveOfReplica(takeReach))
+	mux.Handle("POST "+mesh.StrandedPath+"{group}", n.serveOfReplica(takeWhole))
 }
 
 // askPeers makes a call to all other ledgers at once, and passes on each answer as it comes.
@@ -120,8 +120,8 @@ func (n *node) serveLayout(ctx context.Context, body []byte) ([]byte, error) {
 	return json.Marshal(current)
 }
 
-// serveState streams the whole state of the group that the path names, once take has captured it.
-func (n *node) serveState(take func(ctx context.Context, h *hosted, capture func()) error) http.Handler {
+// serveOfReplica streams something of the group that the path names, once take has given what writes it.
+func (n *node) serveOfReplica(take func(context.Context, *hosted) (func(io.Writer) error, error)) http.Handler {
 	return pki.Require(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		id, err := strconv.ParseUint(r.PathValue("group"), 10, 32)
 		var write func(io.Writer) error
@@ -130,7 +130,7 @@ func (n *node) serveState(take func(ctx context.Context, h *hosted, capture func
 		case h == nil:
 			err = mesh.ErrNotHere
 		default:
-			err = take(r.Context(), h, func() { write = h.snapshot() })
+			write, err = take(r.Context(), h)
 		}
 		if err != nil {
 			mesh.WriteError(w, err)
@@ -141,23 +141,24 @@ func (n *node) serveState(take func(ctx context.Context, h *hosted, capture func
 }
 
 // takeCurrent captures all that was committed before the request.
-func takeCurrent(ctx context.Context, h *hosted, capture func()) error {
+func takeCurrent(ctx context.Context, h *hosted) (func(io.Writer) error, error) {
+	var write func(io.Writer) error
+	var err error
 	if h.directory != nil {
-		return h.directory.do(ctx, func(*directory.State) { capture() })
+		err = h.directory.do(ctx, func(*directory.State) { write = h.snapshot() })
+	} else {
+		err = h.shard.Do(ctx, nil, func(*kernel.Kernel, *policy.Policy) { write = h.snapshot() })
 	}
-	return h.shard.Do(ctx, nil, func(*kernel.Kernel, *policy.Policy) { capture() })
+	if err != nil { // The capture may still be under way.
+		return nil, err
+	}
+	return write, nil
 }
 
-// takeStranded captures what a replica has committed, if a rollback keeps it from ever committing more.
-func takeStranded(ctx context.Context, h *hosted, capture func()) error {
-	if h.Status().Halt != replica.RolledBack {
-		return mesh.ErrNotHere
-	}
-	for s := h.Status(); s.Estranged && s.AppliedIndex < min(s.CommitIndex, s.LastIndex); s = h.Status() {
-		if !sleep.For(ctx, layoutEvery) {
-			return ctx.Err()
-		}
-	}
-	h.Inspect(capture)
-	return nil
+func takeReach(_ context.Context, h *hosted) (func(io.Writer) error, error) {
+	return func(w io.Writer) error { return json.NewEncoder(w).Encode(h.Reach()) }, nil
+}
+
+func takeWhole(ctx context.Context, h *hosted) (func(io.Writer) error, error) {
+	return func(w io.Writer) error { return h.WriteWhole(ctx, w) }, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,63 @@ func backUpStranded(t *testing.T, decisions int, storeDelay time.Duration, optio
 		if _, err := w.customer.Rerun(w.ctx, j, client.RerunOptions{}); client.CodeOf(err) != client.Refused {
 			w.failf("either history may have dealt the job, and a rerun gives %v", err)
 		}
+	})
+}
+
+// strand leaves the ledgers down, on disks whose last write invited "last", beside a store that has run on without that history.
+func (w *world) strand(beforeLast func()) (latest image) {
+	w.open()
+	before := w.takeImage()
+	for i := range 20 {
+		w.account(client.Customer, fmt.Sprint("of the first history ", i))
+	}
+	beforeLast()
+	w.account(client.Owner, "last")
+	latest = w.takeImage()
+	w.putBack(before)()
+	w.awaitWhole()
+	return latest
+}
+
+func (w *world) expectRestored(backupDir, owner string) {
+	restart := killAll(w.ledgers)
+	w.demand(w.tryInstalling(backupDir, backup.Options{RegisterLost: true}), "restoring")
+	restart()
+	time.Sleep(time.Minute)
+	if owners := must.Get(w.operator.Accounts(w.ctx, client.Owner)); !slices.ContainsFunc(owners, func(o client.Account) bool { return o.Name == owner }) {
+		w.failf("owner %s was confirmed, and is lost", owner)
+	}
+}
+
+// No disk knows that its last write was committed.
+func TestABackupOfStrandedDisksHasTheirLastWrite(t *testing.T) {
+	play(t, 3, func(w *world) {
+		w.putBackDisks(w.strand(func() {}))()
+		time.Sleep(20 * time.Second)
+		w.backUp()
+		w.expectRestored(w.backups[0], "last")
+	})
+}
+
+func TestABackupOfStrandedDisksAwaitsOrNamesEveryLedger(t *testing.T) {
+	play(t, 3, func(w *world) {
+		var behind image
+		latest := w.strand(func() {
+			time.Sleep(time.Second)
+			behind = w.takeImage()
+		})
+		latest.disks[0] = behind.disks[0]
+		w.putBackDisks(latest)()
+		time.Sleep(20 * time.Second)
+		isolate := w.raise(func(h *host) []*int { return []*int{&h.isolated} })
+		heal := inTurn(isolate(w.ledgers[1]), isolate(w.ledgers[2]))
+		_, err := backup.TakeVia(w.ctx, filepath.Join(w.newFolder(), "backup"), w.ledgers[0].config.Vault(), w.dialLedgers())
+		if err == nil || !strings.Contains(err.Error(), "ledgers [2 3] may have more") {
+			w.failf("a backup of the one disk that lacks the last write gives %v", err)
+		}
+		time.AfterFunc(4*time.Second, heal)
+		w.backUp()
+		w.expectRestored(w.backups[0], "last")
 	})
 }
 

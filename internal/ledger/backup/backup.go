@@ -19,7 +19,6 @@ import (
 
 	"capline/internal/base/headway"
 	"capline/internal/base/safefile"
-	"capline/internal/base/sleep"
 	"capline/internal/ledger/custody"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
@@ -32,7 +31,7 @@ const (
 	format    = "capline-backup/1"
 	labelName = "backup.json"
 
-	quorumTimeout, surveyEvery = 10 * time.Second, 250 * time.Millisecond
+	quorumTimeout = 10 * time.Second
 	// groupPatience is how long the download of a group may make no headway.
 	groupPatience = 10 * time.Minute
 )
@@ -58,7 +57,7 @@ type folder struct {
 }
 
 // Take backs up a running cluster into dir, without pausing it. The backup has everything that was acknowledged before the call.
-// If some shards have no leader, it saves the rest, and fails.
+// If some shards have no leader, or some rolled-back ledgers do not answer, it saves the rest, and fails.
 func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, error) {
 	ledgers, err := config.Reach(ctx)
 	if err != nil {
@@ -74,57 +73,61 @@ func Take(ctx context.Context, dir string, config setup.LedgerConfig) (Label, er
 
 // TakeVia is Take over the given connections.
 func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mesh.Mesh) (Label, error) {
-	health := ledgers.Survey(ctx)
-	asking, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	l := health.Layout
-	if strandedAt(health, layout.Directory) == "" {
+	found := takeStock(ctx, ledgers)
+	l := found.Layout
+	if !found.isStranded(layout.Directory) {
+		asking, cancel := context.WithTimeout(ctx, quorumTimeout)
+		defer cancel()
 		var err error
 		if l, err = ledgers.ReadLayout(asking); err != nil {
 			return Label{}, err
 		}
 	}
-	stranded := func(group ident.Shard) bool { return strandedAt(health, group) != "" }
-	leaderless := func() []ident.Shard {
-		return slices.DeleteFunc(l.ReadyShards(), func(shard ident.Shard) bool { return health.HasQuorum(shard) || stranded(shard) })
-	}
-	for len(leaderless()) > 0 && sleep.For(asking, surveyEvery) {
-		health = ledgers.Survey(ctx)
-	}
-	leftOut := leaderless()
-	label, err := write(dir, vault, l.ReadyShards(), func(f folder, group ident.Shard) error {
-		if slices.Contains(leftOut, group) {
-			return f.save(group, emptyShard().Snapshot())
-		}
+	leftOut := slices.DeleteFunc(l.ReadyShards(), func(shard ident.Shard) bool { return !found.isLeaderless(shard) || found.isStranded(shard) })
+	label, err := write(dir, vault, l.ReadyShards(), func(f folder, group ident.Shard) (err error) {
 		ctx, cancel := headway.Within(ctx, groupPatience)
 		defer cancel()
-		if err := download(ctx, ledgers, f, group, strandedAt(health, group)); err != nil || group != layout.Directory {
+		switch {
+		case slices.Contains(leftOut, group):
+			err = f.save(group, emptyShard().Snapshot())
+		case found.isStranded(group):
+			err = f.downloadStranded(ctx, ledgers, group, found.haltedAt(group))
+		default:
+			err = f.download(ctx, ledgers, group)
+		}
+		if err != nil || group != layout.Directory {
 			return err
 		}
-		if slices.ContainsFunc(f.Groups, stranded) {
+		if slices.ContainsFunc(f.Groups, found.isStranded) {
 			if err := f.recordRollback(); err != nil {
 				return err
 			}
 		}
-		return errors.Join(f.savePlacers(placersIn(health)), f.downloadCopies(ctx, ledgers, health))
+		return errors.Join(f.savePlacers(placersIn(found.Health)), f.downloadCopies(ctx, ledgers, found.Health))
 	})
-	label.LeftOut = leftOut
-	if err == nil && len(leftOut) > 0 {
+	if label.LeftOut = leftOut; err != nil {
+		return label, err
+	}
+	if len(leftOut) > 0 {
 		err = fmt.Errorf("%s has a backup of all but shards %v, which have no leader. A restore from it would lose their jobs that are not archived: "+
 			"see `capline cluster status`, and back up again once they are mended", dir, leftOut)
+	}
+	if unheard := found.unheard(); len(unheard) > 0 {
+		err = errors.Join(err, fmt.Errorf("%s has a backup of the rolled-back ledgers that answer, and the disks of ledgers %v may have more. "+
+			"Unless those are lost, start them, and back up again", dir, unheard))
 	}
 	return label, err
 }
 
-// download saves a group's state from its leader, or from the stranded replica at an address.
-func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Shard, stranded string) error {
+// download saves a group's state from its leader.
+func (f folder) download(ctx context.Context, ledgers *mesh.Mesh, group ident.Shard) error {
 	// Only a search that has stopped making progress is given up early.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	search := time.AfterFunc(quorumTimeout, cancel)
 	defer search.Stop()
-	from := func(ctx context.Context, addr, path string) error {
-		state, err := ledgers.Stream(ctx, addr, path+strconv.Itoa(int(group)), nil)
+	return ledgers.AtLeader(ctx, group, func(ctx context.Context, addr string) error {
+		state, err := ledgers.Stream(ctx, addr, mesh.SnapshotPath+strconv.Itoa(int(group)), nil)
 		if err != nil {
 			return err
 		}
@@ -139,11 +142,7 @@ func download(ctx context.Context, ledgers *mesh.Mesh, f folder, group ident.Sha
 			return mesh.RemoteError(err.Error())
 		}
 		return err
-	}
-	if stranded != "" {
-		return from(ctx, stranded, mesh.StrandedPath)
-	}
-	return ledgers.AtLeader(ctx, group, func(ctx context.Context, addr string) error { return from(ctx, addr, mesh.SnapshotPath) })
+	})
 }
 
 // write saves the shards and then the directory, in that order so that the directory knows all that they do.

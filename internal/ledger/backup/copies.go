@@ -32,11 +32,14 @@ const copyPrefix = "copy-"
 // copiesPatience is how long their download may make no headway. A ledger first reads them all.
 const copiesPatience = time.Minute
 
+// copiesToSpare is how many ledgers a backup can do without, since two keep each copy.
+const copiesToSpare = 1
+
 func (f folder) copyNamed(name string) sealedFile {
 	return sealedFile{f.vault, filepath.Join(f.dir, copyPrefix+name), "backup " + f.ID + ", copy " + name}
 }
 
-// downloadCopies asks each ledger that answers. Two keep each copy, so one may fail.
+// downloadCopies asks each ledger that answers.
 func (f folder) downloadCopies(ctx context.Context, ledgers *mesh.Mesh, health layout.Health) error {
 	had := map[string]bool{}
 	var failures []error
@@ -48,7 +51,7 @@ func (f folder) downloadCopies(ctx context.Context, ledgers *mesh.Mesh, health l
 			failures = append(failures, fmt.Errorf("ledger %d does not give its copies of recent blobs: %w", node.ID, err))
 		}
 	}
-	if len(failures) > 1 {
+	if len(failures) > copiesToSpare {
 		return errors.Join(failures...)
 	}
 	return nil

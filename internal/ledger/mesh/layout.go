@@ -19,8 +19,13 @@ const (
 	SnapshotPath = "/v1/node/snapshot/"
 )
 
-// StrandedPath is SnapshotPath at any replica that a rollback keeps from serving.
-const StrandedPath = "/v1/node/stranded/"
+// Paths that any replica serves, for a group that a rollback keeps from having a leader. Each is followed by the group's number.
+const (
+	// LogReachPath gives a replica.Reach.
+	LogReachPath = "/v1/node/log-reach/"
+	// StrandedPath gives what replica.ReadWhole reads.
+	StrandedPath = "/v1/node/stranded/"
+)
 
 const writeTimeout = 15 * time.Second
 

@@ -28,7 +28,7 @@ func start(t *testing.T, handle func(ctx context.Context, node int, addrs []stri
 		}
 		addrs[node] = listener.Addr().String()
 		mux := http.NewServeMux()
-		mux.Handle("/call", mesh.Handle(func(ctx context.Context, _ []byte) ([]byte, error) { return handle(ctx, node, addrs) }))
+		mux.Handle("/", mesh.Handle(func(ctx context.Context, _ []byte) ([]byte, error) { return handle(ctx, node, addrs) }))
 		go func() {
 			_ = (&pki.Server{Credential: credential, AskCertificates: true, HTTP: mux}).Serve(t.Context(), listener)
 		}()

@@ -3,10 +3,12 @@ package mesh
 import (
 	"context"
 	"encoding/json"
+	"iter"
 	"slices"
 	"sync"
 	"time"
 
+	"capline/internal/base/sleep"
 	"capline/internal/proto/layout"
 )
 
@@ -16,7 +18,7 @@ const ReportPath = "/v1/node/report"
 // ForgetPath is where a ledger takes the address of a placer that it should stop expecting.
 const ForgetPath = "/v1/node/forget-placer"
 
-const surveyTimeout = 1500 * time.Millisecond
+const surveyTimeout, watchEvery = 1500 * time.Millisecond, 250 * time.Millisecond
 
 // A Report is what one ledger knows without asking any other.
 type Report struct {
@@ -44,6 +46,27 @@ func (m *Mesh) Survey(ctx context.Context) layout.Health {
 			m.surveyed, m.surveyedAt = health, time.Now()
 			m.mu.Unlock()
 			return health
+		}
+	}
+}
+
+// Watch surveys again and again, for as long as patience lasts. A ledger that stalls looks dead to any one survey,
+// so each Health has every ledger's latest answer. It is for a decision that rests on who is gone.
+func (m *Mesh) Watch(ctx context.Context, patience time.Duration) iter.Seq[layout.Health] {
+	return func(yield func(layout.Health) bool) {
+		var heard []layout.NodeHealth
+		for began := time.Now(); ; {
+			health := m.Survey(ctx)
+			health.Nodes = slices.Clone(health.Nodes)
+			for i, node := range health.Nodes {
+				before := slices.IndexFunc(heard, func(n layout.NodeHealth) bool { return n.Node == node.Node && n.Error == "" })
+				if node.Error != "" && before >= 0 {
+					health.Nodes[i] = heard[before]
+				}
+			}
+			if heard = health.Nodes; !yield(health) || time.Since(began) >= patience || !sleep.For(ctx, watchEvery) {
+				return
+			}
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # Stranded disks could not be backed up, and an unopened restore kept its logs
 
-*This still holds.*
+*This still holds, but for which replica a backup takes, and how much of it.*
 
 A model that tested recovery as an operator found both, before any release had them.
 
@@ -13,6 +13,6 @@ Rejected: ending such a restore at once, which takes from the operator the statu
 
 **The first version of that backup could save an old state, and say nothing.** A replica that read its mark before Raft had handed over its log was estranged with only its snapshot applied. With a store that answers at once, 8 restores of 8 lost an owner whom the disks had. An estranged replica now applies the rest of what it committed, and the backup waits for that: 0 of 8, and 0 of 24 with varied delays. It was found by [varying a scene's delays](../../tests-that-failed-by-chance.md#varying-the-scenes).
 
-A disk learns that an entry is committed only with the next write. So by the code, such a backup can still lack the entries of a log's last write.
+A disk learns that an entry is committed only with the next write. So such a backup still lacked a log's last write, until it [took the whole log](stranded-backup-lacks-the-last-write.md).
 
 The tests are in `internal/lab/sim/stranded_test.go`.

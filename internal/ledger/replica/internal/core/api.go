@@ -118,6 +118,8 @@ type Status struct {
 	Leader  wire.NodeID
 	Term    uint64
 
+	// LastTerm is that of the entry at LastIndex.
+	LastTerm                                            uint64
 	LastIndex, CommitIndex, AppliedIndex, SnapshotIndex uint64
 	// LogBytes and SnapshotBytes are sizes on disk.
 	LogBytes, SnapshotBytes int64

@@ -33,7 +33,7 @@ func (a *applier[T]) apply(entries []*pb.Entry, waiters []waiter[T]) {
 			}
 			waiters = waiters[1:]
 		}
-		if a.broken || e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
+		if a.broken || !isCommand(e) {
 			continue
 		}
 		outcome := a.machine.Apply(e.GetData(), done != nil)

@@ -46,26 +46,5 @@ func (r *Replica[T]) estrange() {
 		r.config.Logger.Error("replica " + estrangedWords)
 		r.estranged = true
 		r.leaveRaft()
-		r.applyRest()
 	}
-}
-
-// applyRest gives the machine the committed entries that Raft had yet to hand over, since a backup takes its state.
-// After a boot that may be all of them.
-func (r *Replica[T]) applyRest() {
-	end := min(r.hard.Commit, r.log.Last().Index)
-	if r.handed.Index >= end {
-		return
-	}
-	entries, err := r.log.Entries(r.handed.Index+1, end+1, maxApplyingBytes)
-	check(err)
-	last := position(entries[len(entries)-1])
-	r.handed = last
-	r.driver.Run(MachineLane, func() func() {
-		r.applier.apply(entries, nil)
-		return func() {
-			r.applied = last.Index
-			r.applyRest()
-		}
-	})
 }

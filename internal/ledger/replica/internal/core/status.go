@@ -17,7 +17,7 @@ import (
 func (r *Replica[T]) Status() Status {
 	s := Status{
 		Group: r.config.Group, Node: r.config.Node, Cleared: r.recovery.cleared && r.recovery.lost == "", Leader: r.leader, Term: r.hard.Term,
-		LastIndex: r.log.Last().Index, CommitIndex: r.hard.Commit, AppliedIndex: r.applied,
+		LastTerm: r.log.Last().Term, LastIndex: r.log.Last().Index, CommitIndex: r.hard.Commit, AppliedIndex: r.applied,
 		SnapshotIndex: r.snapshots.current.Index, LogBytes: r.log.DiskSize(), SnapshotBytes: r.snapshots.current.Size,
 	}
 	s.Role, s.Waiting = r.role()
