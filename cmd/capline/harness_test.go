@@ -21,6 +21,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/lab/childtest"
 	"capline/internal/lab/long"
+	"capline/internal/lab/remains"
 	"capline/internal/lab/turn"
 	"capline/internal/worker/volunteer"
 )
@@ -51,6 +52,7 @@ type person struct {
 func newPerson(t *testing.T) person {
 	long.Test(t)
 	turn.Take(t)
+	remains.Keep(t)
 	return person{t: t, home: t.TempDir()}
 }
 

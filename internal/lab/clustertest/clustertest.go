@@ -13,31 +13,33 @@ import (
 	"time"
 
 	"capline/internal/cli/localcluster"
+	"capline/internal/lab/built"
 	"capline/internal/lab/long"
+	"capline/internal/lab/remains"
 	"capline/internal/lab/turn"
 	"capline/internal/proto/ident"
 )
 
-// Binary builds capline for a test. The build cache makes all but the link free.
+// Binary builds capline for a test.
 func Binary(t testing.TB) string {
 	t.Helper()
 	long.Test(t)
 	dependOnSources(t)
 	binary := filepath.Join(t.TempDir(), "capline.exe")
-	built.Lock()
-	defer built.Unlock()
-	if !slices.ContainsFunc(built.paths, func(other string) bool { return os.Link(other, binary) == nil }) {
-		if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "capline/cmd/capline").CombinedOutput(); err != nil {
-			t.Fatalf("building capline: %v\n%s", err, out)
+	given.Lock()
+	defer given.Unlock()
+	if !slices.ContainsFunc(given.paths, func(other string) bool { return os.Link(other, binary) == nil }) {
+		if err := built.Copy(binary, "capline/cmd/capline", nil); err != nil {
+			t.Fatal(err)
 		}
 	}
-	built.paths = append(built.paths, binary)
+	given.paths = append(given.paths, binary)
 	return binary
 }
 
-// built has the binaries that tests were given, each of which goes with its test. Tests that run side by side share
-// one file, since linking dozens at once would starve their clusters.
-var built struct {
+// given has the binaries that tests were given, each of which goes with its test. Tests that run side by side share
+// one file, and so its pages in memory.
+var given struct {
 	sync.Mutex
 	paths []string
 }
@@ -59,7 +61,7 @@ func dependOnSources(t testing.TB) {
 }
 
 // Start waits for the test's turn, and runs a cluster until the test ends. It fills in Binary and Dir if they are empty.
-// A server that crashes fails the test, and a test that fails shows the servers' logs.
+// A server that crashes fails the test, and a test that fails shows the servers' logs and keeps its folders.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	if options.Binary == "" {
@@ -69,6 +71,7 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 		options.Dir = t.TempDir()
 	}
 	turn.Take(t)
+	remains.Keep(t)
 	cluster, err := localcluster.Start(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"capline/internal/lab/built"
 	"capline/internal/lab/long"
 )
 
-// Release builds capline as it was at a commit. It skips the test in a copy of the source that lacks that history.
+// Release builds capline as it was at a commit. In a copy of the source that lacks that history it skips the test,
+// or fails it if CAPLINE_REQUIRE_TOOLS is 1.
 func Release(t testing.TB, commit string) string {
 	t.Helper()
 	long.Test(t)
@@ -21,7 +23,9 @@ func Release(t testing.TB, commit string) string {
 	if err == nil {
 		zipped, err = exec.Command("git", "-C", strings.TrimSpace(string(root)), "archive", "--format=zip", "-0", commit).Output()
 	}
-	if err != nil {
+	if err != nil && os.Getenv("CAPLINE_REQUIRE_TOOLS") == "1" {
+		t.Fatalf("git has no commit %s here: %v", commit, err)
+	} else if err != nil {
 		t.Skipf("git has no commit %s here: %v", commit, err)
 	}
 	dir := t.TempDir()
@@ -34,8 +38,8 @@ func Release(t testing.TB, commit string) string {
 	}
 	binary := filepath.Join(dir, "capline.exe")
 	// Without -trimpath the build cache would know each new folder as new source.
-	if out, err := exec.Command("go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/capline").CombinedOutput(); err != nil {
-		t.Fatalf("building capline %s: %v\n%s", commit, err, out)
+	if err := built.Copy(binary, "./cmd/capline", nil, "-C", dir, "-trimpath"); err != nil {
+		t.Fatalf("at %s: %v", commit, err)
 	}
 	return binary
 }

@@ -3,11 +3,11 @@ package functiontest
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
 
+	"capline/internal/lab/built"
 	"capline/internal/lab/long"
 )
 
@@ -29,7 +29,7 @@ const (
 // Tensors is the package of a reactor that uses every tensor operation.
 const Tensors = "capline/internal/lab/functiontest/testdata/tensors"
 
-var built struct {
+var loaded struct {
 	sync.Mutex
 	modules map[string][]byte
 }
@@ -56,24 +56,22 @@ func Reactor(t testing.TB, pkg string) []byte {
 func build(t testing.TB, pkg, mode string) []byte {
 	t.Helper()
 	long.Test(t)
-	built.Lock()
-	defer built.Unlock()
-	if wasm, ok := built.modules[mode+" "+pkg]; ok {
+	loaded.Lock()
+	defer loaded.Unlock()
+	if wasm, ok := loaded.modules[mode+" "+pkg]; ok {
 		return wasm
 	}
 	path := filepath.Join(t.TempDir(), "module.wasm")
-	build := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-buildmode="+mode, "-o", path, pkg)
-	build.Env = append(os.Environ(), "GOOS=wasip1", "GOARCH=wasm", "GOFLAGS=")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building %s for WASI: %v\n%s", pkg, err, output)
+	if err := built.Copy(path, pkg, []string{"GOOS=wasip1", "GOARCH=wasm", "GOFLAGS="}, "-buildmode="+mode); err != nil {
+		t.Fatal(err)
 	}
 	wasm, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if built.modules == nil {
-		built.modules = map[string][]byte{}
+	if loaded.modules == nil {
+		loaded.modules = map[string][]byte{}
 	}
-	built.modules[mode+" "+pkg] = wasm
+	loaded.modules[mode+" "+pkg] = wasm
 	return wasm
 }
