@@ -14,6 +14,9 @@ import (
 type overlap struct {
 	jobs  []*Job
 	rolls []roll.Roll
+	room  []intake.Descriptor
+	// blanks has the identities of the blank documents that several uploads may have.
+	blanks map[rowOf]uint64
 	// shared has the most copies of each text that any one upload has, if several have it.
 	shared map[uint64]int32
 	// Repeats is what the sum of the uploads' sizes counts too often.
@@ -22,21 +25,22 @@ type overlap struct {
 	Unknown bool
 }
 
-// identityOf knows a blank document by its ID.
-func identityOf(s intake.Descriptor) uint64 { return cmp.Or(s.Text, uint64(s.Checksum)) }
+type rowOf struct{ upload, row uint32 }
+
+// identityOf is zero for a blank document that no other upload has.
+func (o *overlap) identityOf(upload int, s intake.Descriptor) uint64 {
+	if s.Text == 0 {
+		return o.blanks[rowOf{uint32(upload), s.Row}]
+	}
+	return s.Text
+}
 
 // OverlapOf goes by the jobs' rolls.
 func OverlapOf(jobs []*Job) (*overlap, error) {
-	o := &overlap{jobs: jobs, rolls: make([]roll.Roll, len(jobs)), shared: map[uint64]int32{}}
+	o := &overlap{jobs: jobs, rolls: make([]roll.Roll, len(jobs)), blanks: map[rowOf]uint64{}, shared: map[uint64]int32{}}
 	if len(jobs) < 2 {
 		return o, nil
 	}
-	type document struct {
-		identity     uint64
-		upload, size uint32
-	}
-	var all []document
-	var descriptors []intake.Descriptor
 	for i, j := range jobs {
 		groups, err := j.Contents().Roll()
 		if err != nil {
@@ -45,10 +49,22 @@ func OverlapOf(jobs []*Job) (*overlap, error) {
 			o.Unknown, err = mayShare(jobs)
 			return o, err
 		}
+	}
+	if err := o.nameBlanks(); err != nil || o.Unknown {
+		return o, err
+	}
+	type document struct {
+		identity     uint64
+		upload, size uint32
+	}
+	var all []document
+	for i, j := range jobs {
 		for group := range int(j.Terms().Groups) {
-			descriptors = groups.AppendDescriptors(descriptors[:0], group)
-			for _, s := range descriptors {
-				all = append(all, document{identityOf(s), uint32(i), s.Size})
+			o.room = o.rolls[i].AppendDescriptors(o.room[:0], group)
+			for _, s := range o.room {
+				if identity := o.identityOf(i, s); identity != 0 {
+					all = append(all, document{identity, uint32(i), s.Size})
+				}
 			}
 		}
 	}
@@ -93,14 +109,14 @@ func (o *overlap) RepeatsIn(given [][]uint32) (repeats Size) {
 		return repeats
 	}
 	copies := map[uint64]int32{}
-	var descriptors []intake.Descriptor
 	for i, groups := range given {
 		for _, group := range groups {
-			descriptors = o.rolls[i].AppendDescriptors(descriptors[:0], int(o.jobs[i].InputGroup(group)))
-			for _, s := range descriptors {
-				if most, isShared := o.shared[identityOf(s)]; isShared {
-					copies[identityOf(s)]++
-					if copies[identityOf(s)] > most {
+			o.room = o.rolls[i].AppendDescriptors(o.room[:0], int(o.jobs[i].InputGroup(group)))
+			for _, s := range o.room {
+				identity := o.identityOf(i, s)
+				if most, isShared := o.shared[identity]; isShared {
+					copies[identity]++
+					if copies[identity] > most {
 						repeats = Plus(repeats, Size{Documents: 1, Bytes: int64(s.Size)})
 					}
 				}
