@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -63,9 +64,12 @@ func (p *proxied) stored(word string) (keys []string) {
 		keys = append(keys, upload.Key)
 	}
 	return slices.DeleteFunc(keys, func(key string) bool {
-		return !strings.Contains(key, word) || strings.Contains(key, "/uploads/") || strings.Contains(key, "/sent/")
+		return !strings.Contains(key, word) || strings.Contains(key, "/uploads/") || strings.Contains(key, "/sent/") || isTrial(key)
 	})
 }
+
+// isTrial knows the blob that a ledger writes beside the others after a request has failed. It holds only its own name.
+func isTrial(key string) bool { return strings.HasPrefix(path.Base(key), "trial-") }
 
 func (p *proxied) awaitGone(word string) {
 	p.t.Helper()

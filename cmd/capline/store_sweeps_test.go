@@ -99,8 +99,9 @@ func TestAKeyThatNoJobOwnsGoesThoughNoLeaderLasts(t *testing.T) {
 	p.impose(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 		switch {
 		case r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/keys/"):
-			store.ServeHTTP(httptest.NewRecorder(), r)
-			stored.Store(true)
+			if store.ServeHTTP(httptest.NewRecorder(), r); !isTrial(r.URL.Path) {
+				stored.Store(true)
+			}
 			fallthrough
 		case r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/keys/"):
 			blobtest.Refuse(w, http.StatusInsufficientStorage, "StorageFull")

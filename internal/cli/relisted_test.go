@@ -161,8 +161,8 @@ func TestACompletedRecordHoldsInEveryProfile(t *testing.T) {
 
 func TestADamagedCompletedRecordStopsAColleagueUntilTheSubmitIsRepeated(t *testing.T) {
 	t.Parallel()
-	blobs := t.TempDir()
-	operator, err := client.New(clustertest.Start(t, localcluster.Options{Blobs: blobs}).OperatorToken, client.Options{})
+	dir, blobs := t.TempDir(), t.TempDir()
+	operator, err := client.New(clustertest.Start(t, localcluster.Options{Dir: dir, Blobs: blobs}).OperatorToken, client.Options{})
 	noError(t, err)
 	t.Cleanup(operator.Close)
 	firm := idleCustomer{t: t, operator: operator}.another("firm")
@@ -182,6 +182,7 @@ func TestADamagedCompletedRecordStopsAColleagueUntilTheSubmitIsRepeated(t *testi
 	if bytes.Contains(sealed, []byte(`"documents"`)) {
 		t.Error("the store can read it")
 	}
+	clustertest.DropCopies(t, localcluster.Home(dir)) // or a ledger would mend the record
 	sealed[len(sealed)/2] ^= 1
 	noError(t, os.WriteFile(stored()[0], sealed, 0o600))
 	if said := colleague.run(exitFailed, append([]string{"submit"}, batch...)...); !strings.Contains(said, "repeat that job's submit") {

@@ -117,7 +117,9 @@ func TestEachAskEndsOnceWhetherItIsAnsweredOrItsLinkCloses(t *testing.T) {
 			asked++
 		}
 		time.Sleep(time.Second)
-		if k.Relieve(); asked != loansAtOnce || ends.Load() != loansAtOnce || lent.Load() != loansAtOnce/2 || ask(0) {
+		k.Relieve()
+		synctest.Wait() // The link's reader may be the one that ends the loans.
+		if asked != loansAtOnce || ends.Load() != loansAtOnce || lent.Load() != loansAtOnce/2 || ask(0) {
 			t.Errorf("of %d asks, %d ended and %d were lent", asked, ends.Load(), lent.Load())
 		}
 	})
