@@ -167,12 +167,25 @@ func (a *archiver) persist(ctx context.Context, id ident.Job, slots int64) {
 	}
 }
 
+// newArchive gives each attempt its own key, so a deposed leader's write can never replace one that was verified.
+func newArchive(id ident.Job) *directory.Archive {
+	return &directory.Archive{Job: id, Key: Prefix(id) + "/" + rand.Text()}
+}
+
+// WriteUnhosted leaves in the store what a shard would that stopped just after writing an ended job. It is for a copy that no shard has.
+func (s *Store) WriteUnhosted(ctx context.Context, j *kernel.Job) (*directory.Archive, error) {
+	if err := s.Usage.Record(ctx, usage.Capture(j)); err != nil {
+		return nil, err
+	}
+	archive := newArchive(j.Order().ID)
+	return archive, s.writeArchive(ctx, archive, j.Snapshot())
+}
+
 // archive writes a job, has it read back here and elsewhere, and only then has the directory tell the shard to drop it.
 func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error {
 	ctx, done := s.noteArchiving(ctx, id)
 	defer done()
-	// Each attempt has its own key, so a deposed leader's write can never replace one that was verified.
-	archive := &directory.Archive{Job: id, Key: Prefix(id) + "/" + rand.Text()}
+	archive := newArchive(id)
 	var write func(io.Writer) error
 	var status job.Status
 	var transcript [][]byte

@@ -8,6 +8,7 @@ import (
 	"capline/internal/base/must"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
+	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
@@ -39,12 +40,12 @@ func TestANewClusterIsNotTakenForOneOfTheFirstRelease(t *testing.T) {
 func TestAShardKeepsNoBarOnANumberThatTheDirectoryWillGiveAgain(t *testing.T) {
 	ahead := new(kernel.Kernel)
 	ahead.Apply(kernel.NewEntry(nil).Follow(&feed.Update{To: 9, Machines: []feed.Machine{{ID: 1, Barred: true}, {ID: 5, Barred: true}}}), false)
-	shard := newShardCopy()
+	shard := restore.NewShard()
 	check(t, shard.Restore(bytes.NewReader(restoreNew(t, ahead).states[1])))
 	shard.Convert()
 	for _, id := range []ident.Machine{1, 5} {
-		if _, barred := shard.kernel.Seq(id); barred || shard.kernel.Version() != 9 {
-			t.Errorf("at version %d, machine %d is barred: %t", shard.kernel.Version(), id, barred)
+		if _, barred := shard.Kernel.Seq(id); barred || shard.Kernel.Version() != 9 {
+			t.Errorf("at version %d, machine %d is barred: %t", shard.Kernel.Version(), id, barred)
 		}
 	}
 }

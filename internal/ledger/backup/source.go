@@ -36,7 +36,7 @@ type source struct {
 	backup *folder
 	logs   *storedLogs
 	// backedUp has the backup's shards, while the directory is of their incarnation.
-	backedUp map[ident.Shard]shardCopy
+	backedUp map[ident.Shard]restore.Shard
 	// upgraded is set by a shard that has left the first rules, which it does only once no ledger runs the first release.
 	upgraded bool
 	// witness is zero if the cluster has none, or the operator has said that history is lost.
@@ -79,7 +79,7 @@ func readBackup(from string, config setup.LedgerConfig) (*source, error) {
 	if err != nil {
 		return nil, invalid(err)
 	}
-	s := &source{directory: directory.New(), taken: f.Taken, backup: &f, backedUp: map[ident.Shard]shardCopy{}}
+	s := &source{directory: directory.New(), taken: f.Taken, backup: &f, backedUp: map[ident.Shard]restore.Shard{}}
 	if err := cmp.Or(f.load(layout.Directory, s.directory.Restore), f.checkCopies()); err != nil {
 		return nil, err
 	}
@@ -181,7 +181,7 @@ func (s *source) tryCatchingUp(ctx context.Context, config setup.LedgerConfig, s
 // That is so if the store has lost its archive, or an earlier restore ended it with less.
 func (s *source) fullerJob(ctx context.Context, store blob.Reader, later *directory.State) (none ident.Job, _ error) {
 	for _, shard := range s.backedUp {
-		for _, j := range shard.kernel.Jobs() {
+		for _, j := range shard.Kernel.Jobs() {
 			id := j.Order().ID
 			now, _ := later.Job(id)
 			switch archive := now.Archive; {
@@ -189,7 +189,7 @@ func (s *source) fullerJob(ctx context.Context, store blob.Reader, later *direct
 			case archive == nil && later.LastInheriting() != s.directory.LastInheriting():
 				return id, nil
 			case archive == nil:
-			case archive.Work != 0 && archive.Work < workOf(j):
+			case archive.Work != 0 && archive.Work < restore.WorkOf(j):
 				return id, nil
 			default:
 				info, err := store.Stat(ctx, archive.Key)
@@ -205,7 +205,7 @@ func (s *source) fullerJob(ctx context.Context, store blob.Reader, later *direct
 }
 
 func (s *source) loadBackedUp(group ident.Shard) error {
-	shard := newShardCopy()
+	shard := restore.NewShard()
 	if err := s.backup.load(group, shard.Restore); err != nil {
 		return err
 	}
@@ -216,20 +216,20 @@ func (s *source) loadBackedUp(group ident.Shard) error {
 }
 
 // loadShards returns the furthest copy of each shard that has one. It leaves a directory that was read after all of them.
-func (s *source) loadShards(ctx context.Context) (map[ident.Shard]shardCopy, error) {
+func (s *source) loadShards(ctx context.Context) (map[ident.Shard]restore.Shard, error) {
 	if s.logs == nil {
 		return s.backedUp, nil
 	}
 	s.upgraded = true
-	shards := map[ident.Shard]shardCopy{}
+	shards := map[ident.Shard]restore.Shard{}
 	maps.Copy(shards, s.backedUp)
 	for _, group := range s.directory.Layout().ReadyShards() {
-		shard, found, err := readLog(ctx, s, group, newShardCopy)
+		shard, found, err := readLog(ctx, s, group, restore.NewShard)
 		if err != nil {
 			return nil, err
 		}
 		shard.Convert()
-		if other, has := s.backedUp[group]; found && (!has || !shard.isBehind(other)) {
+		if other, has := s.backedUp[group]; found && (!has || !shard.IsBehind(other)) {
 			shards[group] = shard
 		}
 	}
@@ -238,7 +238,7 @@ func (s *source) loadShards(ctx context.Context) (map[ident.Shard]shardCopy, err
 		s.directory = latest.State
 	}
 	for group, shard := range s.backedUp {
-		if shards[group].aheadOf(s.directory) { // The store has lost the end of the directory's log.
+		if shards[group].AheadOf(s.directory) { // The store has lost the end of the directory's log.
 			s.directory.Do(directory.Command{Rollback: new(struct{})})
 			shards[group] = shard
 		}
@@ -287,10 +287,10 @@ func (s *source) witnessed(ctx context.Context, group ident.Shard) (replica.Poin
 	return point, err
 }
 
-// origin names what is restored. A log has no dates, and a copy of a store may be of any age.
+// origin names what is restored.
 func (s *source) origin() string {
 	if s.logs != nil {
-		return "the logs in the blob store"
+		return restore.FromLogs
 	}
 	return s.taken.Format(time.RFC3339)
 }

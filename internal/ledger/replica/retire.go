@@ -28,6 +28,11 @@ func MarkedGroups(ctx context.Context, store blob.Store, prefix string) (map[str
 	return stored.MarkedGroups(ctx, store, prefix)
 }
 
+// WitnessedNames returns each Name under a prefix of which a witness has a mark.
+func WitnessedNames(ctx context.Context, witness blob.Store, prefix string) (map[string]bool, error) {
+	return stored.WitnessedNames(ctx, witness, prefix)
+}
+
 // CheckUnretired returns ErrRetired if a group has a tombstone.
 func (m Marks) CheckUnretired(ctx context.Context, group GroupID) error {
 	_, err := m.cell(group).Load(ctx)

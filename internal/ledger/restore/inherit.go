@@ -62,6 +62,11 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err := h.findArchives(ctx); err != nil {
 		return err
 	}
+	if earlier.latest != nil {
+		if err := h.takeLateResults(ctx, *earlier.latest); err != nil {
+			return err
+		}
+	}
 	superseded, err := k.earlierIncarnations(ctx)
 	if err == nil {
 		err = h.take(ctx, directory.Inherit{

@@ -156,15 +156,30 @@ func (k *Keeper) retireDirectories(ctx context.Context) (ended []ident.Hash, err
 }
 
 // retireAtWitness ends the others wherever their store is. So a restore on a copy of the store finds a cluster that runs on.
+// This store may be empty, or from before they began, so the witness must name them too.
 func (k *Keeper) retireAtWitness(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, retireTimeout)
 	defer cancel()
-	others, err := atWitness(ctx, k.Blobs, k.CurrentWitness(), k.Vault, Marks(k.Blobs, k.Vault).Name)
+	own := Marks(k.Blobs, k.Vault)
+	if own.Witness = k.CurrentWitness(); own.Witness.Store == nil {
+		return nil
+	}
+	names, err := replica.WitnessedNames(ctx, own.Witness.Store, path.Dir(own.Name))
+	if err != nil {
+		return fmt.Errorf("the witness cannot be read: %w", err)
+	}
+	marked, err := replica.MarkedGroups(ctx, k.Blobs, path.Dir(own.Name))
 	if err != nil {
 		return err
 	}
+	for name := range marked {
+		names[name] = true
+	}
+	delete(names, own.Name)
 	var retiring errgroup.Group
-	for _, other := range others {
+	for name := range names {
+		other := own.AtWitness()
+		other.Name = name
 		retiring.Go(func() error { return other.RetireIfStopped(ctx, directoryGroup) })
 	}
 	return retiring.Wait()

@@ -93,28 +93,6 @@ type sighting struct {
 // AskWitness asks about the incarnations that the store has heard of, and the vault's own, but for the one that is named.
 // It must come before ReadLogs, since a cluster that runs may commit between the two.
 func AskWitness(ctx context.Context, store blob.Store, witness replica.Witness, vault *custody.Vault, except string) (Witnessed, error) {
-	others, err := atWitness(ctx, store, witness, vault, except)
-	if err != nil {
-		return nil, err
-	}
-	seen := Witnessed{}
-	for _, other := range others {
-		point, err := other.Point(ctx, directoryGroup)
-		doubted, again := other.Doubted(ctx, directoryGroup)
-		ended := errors.Is(err, replica.ErrRetired)
-		if err == nil || ended {
-			err = again
-		}
-		if err != nil && !errors.Is(err, replica.ErrRetired) {
-			return nil, fmt.Errorf("the witness cannot be read: %w", err)
-		}
-		seen[other.Name] = sighting{point, ended, doubted}
-	}
-	return seen, nil
-}
-
-// atWitness returns where the witness has those incarnations' marks. It returns none if the cluster has no witness.
-func atWitness(ctx context.Context, store blob.Store, witness replica.Witness, vault *custody.Vault, except string) (others []replica.Marks, _ error) {
 	if witness.Store == nil {
 		return nil, nil
 	}
@@ -126,10 +104,30 @@ func atWitness(ctx context.Context, store blob.Store, witness replica.Witness, v
 	}
 	names[marks.Name] = nil
 	delete(names, except)
+	seen := Witnessed{}
 	for marks.Name = range names {
-		others = append(others, marks.AtWitness())
+		if seen[marks.Name], err = sight(ctx, marks); err != nil {
+			return nil, err
+		}
 	}
-	return others, nil
+	return seen, nil
+}
+
+func sight(ctx context.Context, marks replica.Marks) (at sighting, err error) {
+	at.Point, err = marks.AtWitness().Point(ctx, directoryGroup)
+	if at.ended = errors.Is(err, replica.ErrRetired); err == nil || at.ended {
+		at.doubted, err = marks.AtWitness().Doubted(ctx, directoryGroup)
+	}
+	// One that ended while the cluster was without this witness has its tombstone only in the store. The witness cannot vouch for its end.
+	if !at.ended && (err == nil || errors.Is(err, replica.ErrReleased)) {
+		if last, failure := marks.Point(ctx, directoryGroup); errors.Is(failure, replica.ErrRetired) && last.Index >= at.Index {
+			return sighting{at.Point, true, at.doubted || err != nil}, nil
+		}
+	}
+	if err != nil && !errors.Is(err, replica.ErrRetired) {
+		return at, fmt.Errorf("the witness cannot be read: %w", err)
+	}
+	return at, nil
 }
 
 // Check returns ErrOldCopy if the logs lack something that the witness has seen.

@@ -19,6 +19,8 @@ type past struct {
 	owners, machines uint32
 	// reach has the last version of each life, and is never nil.
 	reach []uint64
+	// latest is the last incarnation's log, or nil if that stored none.
+	latest *Log
 	// witnessed tells that the witness shows this to be all.
 	witnessed bool
 }
@@ -47,7 +49,7 @@ func (k *Keeper) readPast(ctx context.Context, expected directory.Expected) (pas
 		return past{}, err
 	}
 	p := logs.past()
-	p.witnessed = seen.proves(logs[0])
+	p.latest, p.witnessed = &logs[0], seen.proves(logs[0])
 	return p, nil
 }
 

@@ -42,6 +42,8 @@ var (
 // Unusable reports whether an error of Load tells of a cell that was read, and has neither a mark to go by nor a tombstone.
 func Unusable(err error) bool { return errors.Is(err, ErrLaterRelease) || errors.Is(err, ErrReleased) }
 
+const marksFolder, witnessName = "marks/", "/witness-"
+
 // A Log names one group's log, and has the key to it.
 type Log struct {
 	Name  string
@@ -71,12 +73,12 @@ type Slot struct {
 
 // Head returns the slot of the head.
 func (l Log) Head(store blob.Store) Slot {
-	return Slot{l, store, fmt.Sprintf("marks/%s/%d", l.Name, l.Group)}
+	return Slot{l, store, fmt.Sprint(marksFolder, l.Name, "/", l.Group)}
 }
 
 // Witness returns the slot of the witness's mark.
 func (l Log) Witness(store blob.Store) Slot {
-	return Slot{l, store, fmt.Sprintf("marks/%s/witness-%d", l.Name, l.Group)}
+	return Slot{l, store, fmt.Sprint(marksFolder, l.Name, witnessName, l.Group)}
 }
 
 // A Cell is what a slot held. One that is missing has no Version, and one that is damaged has nothing else.

@@ -136,3 +136,17 @@ func MarkedGroups(ctx context.Context, store blob.Reader, prefix string) (map[st
 	}
 	return groups, nil
 }
+
+// WitnessedNames returns each Name under a prefix of which a witness has a mark. It has no receipts.
+func WitnessedNames(ctx context.Context, witness blob.Reader, prefix string) (map[string]bool, error) {
+	names := map[string]bool{}
+	for info, err := range witness.List(ctx, marksFolder+prefix) {
+		if err != nil {
+			return nil, err
+		}
+		if name, _, found := strings.Cut(strings.TrimPrefix(info.Key, marksFolder), witnessName); found {
+			names[name] = true
+		}
+	}
+	return names, nil
+}

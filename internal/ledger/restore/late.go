@@ -1,0 +1,63 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"capline/internal/kernel"
+	"capline/internal/ledger/directory"
+	"capline/internal/ledger/replica"
+	"capline/internal/proto/ident"
+)
+
+// takeLateResults archives each job of which the earlier ledgers' logs have more than the restore brought.
+// Those ledgers may have accepted results, and shown them, from when it read their logs until they were stopped.
+func (h *heir) takeLateResults(ctx context.Context, earlier Log) error {
+	busy := map[ident.Shard]bool{}
+	for j := range earlier.LiveJobs() {
+		busy[j.Shard] = true
+	}
+	for _, group := range slices.Sorted(maps.Keys(busy)) { // One at a time, since each takes a shard's memory.
+		if err := h.takeLateResultsOf(ctx, earlier, group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *heir) takeLateResultsOf(ctx context.Context, earlier Log, group ident.Shard) error {
+	shard := NewShard()
+	if _, err := replica.ReadStored(ctx, h.Blobs, earlier.Marks, replica.GroupID(group), shard); errors.Is(err, replica.ErrNoChain) {
+		return nil // The restore has said so.
+	} else if err != nil {
+		return err
+	}
+	if shard.Convert(); shard.AheadOf(earlier.State) || shard.Kernel.RolledBack() {
+		return nil
+	}
+	shard.EndJobs(earlier.State, group, FromLogs)
+	for _, j := range shard.Kernel.Jobs() {
+		if !h.lacksPartOf(j) {
+			continue
+		}
+		archive, err := h.Archives.WriteUnhosted(ctx, j)
+		if err == nil {
+			err = h.takeArchive(ctx, archive)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *heir) lacksPartOf(later *kernel.Job) (lacks bool) {
+	h.directory.Inspect(func(state *directory.State) {
+		j, known := state.Job(later.Order().ID)
+		work := WorkOf(later)
+		lacks = known && !j.Place.Gone() && work > j.Copied && (j.Archive == nil || state.WouldDisplace(&directory.Archive{Job: j.Order.ID, Work: work}))
+	})
+	return lacks
+}
