@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/restore"
 	"capline/internal/ledger/setup"
+	"capline/internal/proto/api"
 	"capline/internal/worker/agent"
 )
 
@@ -21,33 +23,41 @@ func TestARestoreKeepsTheResultsThatWereShownAfterItsCommand(t *testing.T) {
 		w.open()
 		fleet := w.addKeepers("owner", 3)
 		fleet.order((*agent.Agent).Pause)
-		before := must.Get(w.submit(w.ctx, w.customer))
+		submit := func() *client.Job { // It has many times the tasks that the fleet can hold.
+			groups := make([][]client.Document, 2000)
+			for i := range groups {
+				groups[i] = []client.Document{{ID: fmt.Sprint(i), Bytes: fmt.Append(nil, api.NewSecret().Hash())}}
+			}
+			input := client.InputOf(groups)
+			j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true}))
+			must.Get(w.customer.Submit(w.ctx, j, input, nil))
+			return j
+		}
+		before := submit()
 		w.backUp()
 		config, dir := w.ledgers[0].config, filepath.Join(w.newFolder(), "restored")
 		store := setup.GuardStore(w.storeOf(w.visitor("restorer")), config.Blobs, config.Vault().Root())
 		must.Get(backup.Restore(w.ctx, dir, w.backups[0], config, backup.Options{Store: store}))
 
-		after := must.Get(w.submit(w.ctx, w.customer))
-		var allow []func()
-		for _, j := range []*client.Job{before, after} { // So only the shards' logs have them.
-			allow = append(allow, w.refuse(refusal{prefix: "archives/" + j.ID().String()}))
+		after := submit()
+		for _, k := range fleet {
+			k.agent.Load().Resume()
 		}
-		fleet.order((*agent.Agent).Resume)
 		for _, j := range []*client.Job{before, after} {
-			for must.Get(w.customer.Status(w.ctx, j.ID())).Accepted < 4 {
-				time.Sleep(time.Second)
+			for must.Get(w.customer.Status(w.ctx, j.ID())).Accepted == 0 {
+				time.Sleep(10 * time.Millisecond)
 			}
 		}
+		fleet.kill()
+		time.Sleep(5 * time.Second)
 		shown := [][]string{w.resultsOf(before), w.resultsOf(after)}
 		restart := killAll(w.ledgers)
-		time.Sleep(time.Minute)
-		inTurn(allow...)()
 		w.mount(dir)
 		restart()
 		w.awaitWhole()
 		for i, j := range []*client.Job{before, after} {
 			if now := w.resultsOf(j); len(now) == 0 || !slices.Equal(now, shown[i]) {
-				w.failf("job %d had the results %q, and has %q", i, shown[i], now)
+				w.failf("job %d had %d results, and has %d, or others", i, len(shown[i]), len(now))
 			}
 		}
 	})
