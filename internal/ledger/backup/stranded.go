@@ -11,6 +11,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/replica"
+	"capline/internal/ledger/restore"
 	"capline/internal/migrate"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
@@ -38,7 +39,7 @@ func (f folder) downloadStranded(ctx context.Context, ledgers *mesh.Mesh, group 
 	if group == layout.Directory {
 		return saveWhole(f, group, headway.Reader(ctx, stream), migrate.NewDirectory())
 	}
-	return saveWhole(f, group, headway.Reader(ctx, stream), newShardCopy())
+	return saveWhole(f, group, headway.Reader(ctx, stream), restore.NewShard())
 }
 
 func saveWhole[T any](f folder, group ident.Shard, from io.Reader, machine replica.Machine[T]) error {
