@@ -119,7 +119,7 @@ func (c *Client) Merge(ctx context.Context, names ...string) (MergeReply, error)
 
 // PreviewMerge says what Merge would do to each job, and changes nothing.
 func (c *Client) PreviewMerge(ctx context.Context, names ...string) (MergeReply, error) {
-	return api.Merge.Call(ctx, c.caller, api.MergeRequest{Names: names, DryRun: true})
+	return c.caller.PreviewMerge(ctx, names)
 }
 
 // Merges lists every merge, oldest first.

@@ -172,6 +172,7 @@ func TestCluster(t *testing.T) {
 		"AJobIsDealtAsFarAsItIsUploaded":              aJobIsDealtAsFarAsItIsUploaded,
 		"AnUploadThatStaysBrokenOffEndsItsJob":        anUploadThatStaysBrokenOffEndsItsJob,
 		"ARevocationStopsKeysOnceAcknowledged":        aRevocationStopsKeys,
+		"ALongReplyComesWhole":                        aLongReplyComesWhole,
 		"EveryLedgerAnswersACall":                     everyLedgerAnswersACall,
 		"HealthIsAnsweredWithoutAQuorum":              healthIsAnsweredWithoutAQuorum,
 	} {

@@ -5,27 +5,19 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"iter"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/blob"
 	"capline/internal/kernel"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/escrow"
-	"capline/internal/ledger/lead"
-	"capline/internal/ledger/rpc"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/pack"
 )
-
-// fanOut is how many jobs one call reads at once.
-const fanOut = 256
 
 func (c *caller) status(ctx context.Context, ref api.JobRef) (api.JobStatus, error) {
 	status, err := c.statusAfter(ctx, ref.Job, nil)
@@ -130,89 +122,6 @@ func namesOf(state *directory.State, enrollments []ident.Enrollment) map[ident.E
 		names[enrollments[i]] = name
 	}
 	return names
-}
-
-// visibleJobs yields the jobs and slices that the caller sees, oldest first.
-func (c *caller) visibleJobs(state *directory.State) iter.Seq[*directory.Job] {
-	jobs := state.AllJobs()
-	if c.role == directory.Customer {
-		jobs = state.JobsBy(c.id)
-	}
-	return func(yield func(*directory.Job) bool) {
-		jobs(func(j *directory.Job) bool { return j.AwaitsRegister() || !c.sees(j) || yield(j) })
-	}
-}
-
-// eachJob visits jobs side by side, and stops at the first error.
-func eachJob[T any](ctx context.Context, ids []ident.Job, visit func(context.Context, ident.Job) (T, error)) ([]T, error) {
-	values := make([]T, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(fanOut)
-	for i, id := range ids {
-		group.Go(func() (err error) {
-			values[i], err = visit(ctx, id)
-			return err
-		})
-	}
-	return values, group.Wait()
-}
-
-func (c *caller) jobs(ctx context.Context, request api.JobsRequest) (api.JobList, error) {
-	// Deleted jobs keep their places in the order, so a deletion between two pages skips nothing.
-	var ids []ident.Job
-	var list api.JobList
-	skip := request.Skip
-	c.directory.Inspect(func(state *directory.State) {
-		for j := range c.visibleJobs(state) {
-			switch {
-			case j.Order.Slice.Index > 0:
-			case skip > 0:
-				skip--
-			case len(ids) < api.MaxJobsPage:
-				ids = append(ids, j.Order.ID)
-			default:
-				list.Next = request.Skip + api.MaxJobsPage
-				return
-			}
-		}
-	})
-	if skip != 0 {
-		return api.JobList{}, api.Errorf(api.Invalid, "there is no page of jobs at %d", request.Skip)
-	}
-	// A job that cannot be read in time is listed with its problem, so that one dead shard does not hide the rest.
-	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
-	defer cancel()
-	statuses, err := eachJob(ctx, ids, func(ctx context.Context, id ident.Job) (api.JobStatus, error) {
-		status, err := c.statusAfter(ctx, id, nil)
-		switch {
-		case api.CodeOf(err) == api.NotFound:
-			return api.JobStatus{}, nil
-		case err != nil && !lead.Deposed(err):
-			status.Problem, err = err.Error(), nil
-		}
-		return status, err
-	})
-	if n := fitting(statuses); n < len(statuses) {
-		statuses, list.Next = statuses[:n], request.Skip+n
-	}
-	list.Jobs = slices.DeleteFunc(statuses, func(s api.JobStatus) bool { return s.Customer == "" })
-	return list, err
-}
-
-// fitting counts the first of some statuses whose findings leave half of a reply for all else. It takes at least one.
-func fitting(statuses []api.JobStatus) int {
-	const numberBytes = 12
-	size := 0
-	for n, s := range statuses {
-		size += numberBytes * (len(s.Dependent) + len(s.Disputed))
-		for _, o := range s.Overruns {
-			size += numberBytes*len(o.Groups) + (2*numberBytes+directory.MaxName)*len(o.Enrollments)
-		}
-		if n > 0 && size > api.MaxReply/2 {
-			return n
-		}
-	}
-	return len(statuses)
 }
 
 func (c *caller) exposures(ctx context.Context, request api.ExposuresRequest) (api.ExposureList, error) {

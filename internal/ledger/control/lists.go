@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/headway"
 	"capline/internal/base/together"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/directory"
@@ -150,6 +151,7 @@ func (c *caller) storedLists(ctx context.Context) (heads, error) {
 			return found, fmt.Errorf("the blob store does not give the lists of documents that were sent: %w", err)
 		}
 		found.add(info.Key, c.Vault.Incarnation())
+		headway.Note(ctx)
 	}
 	return found, nil
 }

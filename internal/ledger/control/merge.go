@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 
 	"capline/internal/kernel/roster"
 	"capline/internal/ledger/directory"
@@ -13,6 +14,11 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 	if err := checkBatch(request.Names, 0); err != nil {
 		return reply, err
 	}
+	if request.DryRun {
+		return api.JoinPreview(func(from int) (api.PreviewPage, error) {
+			return c.previewMerge(ctx, api.PreviewRequest{Names: request.Names, From: from})
+		})
+	}
 	command := directory.Merge{Seen: c.seen, Names: request.Names, Dated: true, ByOwner: true}
 	var merge roster.Merge
 	describe := func(state *directory.State) {
@@ -22,10 +28,6 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 	}
 	c.directory.Inspect(describe)
 	if err != nil {
-		return reply, err
-	}
-	if request.DryRun {
-		reply.Effects, err = c.preview(ctx, merge)
 		return reply, err
 	}
 	outcome, err := c.directory.Commit(ctx, directory.Command{Merge: &command}, nil)
@@ -42,13 +44,23 @@ func (c *caller) merge(ctx context.Context, request api.MergeRequest) (reply api
 	return reply, err
 }
 
-func (c *caller) merges(ctx context.Context, _ api.None) (list api.MergeList, _ error) {
+// mergesAtOnce is how many merges are named under one hold of the directory's lock.
+const mergesAtOnce = 1000
+
+func (c *caller) merges(ctx context.Context, _ api.None) (api.MergeList, error) {
 	c.directory.AwaitFirstSave(ctx)
-	c.directory.Inspect(func(state *directory.State) {
-		records := state.MergeRecords()
-		for _, record := range records[max(0, len(records)-api.MaxPage):] {
-			list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: dirlog.Acknowledged(state, record.Version)})
-		}
-	})
-	return list, nil
+	return listMerges(c.directory.Inspect), nil
+}
+
+func listMerges(inspect func(func(*directory.State))) (list api.MergeList) {
+	var records []directory.MergeRecord
+	inspect(func(state *directory.State) { records = state.MergeRecords() })
+	for some := range slices.Chunk(records, mergesAtOnce) {
+		inspect(func(state *directory.State) {
+			for _, record := range some {
+				list.Merges = append(list.Merges, api.MergeRecord{Names: state.Names(record.Enrollments), Acknowledged: dirlog.Acknowledged(state, record.Version)})
+			}
+		})
+	}
+	return list
 }

@@ -88,6 +88,9 @@ type suspects struct {
 	inputs  map[ident.Job]bool
 }
 
+// siftWithin is a scrape's time for ruling ended jobs out. Those that it does not reach are read, by this scrape or a later one.
+const siftWithin = rpc.AnswerWithin / 5
+
 // briefs describes the live jobs, and any that may be over the cap. It asks each shard once, and reads a job by itself
 // only if its shard had no word on it, or the exposure of other slices, other runs or later merges may count.
 func (c *caller) briefs(ctx context.Context) map[ident.Job]brief {
@@ -95,18 +98,26 @@ func (c *caller) briefs(ctx context.Context) map[ident.Job]brief {
 	now := &suspects{inputs: map[ident.Job]bool{}}
 	maps.Copy(now.inputs, earlier.inputs)
 	live, inputOf := map[ident.Shard][]ident.Job{}, map[ident.Job]ident.Job{}
+	var past []directory.PastJob
+	var owners *directory.MergedOwners
 	c.directory.Inspect(func(state *directory.State) {
-		now.version = state.Version()
-		for _, id := range state.PerhapsOverCap(earlier.version) {
-			j, _ := state.Job(id)
-			now.inputs[state.WholeID(j.Order.Input())] = true
-		}
+		now.version, past, owners = state.Version(), state.PastJobsAfter(earlier.version), c.mergedOwners(state)
 		for j := range state.LiveJobs() {
 			if j.Order.Rerun != nil || !j.Order.Slice.IsZero() {
 				now.inputs[state.WholeID(j.Order.Input())] = true
 			} else if !j.AwaitsRegister() {
 				live[j.Shard] = append(live[j.Shard], j.Order.ID)
 			}
+		}
+	})
+	sifting, cancel := context.WithTimeout(ctx, siftWithin)
+	defer cancel()
+	past = slices.DeleteFunc(past, func(j directory.PastJob) bool { return sifting.Err() == nil && !owners.PerhapsOverCap(j) })
+
+	c.directory.Inspect(func(state *directory.State) {
+		for _, suspect := range past {
+			j, _ := state.Job(suspect.ID)
+			now.inputs[state.WholeID(j.Order.Input())] = true
 		}
 		for input := range now.inputs {
 			for _, run := range state.Runs(input) {

@@ -30,34 +30,93 @@ func (p *proposal) tagsFor(run *job.Order) job.Tags {
 	return p.tags
 }
 
-// preview works out what a merge would do to every job, the ended ones too.
-func (c *caller) preview(ctx context.Context, merge roster.Merge) ([]api.JobEffect, error) {
+// previewMerge works out what a merge would do to the next page of uploads, the ended ones too.
+func (c *caller) previewMerge(ctx context.Context, request api.PreviewRequest) (page api.PreviewPage, err error) {
+	if err := checkBatch(request.Names, 0); err != nil {
+		return page, err
+	}
 	var p proposal
-	var inputs []ident.Job
-	place, runsOf := map[ident.Job]int{}, map[ident.Job][]directory.Job{}
+	var owners *directory.MergedOwners
+	var all uploadsToPreview
 	c.directory.Inspect(func(state *directory.State) {
-		p.members = state.Union(merge)
+		var merge roster.Merge
+		if merge, err = state.Resolve(directory.Merge{Seen: c.seen, Names: request.Names}); err != nil {
+			return
+		}
+		p.members, owners = state.Union(merge), c.mergedOwners(state)
 		p.tags, p.stands = state.CommonTags(p.members), len(state.Union(merge[:1])) == len(p.members)
-		p.cleared = state.Cleared(p.members)
-		mayHaveRead := func(run directory.Job) bool { return state.MayHaveRead(&run, p.members) || mayBeCutShort(&run) }
-		for j := range c.visibleJobs(state) {
-			place[j.Order.ID] = len(place)
-			if input := j.Order.Input(); !j.Place.Gone() && runsOf[input] == nil {
-				if runs := state.Runs(input); slices.ContainsFunc(runs, mayHaveRead) {
-					inputs, runsOf[input] = append(inputs, input), runs
-				}
-			}
+		p.cleared, page.Names = state.Cleared(p.members), state.Names(p.members)
+		all = c.uploadsFrom(state, request.From)
+	})
+	if err != nil {
+		return page, err
+	}
+	byUpload, err := fillPage(ctx, all.uploads, func(ctx context.Context, id ident.Job) ([]api.JobEffect, int, error) {
+		effects, err := c.previewUpload(ctx, all.inputs[id], owners, &p)
+		return effects, len(effects) * effectBytes, err
+	})
+	for _, effect := range slices.Concat(byUpload...) {
+		at, known := all.place[effect.Job]
+		if !known { // It is a rerun that has opened since.
+			at = len(all.place)
+		}
+		page.Effects = append(page.Effects, api.PlacedEffect{Place: at, Effect: effect})
+	}
+	if len(byUpload) < len(all.uploads) {
+		page.Next = request.From + len(byUpload)
+	}
+	return page, err
+}
+
+type uploadsToPreview struct {
+	uploads []listed
+	// inputs has each upload's slices, and place numbers all jobs.
+	inputs map[ident.Job][]ident.Job
+	place  map[ident.Job]int
+}
+
+// uploadsFrom lists the uploads after the first so many. Deleted ones keep their places, and so does one of which a restore found only a part.
+func (c *caller) uploadsFrom(state *directory.State, from int) uploadsToPreview {
+	all := uploadsToPreview{inputs: map[ident.Job][]ident.Job{}, place: map[ident.Job]int{}}
+	for j := range c.visibleJobs(state) {
+		all.place[j.Order.ID] = len(all.place)
+		upload := j.Order.WholeID()
+		if first, known := state.Job(upload); known {
+			upload = first.Order.Input()
+		}
+		if all.inputs[upload] == nil {
+			all.uploads = append(all.uploads, listed{upload, listedOf(j).groups})
+		}
+		if input := j.Order.Input(); !slices.Contains(all.inputs[upload], input) {
+			all.inputs[upload] = append(all.inputs[upload], input)
+		}
+	}
+	all.uploads = all.uploads[max(0, min(from, len(all.uploads))):]
+	return all
+}
+
+// effectBytes is about what an effect takes in a reply.
+const effectBytes = 300
+
+// previewUpload returns the effects on all runs of a job's documents. It opens no archive of an upload that the owner cannot have read.
+func (c *caller) previewUpload(ctx context.Context, inputs []ident.Job, owners *directory.MergedOwners, p *proposal) ([]api.JobEffect, error) {
+	var runsBySlice [][]directory.Job
+	c.directory.Inspect(func(state *directory.State) {
+		for _, input := range inputs {
+			runsBySlice = append(runsBySlice, state.Runs(input))
 		}
 	})
-	byInput, err := eachJob(ctx, inputs, func(ctx context.Context, input ident.Job) ([]api.JobEffect, error) {
-		return c.previewRuns(ctx, runsOf[input], &p)
+	runsBySlice = slices.DeleteFunc(runsBySlice, func(runs []directory.Job) bool {
+		return !slices.ContainsFunc(runs, func(run directory.Job) bool { return !run.Place.Gone() }) ||
+			!slices.ContainsFunc(runs, func(run directory.Job) bool { return owners.MayHaveRead(&run, p.members) || mayBeCutShort(&run) })
 	})
-	effects := slices.DeleteFunc(slices.Concat(byInput...), func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" && !e.Partial })
-	if err == nil {
-		effects, err = c.joinEffects(ctx, effects, &p)
+	bySlice, err := eachSlice(ctx, runsBySlice, func(ctx context.Context, runs *[]directory.Job) ([]api.JobEffect, error) {
+		return c.previewRuns(ctx, *runs, p)
+	})
+	if err != nil {
+		return nil, err
 	}
-	slices.SortFunc(effects, func(a, b api.JobEffect) int { return place[a.Job] - place[b.Job] })
-	return effects, err
+	return c.joinEffects(ctx, slices.DeleteFunc(slices.Concat(bySlice...), func(e api.JobEffect) bool { return e.Exposure == 0 && e.Problem == "" && !e.Partial }), p)
 }
 
 func mayBeCutShort(run *directory.Job) bool {

@@ -83,8 +83,6 @@ type finding struct {
 	More    bool
 }
 
-var queryRPC = rpc.Path[query, finding]("/v1/control/query")
-
 // find looks up a job that the caller may know of. Another customer's is answered just as one that never existed.
 func (c *caller) find(id ident.Job) (bound directory.Job, merges int, err error) {
 	var exists bool
@@ -119,7 +117,7 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 		if err := c.awaitAimed(ctx, &bound, &q); err != nil {
 			return bound, finding{}, err
 		}
-		found, err := queryRPC.Call(ctx, c.Mesh, bound.Shard, q)
+		found, err := c.sendQuery(ctx, q)
 		if !found.Missing && !found.Unchecked && api.CodeOf(err) != api.Damaged {
 			return bound, found, err
 		}
@@ -139,11 +137,16 @@ func (c *caller) ask(ctx context.Context, id ident.Job, q query) (directory.Job,
 // aim tells a query where one of the caller's jobs is now.
 func (c *caller) aim(id ident.Job, q *query) (directory.Job, error) {
 	bound, merges, err := c.find(id)
-	if err == nil {
-		q.Job, q.Shard, q.Archive, q.Merges = id, bound.Shard, bound.Archive, merges
-		c.directory.Inspect(func(state *directory.State) { q.kept = state.KeptStatusStands(&bound) })
+	if err != nil {
+		return bound, err
 	}
-	return bound, err
+	q.Job, q.Shard, q.Archive, q.Merges, q.kept = id, bound.Shard, bound.Archive, merges, false
+	if bound.Archive != nil && q.statusOnly() {
+		var owners *directory.MergedOwners
+		c.directory.Inspect(func(state *directory.State) { owners = c.mergedOwners(state) })
+		q.kept = owners.KeptStatusStands(&bound)
+	}
+	return bound, nil
 }
 
 // awaitAimed returns once a job's shard can answer a query, which it dates by the caller's token.
@@ -160,7 +163,7 @@ func (c *caller) awaitAimed(ctx context.Context, bound *directory.Job, q *query)
 
 // askShard commits the cluster's own steps at a live job's shard, and returns the job's status, or nil if it has left.
 func (s *Server) askShard(ctx context.Context, j *directory.Job, steps kernel.Entry) (*job.Status, error) {
-	found, err := queryRPC.Call(ctx, s.Mesh, j.Shard, query{Job: j.Order.ID, Shard: j.Shard, Steps: steps})
+	found, err := s.sendQuery(ctx, query{Job: j.Order.ID, Shard: j.Shard, Steps: steps})
 	if err != nil || found.Missing {
 		return nil, err
 	}

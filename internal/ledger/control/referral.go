@@ -56,7 +56,7 @@ func fromShard[Q, R any](plan func(*caller, context.Context, Q) (query, error), 
 		return q, c.awaitAimed(ctx, &bound, &q)
 	}
 	return pageRead{refer, func(s *Server, ctx context.Context, _ api.Call, q query) (any, bool) {
-		found, err := queryRPC.Call(ctx, s.Mesh, q.Shard, q)
+		found, err := s.sendQuery(ctx, q)
 		if err != nil || found.Missing {
 			return nil, false
 		}

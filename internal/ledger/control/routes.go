@@ -53,6 +53,7 @@ func routes() map[string]handler {
 	h := map[string]handler{}
 	handle(h, api.WhoAmI, quick, (*caller).whoAmI)
 	handle(h, api.InnerKey, quick, (*caller).innerKey)
+	handle(h, api.ReplyPages, paged, (*caller).replyPage)
 	handle(h, api.Enroll, quick, (*caller).enroll)
 	handle(h, api.Leave, quick, (*caller).leave)
 
@@ -113,6 +114,7 @@ func routes() map[string]handler {
 	handle(h, api.NumberOwner, quick, (*caller).numberOwner)
 	handle(h, api.Reissue, quick, (*caller).reissue)
 	handle(h, api.Merge, slow, (*caller).merge)
+	handle(h, api.PreviewMerge, slowPaged, (*caller).previewMerge)
 	handle(h, api.Merges, paged, (*caller).merges)
 	handle(h, api.Hints, paged, (*caller).hints)
 	handle(h, api.Fleet, quick, (*caller).fleet)

@@ -145,7 +145,10 @@ func (c *caller) align(ctx context.Context, all sliced) (waits bool, _ error) {
 	defer cancel()
 	var merges []roster.Merge
 	var merged uint64
-	c.directory.Inspect(func(state *directory.State) { merges, merged = state.Merges(), state.LastMerging() })
+	var owners *directory.MergedOwners
+	c.directory.Inspect(func(state *directory.State) {
+		merges, merged, owners = state.Merges(), state.LastMerging(), c.mergedOwners(state)
+	})
 	noted, _ := c.aligner.waiting.Load(all[0].Order.ID)
 	records, err := c.recordsOf(ctx, all, merged, query{})
 	if err != nil {
@@ -163,7 +166,7 @@ func (c *caller) align(ctx context.Context, all sliced) (waits bool, _ error) {
 			return true, nil
 		}
 	}
-	bars, err := c.ruling(ctx, all, records, merges, merged)
+	bars, err := c.ruling(ctx, all, records, owners, len(merges), merged)
 	if errors.Is(err, errMergedSince) {
 		return true, nil
 	} else if err != nil {
@@ -177,41 +180,35 @@ var errMergedSince = errors.New("there has been another merge")
 // ruling reads the exposures only if the statuses show that someone may be barred, which takes a merge.
 // Every slice has had the merges before it was read,
 // and the directory has had no more after that, so all answered for the same owners.
-func (c *caller) ruling(ctx context.Context, all sliced, records []record, merges []roster.Merge, merged uint64) (_ []job.Bar, err error) {
+func (c *caller) ruling(ctx context.Context, all sliced, records []record, owners *directory.MergedOwners, merges int, merged uint64) (_ []job.Bar, err error) {
 	var ruling job.Ruling
-	var owners roster.Roster
 	mayBar := func(r record) bool {
 		return r.lost || r.Status.LargestExposure > min(r.Status.Limit, r.Status.Terms.Cap) || len(r.Status.Overruns) > 0
 	}
-	if len(merges) > 0 && slices.ContainsFunc(records, mayBar) {
-		for _, merge := range merges {
-			owners.Merge(merge)
-		}
+	if merges > 0 && slices.ContainsFunc(records, mayBar) {
 		if records, err = c.recordsOf(ctx, all, merged, query{Exposures: true}); err != nil {
 			return nil, err
 		}
 		for i, r := range records {
 			ruling.Add(all[i].Order.Terms.Cap, exposuresIn(r.Exposures), r.Status.Overruns)
-			ruling.KeepLimit(r.Status.Limit, exposuresIn(r.Exposures), owners.Merged)
+			ruling.KeepLimit(r.Status.Limit, exposuresIn(r.Exposures), owners.Roster().Merged)
+		}
+	}
+	for i, r := range records {
+		if r.lost {
+			for owner := range owners.PossibleReaders(&all[i]) {
+				ruling.Suspect(owner)
+			}
 		}
 	}
 	stands := false
-	err = c.directory.Barrier(ctx, func(state *directory.State) {
-		stands = len(state.Merges()) == len(merges)
-		for i, r := range records {
-			for at := 0; r.lost && at < len(merges); at++ {
-				if members := state.Union(merges[at]); state.MayHaveRead(&all[i], members) {
-					ruling.Suspect(members[0])
-				}
-			}
-		}
-	})
+	err = c.directory.Barrier(ctx, func(state *directory.State) { stands = len(state.Merges()) == merges })
 	if err == nil && !stands {
 		err = errMergedSince
 	}
 	bars := ruling.Bars()
 	if err == nil {
-		err = c.widenBars(ctx, all[0].Order.ID, bars, owners.Members)
+		err = c.widenBars(ctx, all[0].Order.ID, bars, owners.Roster().Members)
 	}
 	return bars, err
 }

@@ -13,15 +13,18 @@ import (
 	"capline/internal/proto/job"
 )
 
-// presentOwners has every merge that a shard has answered with so far.
-func (c *caller) presentOwners() *roster.Roster {
-	var merges []roster.Merge
-	c.directory.Inspect(func(state *directory.State) { merges = state.Merges() })
-	owners := new(roster.Roster)
-	for _, merge := range merges {
-		owners.Merge(merge)
-	}
+// mergedOwners is called under the directory's lock, and what it returns is used outside it.
+func (s *Server) mergedOwners(state *directory.State) *directory.MergedOwners {
+	owners := state.MergedOwners(s.merged.Load())
+	s.merged.Store(owners)
 	return owners
+}
+
+// presentOwners has every merge that a shard has answered with so far. Callers share it, and must not change it.
+func (c *caller) presentOwners() *roster.Roster {
+	var owners *directory.MergedOwners
+	c.directory.Inspect(func(state *directory.State) { owners = c.mergedOwners(state) })
+	return owners.Roster()
 }
 
 // sumExposures adds up what each owner has read of each slice. It returns them in the order of the owners.

@@ -93,7 +93,7 @@ func (s *incarnation) HasLostHistory() bool { return s.WrittenOff.Runs > 0 || s.
 
 // MayHaveRead is false if none of the enrollments of some whole owners has read an archived job.
 func (s *incarnation) MayHaveRead(j *Job, enrollments []ident.Enrollment) bool {
-	return j.Archive == nil || j.Dropped <= s.Inherited || j.Archive.Readers.Among(enrollments) > 0
+	return mayHaveRead(j, enrollments, s.Inherited)
 }
 
 // WaiveRegister lets a restored directory open with whatever is left of the earlier history, even if that is nothing.

@@ -334,12 +334,12 @@ func TestAKeptStatusNeverStandsAfterAMerge(t *testing.T) {
 		s, backup := mergedInOtherSteps(t, steps[0], steps[1])
 		s.archiveJob(1)
 		s.restore(backup)
-		if s.archiveJob(2); !s.KeptStatusStands(s.job(ident.Job{2})) {
+		if s.archiveJob(2); !s.MergedOwners(nil).KeptStatusStands(s.job(ident.Job{2})) {
 			t.Error("a job that has every merge must be loaded")
 		}
 		s.do(merging(s.State, "owner-4", "owner-5"))
 		for _, j := range s.Jobs() {
-			if s.KeptStatusStands(&j) {
+			if s.MergedOwners(nil).KeptStatusStands(&j) {
 				t.Errorf("job %s hides the last merge", j.Order.ID)
 			}
 		}

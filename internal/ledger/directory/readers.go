@@ -35,57 +35,96 @@ func ReadersOf(exposures iter.Seq[job.Exposure]) Readers {
 	return readers
 }
 
-// Among returns the most of some enrollments that can be readers.
-func (r Readers) Among(enrollments []ident.Enrollment) (most int) {
-	for _, e := range enrollments {
-		if len(r) == 0 || r[int(e)/8%len(r)]&(1<<(e%8)) != 0 {
+// amongUpTo returns the most of some enrollments that can be readers. It stops counting at enough.
+func (r Readers) amongUpTo(enrollments []ident.Enrollment, enough int) (most int) {
+	for i := 0; i < len(enrollments) && most < enough; i++ {
+		if e := enrollments[i]; len(r) == 0 || r[uint32(e)/8%uint32(len(r))]&(1<<(e%8)) != 0 {
 			most++
 		}
 	}
 	return most
 }
 
-// mostJoined returns the most readers of an archived job that are now one owner, by the merges from a number on.
+// A PastJob has what tells whether merges have changed a job's status. It stays valid without the directory's lock.
+type PastJob struct {
+	ID      ident.Job
+	archive *Archive
+	dropped uint64
+	// selective tells that the job says who may read.
+	selective bool
+	// fromMerge is the first merge that counts.
+	fromMerge int
+}
+
+func pastJob(j *Job, fromMerge int) PastJob {
+	return PastJob{j.Order.ID, j.Archive, j.Dropped, !j.Order.Terms.Readers.IsZero(), fromMerge}
+}
+
+// mayJoin reports whether so many readers of an archived job may have become one owner. One is enough if the job says who may read.
 // Another incarnation counted its merges in another list, and may have had some that are lost, so its archives give no bound.
-func (s *tagTable) mostJoined(j *Job, from int) (most int) {
-	if j.Dropped <= s.Inherited && from < len(s.MergeLog) {
-		return int(ident.MaxEnrollment)
+func (m *MergedOwners) mayJoin(j PastJob, readers int) bool {
+	if j.dropped <= m.inherited && j.fromMerge < m.merges {
+		return true
 	}
-	for _, record := range s.MergeLog[min(max(from, j.Archive.Merges), len(s.MergeLog)):] {
-		most = max(most, j.Archive.Readers.Among(s.owners.Members(record.Enrollments[0])))
+	if j.selective {
+		readers = 1
 	}
-	return most
+	for members := range m.since(max(j.fromMerge, j.archive.Merges)) {
+		if len(members) >= readers && j.archive.Readers.amongUpTo(members, readers) == readers {
+			return true
+		}
+	}
+	return false
 }
 
 // KeptStatusStands reports whether no merge has changed the status that was kept with a job's archive.
-func (s *tagTable) KeptStatusStands(j *Job) bool {
-	return j.Archive != nil && j.Archive.Status != nil && s.mostJoined(j, 0) < 2 && !s.mayBeForbidden(j, 0)
+func (m *MergedOwners) KeptStatusStands(j *Job) bool {
+	return j.Archive != nil && j.Archive.Status != nil && !m.mayJoin(pastJob(j, 0), 2)
 }
 
-func (s *tagTable) mayBeForbidden(j *Job, fromMerge int) bool {
-	return !j.Order.Terms.Readers.IsZero() && s.mostJoined(j, fromMerge) > 0
+// MayHaveRead is false if none of the enrollments of some whole owners has read an archived job.
+func (m *MergedOwners) MayHaveRead(j *Job, enrollments []ident.Enrollment) bool {
+	return mayHaveRead(j, enrollments, m.inherited)
 }
 
-// PerhapsOverCap lists the jobs that have left the ledgers, and in which an owner may have passed the cap by what
-// happened after a version. It leaves out those whose merged readers, each with the largest exposure, stay within the cap.
-func (s *tagTable) PerhapsOverCap(after uint64) (jobs []ident.Job) {
-	judge := func(j *Job, fromMerge int) {
-		switch a := j.Archive; {
+// PossibleReaders yields the lowest enrollment of each of the owners that may have read a job.
+func (m *MergedOwners) PossibleReaders(j *Job) iter.Seq[ident.Enrollment] {
+	return func(yield func(ident.Enrollment) bool) {
+		m.since(0)(func(members []ident.Enrollment) bool { return !m.MayHaveRead(j, members) || yield(members[0]) })
+	}
+}
+
+func mayHaveRead(j *Job, enrollments []ident.Enrollment, inherited uint64) bool {
+	return j.Archive == nil || j.Dropped <= inherited || j.Archive.Readers.amongUpTo(enrollments, 1) > 0
+}
+
+// PerhapsOverCap is false for a job whose merged readers, each with the largest exposure, stay within the cap, and may all read it.
+func (m *MergedOwners) PerhapsOverCap(j PastJob) bool {
+	if j.archive == nil || j.archive.Status == nil {
+		return true
+	}
+	largest, capGroups := j.archive.Status.LargestExposure, j.archive.Status.CapInForce()
+	if largest == 0 {
+		return j.selective && m.mayJoin(j, 1)
+	}
+	return largest > capGroups || m.mayJoin(j, int(capGroups/largest)+1)
+}
+
+// PastJobsAfter lists the jobs that have left the ledgers, and whose exposure may have changed after a version. It takes one pass over them.
+func (s *tagTable) PastJobsAfter(version uint64) (jobs []PastJob) {
+	first := sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > version })
+	merged, candidates := first < len(s.MergeLog), s.JobsAfter(version)
+	if merged {
+		candidates = s.AllJobs()
+	}
+	for j := range candidates {
+		switch {
 		case j.Place == Live:
-		case a == nil && j.Order.Rerun == nil: // A rerun's charges outlast its archive.
-		case a == nil, a.Status == nil, s.mayBeForbidden(j, fromMerge), int64(max(1, s.mostJoined(j, fromMerge)))*int64(a.Status.LargestExposure) > int64(a.Status.CapInForce()):
-			jobs = append(jobs, j.Order.ID)
-		}
-	}
-	for j := range s.JobsAfter(after) {
-		if after == 0 || max(j.Bound, j.Dropped, j.Noted) > after {
-			judge(j, 0)
-		}
-	}
-	first := sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > after })
-	if after > 0 && first < len(s.MergeLog) {
-		for j := range s.AllJobs() {
-			judge(j, first)
+		case j.Archive == nil && j.Order.Rerun == nil: // A rerun's charges outlast its archive.
+		case version == 0 || max(j.Bound, j.Dropped, j.Noted) > version:
+			jobs = append(jobs, pastJob(j, 0))
+		case merged:
+			jobs = append(jobs, pastJob(j, first))
 		}
 	}
 	return jobs

@@ -17,12 +17,26 @@ func readersOf(owners ...ident.Enrollment) Readers {
 	return ReadersOf(slices.Values(exposures))
 }
 
+func (r Readers) Among(enrollments []ident.Enrollment) int {
+	return r.amongUpTo(enrollments, len(enrollments))
+}
+
 // archiveReadBy archives a job with a cap of ten groups.
 func archiveReadBy(t *testing.T, s *State, id byte, largest uint32, readers Readers) {
 	bind := binding(id, 10)
 	do(t, s, bind)
 	status := &job.Status{State: job.Finished, Terms: bind.Bind.Order.Terms, Stored: 10, LargestExposure: largest}
 	do(t, s, Command{Archive: &Archive{Job: ident.Job{id}, Status: status, Merges: len(s.MergeLog), Readers: readers, Work: 1}})
+}
+
+func perhapsOverCap(s *State, after uint64) (jobs []ident.Job) {
+	owners := s.MergedOwners(nil)
+	for _, j := range s.PastJobsAfter(after) {
+		if owners.PerhapsOverCap(j) {
+			jobs = append(jobs, j.ID)
+		}
+	}
+	return jobs
 }
 
 func TestAMergeVoidsOnlyTheStatusesOfJobsThatTwoOfItsOwnersRead(t *testing.T) {
@@ -45,7 +59,7 @@ func TestAMergeVoidsOnlyTheStatusesOfJobsThatTwoOfItsOwnersRead(t *testing.T) {
 		do(t, s, merging(s, ownerName(step.a), ownerName(step.b)))
 		var voided []byte
 		for j := range s.AllJobs() {
-			if !s.KeptStatusStands(j) {
+			if !s.MergedOwners(nil).KeptStatusStands(j) {
 				voided = append(voided, j.Order.ID[0])
 			}
 		}
@@ -53,11 +67,11 @@ func TestAMergeVoidsOnlyTheStatusesOfJobsThatTwoOfItsOwnersRead(t *testing.T) {
 			t.Errorf("%+v voids %v", step, voided)
 		}
 		for _, after := range []uint64{0, before} {
-			if got := s.PerhapsOverCap(after); !slices.EqualFunc(got, step.suspects, func(id ident.Job, want byte) bool { return id[0] == want }) {
+			if got := perhapsOverCap(s, after); !slices.EqualFunc(got, step.suspects, func(id ident.Job, want byte) bool { return id[0] == want }) {
 				t.Errorf("after %+v, the jobs %v may be over the cap", step, got)
 			}
 		}
-		if again := s.PerhapsOverCap(s.Version()); again != nil {
+		if again := perhapsOverCap(s, s.Version()); again != nil {
 			t.Errorf("with no change, the jobs %v are read again", again)
 		}
 	}
@@ -68,7 +82,7 @@ func TestAfterARestoreAnyMergeVoidsAStatus(t *testing.T) {
 	archiveReadBy(t, s, 1, 5, readersOf(1, 3)) // The archive may know of a merge of 1 and 2 that the restore lost.
 	s = restored(t, snapshotOf(t, s), s.Facts(0))
 	do(t, s, merging(s, "owner-2", "owner-3"))
-	if j := s.job(ident.Job{1}); s.KeptStatusStands(j) || !s.MayHaveRead(j, []ident.Enrollment{2}) || s.PerhapsOverCap(0) == nil {
+	if j := s.job(ident.Job{1}); s.MergedOwners(nil).KeptStatusStands(j) || !s.MayHaveRead(j, []ident.Enrollment{2}) || perhapsOverCap(s, 0) == nil {
 		t.Error("the archive is passed over")
 	}
 }

@@ -28,13 +28,15 @@ type sign struct {
 // Hints lists the signs that different owners may be one.
 func (t *Tracker) Hints(d *dirlog.Log) (list api.HintList) {
 	var machines []directory.Machine
-	var merges []roster.Merge
-	d.Inspect(func(state *directory.State) { machines, merges = slices.Clone(state.Machines()), state.Merges() })
+	var owners *directory.MergedOwners
+	d.Inspect(func(state *directory.State) {
+		machines, owners = slices.Clone(state.Machines()), state.MergedOwners(nil)
+	})
 	seen := t.Sightings()
-	signs := findSigns(machines, seen.machines, merges, seen.now)
+	signs := findSigns(machines, seen.machines, owners.Roster().Merges(), seen.now)
 	d.Inspect(func(state *directory.State) {
 		list.Unheard = countUnheard(state, seen.machines, seen.now)
-		for _, s := range signs[:min(len(signs), api.MaxPage)] {
+		for _, s := range signs {
 			names := state.Names(s.enrollments[:min(len(s.enrollments), maxHintNames)])
 			list.Hints = append(list.Hints, api.Hint{Kind: s.kind, Detail: s.detail, Names: names})
 		}

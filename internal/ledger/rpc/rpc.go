@@ -39,7 +39,11 @@ func (m *message[T]) attached() *[]byte {
 
 func (m *message[T]) encode() ([]byte, error) {
 	text, err := json.Marshal(m)
-	return append(codec.AppendBytes(nil, text), *m.attached()...), err
+	data := codec.AppendBytes(nil, text)
+	if size := len(data) + len(*m.attached()); size > mesh.MaxMessage {
+		return nil, api.Errorf(api.TooLarge, "a message between ledgers has %d bytes, and the limit is %d: tell the operator", size, mesh.MaxMessage)
+	}
+	return append(data, *m.attached()...), err
 }
 
 func (m *message[T]) decode(data []byte) error {
@@ -86,7 +90,11 @@ func (path Path[Q, R]) Mount(mux *http.ServeMux, serve func(context.Context, Q) 
 		if err != nil && !errors.As(Coded(err), &reply.Refusal) {
 			return nil, err
 		}
-		return reply.encode()
+		body, err = reply.encode()
+		if refusal, is := errors.AsType[*api.Error](err); is {
+			return (&message[R]{Refusal: refusal}).encode()
+		}
+		return body, err
 	}))
 }
 

@@ -31,6 +31,8 @@ const (
 	// RolledBack means that the ledgers lack what they once confirmed, or cannot show that they have it.
 	// They serve nothing until the operator has acted.
 	RolledBack Code = "rolled_back"
+	// TooLarge replies and messages pass a limit on their bytes, and would do so again.
+	TooLarge Code = "too_large"
 	// Unavailable calls may or may not have taken effect, and are safe to repeat.
 	Unavailable Code = "unavailable"
 )

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,10 +20,11 @@ const (
 	longestRead, longestCall = 30 * time.Minute, time.Hour
 )
 
-// WaitsForStore reports whether a call changes nothing that a repeat would not, and may need a blob of any size, such as a job's archive.
+// WaitsForStore reports whether a call changes nothing that a repeat would not, and may need any amount from the store, such as a job's archive.
 func (c Call) WaitsForStore() bool {
 	switch c.Method {
-	case Status.Name, Exposures.Name, GivenTo.Name, Results.Name, Settled.Name, CloseInstalment.Name, Segments.Name, Transcript.Name, Records.Name, PlanRerun.Name, ReadPack.Name:
+	case Status.Name, Exposures.Name, GivenTo.Name, Results.Name, Settled.Name, CloseInstalment.Name, Segments.Name, Transcript.Name, Records.Name, PlanRerun.Name, ReadPack.Name,
+		Jobs.Name, Lists.Name, PreviewMerge.Name:
 		return true
 	}
 	return false
@@ -43,19 +45,31 @@ type headway struct {
 	transfer *transfer
 }
 
-// A transfer is what a call's attempts share. Reads of large results share one between them too, as they do the line and the store.
+// A transfer is what a call's attempts share.
 type transfer struct {
-	movedAt    atomic.Pointer[time.Time]
+	movedAt atomic.Pointer[time.Time]
+	// furthest is the most bytes of the reply that any attempt has brought.
+	furthest atomic.Int64
+	// shared, if set, keeps the time instead. Reads of large results have one between them, as they do the line and the store.
+	shared     *transfer
 	readsStore atomic.Bool
 	// forAnyLedger sets the AnyLedgerHeader.
 	forAnyLedger atomic.Bool
 }
 
-func (t *transfer) move() { t.movedAt.Store(new(time.Now())) }
+func (t *transfer) move() { cmp.Or(t.shared, t).movedAt.Store(new(time.Now())) }
+
+// reach notes how much of the reply has come. An attempt that gets no further than an earlier one is no headway, or it could be made for ever.
+func (t *transfer) reach(bytes int) {
+	if int64(bytes) > t.furthest.Load() {
+		t.furthest.Store(int64(bytes))
+		t.move()
+	}
+}
 
 // stillFor is how long a call has made no headway.
 func (t *transfer) stillFor(start time.Time) time.Duration {
-	if moved := t.movedAt.Load(); moved != nil && moved.After(start) && time.Since(start) < longestCall {
+	if moved := cmp.Or(t.shared, t).movedAt.Load(); moved != nil && moved.After(start) && time.Since(start) < longestCall {
 		return time.Since(*moved)
 	}
 	return time.Since(start)
@@ -87,16 +101,17 @@ func (h *headway) over(body io.Reader) io.Reader { return &watchedBody{Reader: b
 type watchedBody struct {
 	io.Reader
 	*headway
-	moved int
+	// read counts the bytes so far, and noted those that have counted as headway.
+	read, noted int
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	n, err := b.Reader.Read(p)
-	b.moved += n
-	if b.moved >= headwayBytes {
-		b.moved = 0
+	b.read += n
+	if b.read-b.noted >= headwayBytes {
+		b.noted = b.read
 		b.alarm.Reset(b.timeout)
-		b.transfer.move()
+		b.transfer.reach(b.read - b.read%headwayBytes)
 	}
 	return n, err
 }
