@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"capline/internal/base/headway"
 	"capline/internal/proto/ident"
 )
 
@@ -27,11 +28,11 @@ func (v *Vault) DestroyKeysOf(ctx context.Context, incarnation ident.Hash) error
 	return v.store.DeletePrefix(ctx, v.keysOf(incarnation))
 }
 
-// DestroyKeyInAll is DestroyKey for every incarnation.
-func (v *Vault) DestroyKeyInAll(ctx context.Context, id ident.Job) error {
-	others, err := v.OtherIncarnations(ctx)
-	for _, incarnation := range append(others, v.incarnation) {
+// DestroyKeyInAll is DestroyKey for this incarnation and some others. It lists no other job's keys.
+func (v *Vault) DestroyKeyInAll(ctx context.Context, id ident.Job, others []ident.Hash) (err error) {
+	for _, incarnation := range append([]ident.Hash{v.incarnation}, others...) {
 		err = cmp.Or(err, v.store.DeletePrefix(ctx, v.keysOf(incarnation)+id.String()))
+		headway.Note(ctx)
 	}
 	return err
 }
@@ -44,6 +45,7 @@ func (v *Vault) eachFolder(ctx context.Context, prefix string, visit func(name [
 		}
 		name, _, _ := strings.Cut(strings.TrimPrefix(key, prefix), "/")
 		visit([]byte(name), key)
+		headway.Note(ctx)
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"context"
+	"iter"
 	"slices"
 	"testing"
 
@@ -52,6 +54,30 @@ func TestASecretThatAnEarlierReleaseWrappedNeedsNoJobKey(t *testing.T) {
 	}
 	if err := v.Admit(t.Context(), order); err != nil {
 		t.Error(err)
+	}
+}
+
+// A countingStore counts what its listings yield.
+type countingStore struct {
+	blob.Store
+	listed int
+}
+
+func (s *countingStore) Traces(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		s.Store.Traces(ctx, prefix)(func(key string, err error) bool { s.listed++; return yield(key, err) })
+	}
+}
+
+func TestADeletionDestroysItsJobsKeysInEveryIncarnationAndListsNoOthers(t *testing.T) {
+	store := &countingStore{Store: must.Get(blob.Open(t.TempDir()))}
+	earlier, restored, deleted := vaultOver(store, 1, 1), vaultOver(store, 1, 2), keys.JobSecret{7}
+	old, own, running := wrapped(t, earlier, deleted), wrapped(t, restored, deleted), wrapped(t, restored, keys.JobSecret{8})
+	if err := restored.DestroyKeyInAll(t.Context(), deleted.ID(), []ident.Hash{earlier.incarnation}); err != nil || store.listed > 0 {
+		t.Errorf("it listed %d keys: %v", store.listed, err)
+	}
+	if earlier.Admit(t.Context(), old) == nil || restored.Admit(t.Context(), own) == nil || restored.Admit(t.Context(), running) != nil {
+		t.Error("the running job's key is not the one that is left")
 	}
 }
 

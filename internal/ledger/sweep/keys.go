@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"capline/internal/base/headway"
 	"capline/internal/base/sleep"
 	"capline/internal/ledger/archive"
 	"capline/internal/ledger/custody"
@@ -25,10 +26,13 @@ const (
 )
 
 // destroyEveryKey is for a deleted job, which may be from before a restore.
-func (s *Sweeper) destroyEveryKey(ctx context.Context, id ident.Job) error {
-	ctx, cancel := context.WithTimeout(ctx, archive.DestroyTimeout)
+func (s *Sweeper) destroyEveryKey(ctx context.Context, d *dirlog.Log, id ident.Job) error {
+	if d.Closed() { // It has yet to learn which incarnations came before it.
+		return d.ErrClosed()
+	}
+	ctx, cancel := headway.Within(ctx, archive.DestroyTimeout)
 	defer cancel()
-	return s.Vault.DestroyKeyInAll(ctx, id)
+	return s.Vault.DestroyKeyInAll(ctx, id, endedIncarnations(d))
 }
 
 // sweepKeys destroys the keys that no shard's leader will, for as long as this node leads the directory.
@@ -54,7 +58,7 @@ func repeatWithRests(ctx context.Context, sweep func()) {
 }
 
 func (s *Sweeper) sweepKeysOnce(ctx context.Context, d *dirlog.Log) error {
-	ctx, cancel := context.WithTimeout(ctx, rpc.SlowAnswerWithin)
+	ctx, cancel := headway.Within(ctx, rpc.SlowAnswerWithin)
 	defer cancel()
 	keyed, err := s.Vault.KeyedJobs(ctx)
 	var destroying errgroup.Group

@@ -56,7 +56,7 @@ func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failur
 			name, _, _ := strings.Cut(key, "/")
 			if id.UnmarshalText([]byte(name)) == nil && deleted[id] && !swept[id] {
 				swept[id] = true
-				failures = errors.Join(failures, s.removeLeftovers(ctx, id))
+				failures = errors.Join(failures, s.removeLeftovers(ctx, d, id))
 			}
 		}
 	}
@@ -68,10 +68,10 @@ func (s *Sweeper) sweepLeftoversOnce(ctx context.Context, d *dirlog.Log) (failur
 	return failures
 }
 
-func (s *Sweeper) removeLeftovers(ctx context.Context, id ident.Job) error {
+func (s *Sweeper) removeLeftovers(ctx context.Context, d *dirlog.Log, id ident.Job) error {
 	return s.unlessClaimed(ctx, id, func() error {
 		s.Logger.Info("removing blobs that reached the store after their job was deleted", "job", id)
-		_, err := s.removeBlobs(ctx, id)
+		_, err := s.removeBlobs(ctx, d, id)
 		return err
 	})
 }

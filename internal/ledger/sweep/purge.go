@@ -92,7 +92,7 @@ func (s *Sweeper) purge(ctx context.Context, d *dirlog.Log, j directory.Job, slo
 	for warned := false; ctx.Err() == nil; sleep.For(ctx, purgeRetry) {
 		left, err := everyRemnant, s.awaitDropped(ctx, d, &j)
 		if err == nil && slots.Acquire(ctx, 1) == nil {
-			left, err = s.removeBlobs(ctx, id)
+			left, err = s.removeBlobs(ctx, d, id)
 			slots.Release(1)
 		}
 		if len(left) == 0 {
@@ -140,7 +140,7 @@ func (s *Sweeper) awaitDropped(ctx context.Context, d *dirlog.Log, j *directory.
 }
 
 // removeBlobs tries each kind of a job's blobs, and returns those that may be left, with the first error.
-func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job) (left []api.Remnant, failure error) {
+func (s *Sweeper) removeBlobs(ctx context.Context, d *dirlog.Log, id ident.Job) (left []api.Remnant, failure error) {
 	ctx, cancel := headway.Within(ctx, archive.StorePatience)
 	defer cancel()
 	note := func(remnant api.Remnant, err error) {
@@ -148,7 +148,7 @@ func (s *Sweeper) removeBlobs(ctx context.Context, id ident.Job) (left []api.Rem
 			left, failure = append(left, remnant), cmp.Or(failure, err)
 		}
 	}
-	note(api.JobKey, s.destroyEveryKey(ctx, id))
+	note(api.JobKey, s.destroyEveryKey(ctx, d, id))
 	note(api.Documents, s.removeUpload(ctx, id))
 	if err := archive.AbortLarge(ctx, s.Blobs, id); err != nil { // Its notes must stay for the next try.
 		note(api.Archive, err)

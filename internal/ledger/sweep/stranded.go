@@ -70,5 +70,5 @@ func (s *Sweeper) removeNotes(ctx context.Context, d *dirlog.Log, id ident.Job) 
 			return err
 		}
 	}
-	return s.closeUpload(ctx, id, false)
+	return s.closeUpload(ctx, d, id, false)
 }

@@ -131,9 +131,9 @@ func (s *Sweeper) sweepUploadsOnce(ctx context.Context, d *dirlog.Log) error {
 		}
 		switch {
 		case bound && age > ticket.Lifetime && j.Place == directory.Live:
-			failures = errors.Join(failures, s.sweepLive(ctx, &j, givenUp))
+			failures = errors.Join(failures, s.sweepLive(ctx, d, &j, givenUp))
 		case bound && age > ticket.Lifetime:
-			failures = errors.Join(failures, s.closeUpload(ctx, id, j.Place.Gone()))
+			failures = errors.Join(failures, s.closeUpload(ctx, d, id, j.Place.Gone()))
 		case givenUp:
 			failures = errors.Join(failures, s.abandon(ctx, d, id, note.customer))
 		}
@@ -142,14 +142,14 @@ func (s *Sweeper) sweepUploadsOnce(ctx context.Context, d *dirlog.Log) error {
 }
 
 // sweepLive cancels a job whose upload was given up, which would otherwise keep its secret and its memory for ever.
-func (s *Sweeper) sweepLive(ctx context.Context, j *directory.Job, givenUp bool) error {
+func (s *Sweeper) sweepLive(ctx context.Context, d *dirlog.Log, j *directory.Job, givenUp bool) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.AnswerWithin)
 	defer cancel()
 	status, err := s.AskShard(ctx, j, nil)
 	switch {
 	case err != nil || status == nil:
 	case status.Stored == j.Order.Terms.Groups:
-		err = s.closeUpload(ctx, j.Order.ID, false)
+		err = s.closeUpload(ctx, d, j.Order.ID, false)
 	case givenUp:
 		_, err = s.AskShard(ctx, j, kernel.Entry(nil).Cancel(j.Order.ID, "the upload broke off, and was not carried on for a week"))
 	}
@@ -157,9 +157,9 @@ func (s *Sweeper) sweepLive(ctx context.Context, j *directory.Job, givenUp bool)
 }
 
 // closeUpload forgets a job's tickets, once it needs none. They may have been used after the job was deleted.
-func (s *Sweeper) closeUpload(ctx context.Context, id ident.Job, deleted bool) error {
+func (s *Sweeper) closeUpload(ctx context.Context, d *dirlog.Log, id ident.Job, deleted bool) error {
 	if deleted {
-		if _, err := s.removeBlobs(ctx, id); err != nil {
+		if _, err := s.removeBlobs(ctx, d, id); err != nil {
 			return err
 		}
 	}
@@ -171,7 +171,7 @@ func (s *Sweeper) abandon(ctx context.Context, d *dirlog.Log, id ident.Job, cust
 	if err := s.claimToAbandon(ctx, id); errors.Is(err, errClaimed) {
 		s.Logger.Info("leaving an upload to the other cluster that it went to", "job", id)
 		s.Room.ForgetTicket(customer, id)
-		return errors.Join(s.DropList(ctx, d, customer, id), s.closeUpload(ctx, id, false))
+		return errors.Join(s.DropList(ctx, d, customer, id), s.closeUpload(ctx, d, id, false))
 	} else if err != nil {
 		return err
 	}
@@ -180,5 +180,5 @@ func (s *Sweeper) abandon(ctx context.Context, d *dirlog.Log, id ident.Job, cust
 	}
 	s.Logger.Info("removing an upload that was never submitted", "job", id)
 	s.NoteDeletion()
-	return errors.Join(s.DropList(ctx, d, customer, id), s.closeUpload(ctx, id, true))
+	return errors.Join(s.DropList(ctx, d, customer, id), s.closeUpload(ctx, d, id, true))
 }
