@@ -120,10 +120,10 @@ func (l *Layout) bringIn(place, defaultZone string) (NodeID, error) {
 	}
 	if i := slices.IndexFunc(l.Nodes, func(n Node) bool { return n.Addr == addr && n.Leaving }); i >= 0 {
 		l.Nodes[i].Leaving, l.Nodes[i].Zone = false, cmp.Or(zone, l.Nodes[i].Zone, defaultZone)
-		return l.Nodes[i].ID, nil
+		return l.Nodes[i].ID, l.checkSize()
 	}
 	err = l.appendNode(cmp.Or(zone, defaultZone), addr)
-	return l.LastNode, err
+	return l.LastNode, cmp.Or(err, l.checkSize())
 }
 
 func (l *Layout) retire(id NodeID) error {

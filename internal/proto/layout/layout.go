@@ -21,8 +21,9 @@ const Directory ident.Shard = 0
 const (
 	// ShardsPerNode is how many shards there are for each node to lead.
 	ShardsPerNode = 2
-	MaxNodes      = 64
-	maxAddr       = 255
+	// MaxNodes does not count those that are leaving, of which there may be as many again.
+	MaxNodes = 64
+	maxAddr  = 255
 )
 
 // A NodeID names a ledger node, from 1. A number is never used twice.
@@ -110,11 +111,18 @@ func (l *Layout) appendNode(zone, addr string) error {
 	if node, taken := l.NodeAt(addr); taken {
 		return fmt.Errorf("ledger %d already has the address %s", node.ID, addr)
 	}
-	if len(l.Nodes) >= MaxNodes {
-		return fmt.Errorf("a cluster has at most %d ledgers", MaxNodes)
-	}
 	l.LastNode++
 	l.Nodes = append(l.Nodes, Node{ID: l.LastNode, Addr: addr, Zone: zone})
+	return nil
+}
+
+func (l Layout) checkSize() error {
+	switch {
+	case len(l.staying()) > MaxNodes:
+		return fmt.Errorf("a cluster has at most %d ledgers", MaxNodes)
+	case len(l.Nodes) > 2*MaxNodes:
+		return fmt.Errorf("%d ledgers are leaving: wait until `capline cluster status` no longer lists them", len(l.Nodes)-len(l.staying()))
+	}
 	return nil
 }
 
@@ -168,7 +176,7 @@ func (l Layout) ReadyShards() []ident.Shard {
 
 // Validate reports a layout that contradicts itself, as one from a damaged file may.
 func (l Layout) Validate() error {
-	if len(l.Groups) < 2 || len(l.Nodes) > MaxNodes {
+	if len(l.Groups) < 2 || l.checkSize() != nil {
 		return errors.New("the layout needs a directory, a shard and no more than the most ledgers allowed")
 	}
 	for i, group := range l.Groups {
