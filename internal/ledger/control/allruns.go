@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -154,13 +155,18 @@ func (c *caller) exposuresOfSlice(ctx context.Context, slice *directory.Job) (ex
 	return exposed{own: own, latest: all.finding}, err
 }
 
-// exposuresOf returns a job's terms and counts, and what each owner has read over all runs of its documents.
-func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []job.Exposure, error) {
+func (c *caller) exposuresBySlice(ctx context.Context, id ident.Job) (sliced, []exposed, error) {
 	all, err := c.slicesOf(id)
 	if err != nil {
-		return job.Status{}, nil, err
+		return nil, nil, err
 	}
 	parts, err := eachSlice(ctx, all, c.exposuresOfSlice)
+	return all, parts, err
+}
+
+// exposuresOf returns a job's terms and counts, and what each owner has read over all runs of its documents.
+func (c *caller) exposuresOf(ctx context.Context, id ident.Job) (job.Status, []job.Exposure, error) {
+	all, parts, err := c.exposuresBySlice(ctx, id)
 	if err != nil {
 		return job.Status{}, nil, err
 	}
@@ -185,14 +191,11 @@ func (c *caller) planRerun(ctx context.Context, request api.PlanRerunRequest) (j
 }
 
 func (c *caller) weighRerun(ctx context.Context, request api.PlanRerunRequest) (job.RerunPlan, error) {
-	_, exposures, err := c.exposuresOf(ctx, request.Job)
+	all, parts, err := c.exposuresBySlice(ctx, request.Job)
 	if err != nil {
 		return job.RerunPlan{}, err
 	}
-	all, err := c.slicesOf(request.Job)
-	if err != nil {
-		return job.RerunPlan{}, err
-	}
+	exposures := sumExposures(parts, c.presentOwners())
 	var online []job.Exposure
 	owners, left, shutOut := c.ownersFor(request.Terms, all.whole().Order.InputBytes)
 	c.directory.Inspect(func(state *directory.State) {
@@ -202,10 +205,37 @@ func (c *caller) weighRerun(ctx context.Context, request api.PlanRerunRequest) (
 		online = slices.DeleteFunc(slices.Clone(exposures), func(e job.Exposure) bool { return !state.Reachable(e.Owner) })
 	})
 	plan := request.Terms.PlanRerun(request.Groups, left.LeftOf(owners.Seen), exposures)
+	if err := weighSlices(&plan, request, all, parts, exposures); err != nil {
+		return job.RerunPlan{}, err
+	}
 	plan.OwnersOffline = min(owners.Seen-owners.Reachable, plan.Owners) // As in plan, it errs toward fewer online.
 	plan.NeedsOffline = plan.OwnersMissing == 0 && request.Terms.PlanRerun(request.Groups, plan.Owners-plan.OwnersOffline, online).OwnersMissing > 0
 	plan.OwnersTooSmall, plan.OwnersUntried, plan.OwnersShutOut = len(left.Small), left.Untried, shutOut
 	return plan, nil
+}
+
+// weighSlices has a plan go by its neediest slice, since each must finish within its own share of the cap. readers are the plan's owners who have read any.
+// Of a rerun that leaves groups out it is not known how many each slice has.
+func weighSlices(plan *job.RerunPlan, request api.PlanRerunRequest, all sliced, parts []exposed, readers []job.Exposure) error {
+	if len(all) == 1 || request.Terms.Groups != all[0].Order.Slice.Groups {
+		return nil
+	}
+	for i := range all {
+		terms := request.Terms.OfSlice(all[i].Order.Terms.Groups, all[i].Order.Terms.Documents)
+		if refusal := terms.Refusal(); refusal != "" {
+			return api.Errorf(api.Refused, "%s has only its share of the cap, and there %s", nameOf(&all[i].Order), refusal)
+		} else if request.Groups < request.Terms.Groups {
+			continue
+		}
+		read := slices.DeleteFunc(slices.Collect(exposuresIn(parts[i].latest.Exposures)), func(e job.Exposure) bool {
+			_, counts := slices.BinarySearchFunc(readers, e.Owner, func(r job.Exposure, owner ident.Enrollment) int { return cmp.Compare(r.Owner, owner) })
+			return !counts
+		})
+		if own := terms.PlanRerun(terms.Groups, plan.Owners, read); own.OwnersMissing > plan.OwnersMissing {
+			plan.OwnersMissing, plan.RoomFor = own.OwnersMissing, 0
+		}
+	}
+	return nil
 }
 
 // checkRunsEnded refuses to plan a rerun that would be refused, or whose room is still shrinking.

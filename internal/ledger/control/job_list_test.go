@@ -83,17 +83,26 @@ func TestAPageIsNotCutOffWhileItMovesAndTheNextGoesOnFromIt(t *testing.T) {
 	})
 }
 
-func TestEveryMergeIsListed(t *testing.T) {
-	const count = api.MaxPage + 50
+// withOwners returns a directory, and a way to merge two of its owners by their places from zero.
+func withOwners(count int) (_ *directory.State, merge func(a, b int)) {
 	state := directory.Found(layout.Layout{}, ident.Hash{1}, ident.Hash{})
 	invite := &directory.Invite{Role: directory.Owner}
-	for i := range 2 * count {
+	for i := range count {
 		name := fmt.Sprint("owner-", i)
 		invite.Invitees = append(invite.Invitees, directory.Invitee{Name: name, Hash: sha256.Sum256([]byte(name))})
 	}
 	state.Apply(directory.Encode(directory.Command{Invite: invite}), false)
-	for pair := range slices.Chunk(invite.Invitees, 2) {
-		state.Apply(directory.Encode(directory.Command{Merge: &directory.Merge{Seen: state.Version(), Names: []string{pair[0].Name, pair[1].Name}}}), false)
+	return state, func(a, b int) {
+		names := []string{invite.Invitees[a].Name, invite.Invitees[b].Name}
+		state.Apply(directory.Encode(directory.Command{Merge: &directory.Merge{Seen: state.Version(), Names: names}}), false)
+	}
+}
+
+func TestEveryMergeIsListed(t *testing.T) {
+	const count = api.MaxPage + 50
+	state, merge := withOwners(2 * count)
+	for i := range count {
+		merge(2*i, 2*i+1)
 	}
 	if list := listMerges(func(read func(*directory.State)) { read(state) }); len(list.Merges) != count || list.Merges[0].Names[0] != "owner-0" {
 		t.Errorf("%d of %d merges are listed", len(list.Merges), count)

@@ -191,7 +191,9 @@ func (c *caller) ruling(ctx context.Context, all sliced, records []record, owner
 		}
 		for i, r := range records {
 			ruling.Add(all[i].Order.Terms.Cap, exposuresIn(r.Exposures), r.Status.Overruns)
-			ruling.KeepLimit(r.Status.Limit, exposuresIn(r.Exposures), owners.Roster().Merged)
+			var runs []directory.Job
+			c.directory.Inspect(func(state *directory.State) { runs = state.Runs(all[i].Order.Input()) })
+			keepLimit(&ruling, &r.finding, runs, owners)
 		}
 	}
 	for i, r := range records {
@@ -211,6 +213,18 @@ func (c *caller) ruling(ctx context.Context, all sliced, records []record, owner
 		err = c.widenBars(ctx, all[0].Order.ID, bars, owners.Roster().Members)
 	}
 	return bars, err
+}
+
+// keepLimit bars those whom a merge has put over a slice's part of the limit. runs are all of that slice's.
+// It was no merge that put an owner there if it has had none since the upload, or if an earlier run dealt so much to single owners.
+func keepLimit(ruling *job.Ruling, slice *finding, runs []directory.Job, owners *directory.MergedOwners) {
+	part, merged := slice.Status.Limit, owners.MergedSince(&runs[0])
+	for _, run := range runs {
+		if run.Archive != nil && run.Archive.Status != nil {
+			part = max(part, run.Archive.Status.Limit)
+		}
+	}
+	ruling.KeepLimit(part, exposuresIn(slice.Exposures), func(e ident.Enrollment) bool { return merged[owners.Roster().Owner(e)] })
 }
 
 // widenBars counts a forbidden reader's groups as the job's status does, so that a merge which adds to them holds the job again.

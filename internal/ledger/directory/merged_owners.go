@@ -24,8 +24,9 @@ type MergedOwners struct {
 
 type mergedOwner struct {
 	members []ident.Enrollment
-	// lastMerge is a place in the MergeLog.
+	// lastMerge is a place in the MergeLog, and version made that merge.
 	lastMerge int
+	version   uint64
 }
 
 // MergedOwners returns the present ones. That takes one pass over the merges, unless known, which may be nil, still has them.
@@ -41,7 +42,7 @@ func (s *mergeTable) MergedOwners(known *MergedOwners) *MergedOwners {
 	for at, record := range slices.Backward(s.MergeLog) {
 		if owner := s.owners.Owner(record.Enrollments[0]); !taken[owner] {
 			taken[owner] = true
-			m.owners = append(m.owners, mergedOwner{slices.Clone(s.owners.Members(owner)), at})
+			m.owners = append(m.owners, mergedOwner{slices.Clone(s.owners.Members(owner)), at, record.Version})
 		}
 	}
 	m.roster = sync.OnceValue(func() *roster.Roster {
@@ -56,6 +57,17 @@ func (s *mergeTable) MergedOwners(known *MergedOwners) *MergedOwners {
 
 // Roster has the owners, but not the merges that made them. Callers share it, and must not change it.
 func (m *MergedOwners) Roster() *roster.Roster { return m.roster() }
+
+// MergedSince returns the owners who have been in a merge since a job was bound. A restore loses that order, so for a job from before one it returns all.
+func (m *MergedOwners) MergedSince(j *Job) map[ident.Enrollment]bool {
+	owners, restored := map[ident.Enrollment]bool{}, j.Bound <= m.inherited
+	for _, owner := range m.owners {
+		if restored || owner.version > j.Bound {
+			owners[owner.members[0]] = true
+		}
+	}
+	return owners
+}
 
 // since yields the enrollments of each owner that has been in a merge from a number on.
 func (m *MergedOwners) since(merge int) iter.Seq[[]ident.Enrollment] {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"capline/internal/proto/ident"
 )
@@ -89,8 +90,8 @@ func (t Terms) Cut(most int) Cut {
 	return nil
 }
 
-// CheckCut reports why a job may not be cut so. No slice may need more owners than the whole job, to finish or to keep its merge margin.
-func (t Terms) CheckCut(cut Cut) error {
+// checkCovers reports why a cut is not one of all the job's groups.
+func (t Terms) checkCovers(cut Cut) error {
 	if len(cut) < 2 || len(cut) > MaxSlices {
 		return fmt.Errorf("the job has %d slices, and may have 2 to %d", len(cut), MaxSlices)
 	}
@@ -98,14 +99,23 @@ func (t Terms) CheckCut(cut Cut) error {
 	for _, groups := range cut {
 		sum += uint64(groups)
 	}
-	if sum != uint64(t.Groups) {
-		return fmt.Errorf("the slices have %d groups, and the job has %d", sum, t.Groups)
+	if sum != uint64(t.Groups) || slices.Contains(cut, 0) {
+		return fmt.Errorf("the slices have %d groups, and the job has %d, or a slice has none", sum, t.Groups)
+	}
+	return nil
+}
+
+// CheckCut reports why an upload may not be cut so. No slice may need more owners than the whole job, to finish or to keep its merge margin.
+// That turns on rounding, so it need not hold for a rerun, which has its upload's cut and terms of its own.
+func (t Terms) CheckCut(cut Cut) error {
+	if err := t.checkCovers(cut); err != nil {
+		return err
 	}
 	whole := t.Plan(0)
 	for _, groups := range cut {
 		own := t.OfSlice(groups, 0).Plan(0)
 		losesMargin := own.OwnersForMargin > whole.OwnersForMargin || own.OwnersForMargin == 0 && whole.OwnersForMargin > 0
-		if groups == 0 || own.Refusal != "" || own.OwnersNeeded > whole.OwnersNeeded || losesMargin {
+		if own.Refusal != "" || own.OwnersNeeded > whole.OwnersNeeded || losesMargin {
 			return fmt.Errorf("a slice of %d groups would need more owners than the whole job, since its share of the cap is rounded down", groups)
 		}
 	}
@@ -113,17 +123,17 @@ func (t Terms) CheckCut(cut Cut) error {
 }
 
 // CheckSlices reports why some terms, each with its Slice, are not all the slices of one job, in order.
-func CheckSlices(id ident.Job, slices []Slice, terms []Terms) error {
-	whole, cut := slices[0].Whole(terms[0]), make(Cut, len(terms))
+func CheckSlices(id ident.Job, places []Slice, terms []Terms) error {
+	whole, cut := places[0].Whole(terms[0]), make(Cut, len(terms))
 	var documents uint64
 	for i, own := range terms {
 		cut[i], documents = own.Groups, documents+own.Documents
 	}
-	if err := cmp.Or(whole.Validate(), whole.CheckCut(cut)); err != nil {
+	if err := cmp.Or(whole.Validate(), whole.checkCovers(cut)); err != nil {
 		return err
 	}
 	for i, own := range terms {
-		if slices[i] != cut.Slice(id, whole, i) || own != whole.OfSlice(own.Groups, own.Documents) {
+		if places[i] != cut.Slice(id, whole, i) || own != whole.OfSlice(own.Groups, own.Documents) {
 			return fmt.Errorf("slice %d is not where the slices before it end, or has other terms than its share of the job's", i)
 		}
 	}

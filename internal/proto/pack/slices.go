@@ -30,11 +30,15 @@ func CheckSlices(manifests []*Manifest) error {
 		return fmt.Errorf("the job has %d slices, and there are manifests of %d", 1+len(first.Later), len(manifests))
 	}
 	slices, terms := make([]job.Slice, len(manifests)), make([]job.Terms, len(manifests))
+	cut := make(job.Cut, len(manifests))
 	for i, m := range manifests {
 		if i > 0 && m.Job != first.Later[i-1].Job || m.Incarnation != first.Incarnation || (m.Rerun == nil) != (first.Rerun == nil) {
 			return fmt.Errorf("the manifest of slice %d does not belong with the job's", i)
 		}
-		slices[i], terms[i] = m.Slice, m.Terms
+		slices[i], terms[i], cut[i] = m.Slice, m.Terms, m.Terms.Groups
 	}
-	return job.CheckSlices(first.Job, slices, terms)
+	if err := job.CheckSlices(first.Job, slices, terms); err != nil || first.Rerun != nil {
+		return err
+	}
+	return first.Slice.Whole(first.Terms).CheckCut(cut)
 }
