@@ -231,6 +231,7 @@ Single bugs have their notes in [bugs](bugs), by area. A note tells of the fix a
 | [cost-of-a-small-job.md](cost-of-a-small-job.md) | A small job samples the fleet, keeps its counts of entrants, and has slower rounds. The kernel reads its lots ahead. Serving jobs in batches gained little. |
 | [small-jobs-after-a-zone.md](small-jobs-after-a-zone.md) | Calls and uploads step a third of the list of placers, and a delay that has passed excuses nothing. |
 | [history.md](history.md) | The directory remembers which rows changed, and sketches each archive's readers, so that history and merges cost little. |
+| [replies.md](replies.md) | The leader keeps any long reply while its caller fetches it in pages. What bounds each call. |
 | [cost-of-a-contact.md](cost-of-a-contact.md) | Seven small changes made `capacity` cheaper. Profile-guided builds and more reading ahead gained nothing. |
 | [cost-of-waking.md](cost-of-waking.md) | With long tasks a grant cost ten times as much, mostly in waking threads and in requests of one result. Fourteen changes took two fifths off. |
 | [server-cpu.md](server-cpu.md) | What a grant costs the servers under the kernel and the policy, and what won part of it back. |
