@@ -69,7 +69,9 @@ type listing struct {
 	compared              *api.Compared
 	keptNothing, repeated bool
 	unread, resends       []ident.Job
-	runDocuments, heeded  uint64
+	// runDocuments is by slice.
+	runDocuments []uint64
+	heeded       uint64
 }
 
 // openUpload opens a job if none of its documents has been sent. It calls offer when that looks to be so.

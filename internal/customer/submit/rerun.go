@@ -284,22 +284,25 @@ func (e *Engine) openRerun(ctx context.Context, j *jobdir.Job, m *rerunDraft) (a
 	return status, j.Settle()
 }
 
-// documentsToRun is zero if a rerun leaves nothing out, or the folder cannot tell. The cluster then reserves for the most that there could be.
-func documentsToRun(input *jobdir.Job, m *pack.Manifest) uint64 {
+// documentsToRun is by slice. It is nil if a rerun leaves nothing out, or the folder cannot tell. The cluster then reserves for the most that there could be.
+func documentsToRun(input *jobdir.Job, m *pack.Manifest) (bySlice []uint64) {
 	if m.Skipped == nil {
-		return 0
+		return nil
 	}
 	sizes, err := input.Contents().Sizes()
 	if err != nil {
-		return 0
+		return nil
 	}
-	var groups []uint32
-	for group := range m.Terms.Groups {
-		if !m.Skipped.Has(group) {
-			groups = append(groups, group)
+	for _, slice := range input.Slices() {
+		var groups []uint32
+		for group := slice.Place.First; group < slice.Place.First+slice.Groups; group++ {
+			if !m.Skipped.Has(group) {
+				groups = append(groups, group)
+			}
 		}
+		bySlice = append(bySlice, uint64(input.Contents().SizeOf(sizes, groups).Documents))
 	}
-	return uint64(input.Contents().SizeOf(sizes, groups).Documents)
+	return bySlice
 }
 
 // PlanRerun weighs what [Engine.Rerun] would do against the room that the owners seen in the last day have left. It changes nothing.

@@ -125,7 +125,12 @@ func (e *Engine) open(ctx context.Context, j *jobdir.Job, manifest ident.Hash, w
 	request := api.SubmitRequest{Secret: j.Record().Secret, Manifest: manifest, Name: j.Record().Name, Params: j.Record().Params}
 	if word != nil {
 		request.Compared, request.KeptNothing, request.Repeated = word.compared, word.keptNothing, word.repeated
-		request.Release, request.RunDocuments, request.Heeded, request.Resends = word.unread, word.runDocuments, word.heeded, word.resends
+		request.Release, request.Heeded, request.Resends = word.unread, word.heeded, word.resends
+		if len(word.runDocuments) == 1 {
+			request.RunDocuments = word.runDocuments[0]
+		} else {
+			request.SliceDocuments = word.runDocuments
+		}
 	}
 	if j.Input() != j {
 		request.Input = j.Input().Record().Secret

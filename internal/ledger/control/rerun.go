@@ -28,18 +28,22 @@ func (c *caller) bindRerun(ctx context.Context, request api.SubmitRequest, offer
 	if err != nil {
 		return err
 	}
-	var toRun uint64
-	for _, o := range offers {
-		toRun += uint64(o.Terms.Groups - o.order.Skipped)
-	}
-	for i := range offers { // The customer gives the documents only for the whole job, so the slices share them by their groups.
-		order := &offers[i].order
-		order.RunDocuments = request.RunDocuments
-		if len(offers) > 1 && toRun > 0 {
-			order.RunDocuments = (min(request.RunDocuments, order.Slice.Documents)*uint64(order.Terms.Groups-order.Skipped) + toRun - 1) / toRun
-		}
+	for i := range offers {
+		offers[i].order.RunDocuments = declaredFor(&request, i, len(offers))
 	}
 	return c.admit(ctx, directory.Bind{Name: request.Name, Order: offers[0].order, Later: seatsOf(offers[1:])}, request.Params, nil, keys.JobSecret(request.Secret), keys.JobSecret(request.Input))
+}
+
+// declaredFor returns the documents that a rerun runs in one of its slices, or zero if the customer has not said.
+// Groups differ in size, so that does not follow from the whole job's.
+func declaredFor(request *api.SubmitRequest, slice, slices int) uint64 {
+	switch {
+	case slices == 1:
+		return request.RunDocuments
+	case len(request.SliceDocuments) == slices:
+		return request.SliceDocuments[slice]
+	}
+	return 0
 }
 
 // followEarlierRuns completes the order of one slice of a rerun. The customer has shown the secret of the job shown.

@@ -103,6 +103,8 @@ type SubmitRequest struct {
 	Repeated bool `json:"repeated,omitempty"`
 	// RunDocuments counts those that a rerun runs, if it leaves some out.
 	RunDocuments uint64 `json:"run_documents,omitempty"`
+	// SliceDocuments stands for that in a job with slices, and has each one's.
+	SliceDocuments []uint64 `json:"slice_documents,omitempty"`
 	// Release has the unread jobs that must be released, if this upload is to open.
 	Release []ident.Job `json:"release,omitempty"`
 	// Resends has every unread upload that shares documents with this one, released or not. It is nil if the client cannot tell.
