@@ -82,41 +82,59 @@ func (p moduleProgram) checkBySummarize(ctx context.Context, result moduleResult
 
 // checkByCombine takes a text for a summary if combine gives it back. A module need not print its own in that form, so this
 // fails only output in which such a summary begins among the labels, or after lines of which combine makes nothing.
-func (p moduleProgram) checkByCombine(ctx context.Context, result moduleResult) (failure error) {
-	combine := func(text []byte) (combined []byte, err error) {
-		if err = failure; err == nil {
-			combined, err = p.merge(ctx, [][]byte{text})
-		}
-		if !isOwnFault(err) {
-			failure = err
-		}
-		return combined, err
-	}
-	isSummary := func(text []byte) bool {
-		combined, err := combine(text)
-		return err == nil && isSameText(combined, text)
-	}
-	isForeign := func(text []byte) bool {
-		combined, err := combine(text)
-		ofNothing, _ := combine(nil)
-		return !isSameText(text, nil) && (err != nil || isSameText(combined, ofNothing) && !isSameText(combined, text))
-	}
-	if isSummary(result.summary) {
-		return nil
+func (p moduleProgram) checkByCombine(ctx context.Context, result moduleResult) error {
+	if isOne, err := p.isSummary(ctx, result.summary); isOne || err != nil {
+		return err
 	}
 	longer, shorter := result.summary, result.summary
 	for shift := 1; shift <= mostShift; shift++ {
+		var shifted bool
+		var err error
 		if last := len(result.entries) - shift; last >= 0 && len(p.Fields()) == 0 {
-			if longer = slices.Concat([]byte(result.entries[last].line+"\n"), longer); isSummary(longer) {
-				return errUnmatched
+			longer = slices.Concat([]byte(result.entries[last].line+"\n"), longer)
+			shifted, err = p.isSummary(ctx, longer)
+		}
+		if _, shorter, _ = bytes.Cut(shorter, []byte("\n")); !shifted && err == nil && len(shorter) > 0 {
+			if shifted, err = p.isSummary(ctx, shorter); shifted {
+				shifted, err = p.isForeign(ctx, result.summary[:len(result.summary)-len(shorter)])
 			}
 		}
-		_, shorter, _ = bytes.Cut(shorter, []byte("\n"))
-		if len(shorter) > 0 && isSummary(shorter) && isForeign(result.summary[:len(result.summary)-len(shorter)]) {
+		if err != nil {
+			return err
+		} else if shifted {
 			return errUnmatched
 		}
 	}
-	return failure
+	return nil
+}
+
+// tryCombine keeps the two kinds of failure apart: the module's refusal of a text says something of that text, and an error
+// is the machine's, which says nothing.
+func (p moduleProgram) tryCombine(ctx context.Context, text []byte) (combined []byte, refused bool, _ error) {
+	combined, err := p.merge(ctx, [][]byte{text})
+	if isOwnFault(err) {
+		return nil, true, nil
+	}
+	return combined, false, err
+}
+
+// isSummary reports whether combine gives a text back.
+func (p moduleProgram) isSummary(ctx context.Context, text []byte) (bool, error) {
+	combined, refused, err := p.tryCombine(ctx, text)
+	return err == nil && !refused && isSameText(combined, text), err
+}
+
+// isForeign reports whether combine refuses a text, or makes nothing of it.
+func (p moduleProgram) isForeign(ctx context.Context, text []byte) (bool, error) {
+	if isSameText(text, nil) {
+		return false, nil
+	}
+	combined, refused, err := p.tryCombine(ctx, text)
+	if refused || err != nil {
+		return refused, err
+	}
+	ofNothing, _, err := p.tryCombine(ctx, nil)
+	return err == nil && isSameText(combined, ofNothing) && !isSameText(combined, text), err
 }
 
 var errSkipped = fmt.Errorf("%w: it prints nothing for one of the documents; print a line for each", ErrBadOutput)
@@ -159,11 +177,8 @@ func (p moduleProgram) passesForSummary(ctx context.Context, entries []entry) (b
 		if err != nil {
 			return false, err
 		}
-		combined, err := p.merge(ctx, [][]byte{append(record.Line(), '\n')})
-		if err != nil && !isOwnFault(err) {
-			return false, err
-		} else if err == nil && isSameText(combined, record.Line()) {
-			return true, nil
+		if passes, err := p.isSummary(ctx, append(record.Line(), '\n')); passes || err != nil {
+			return passes, err
 		}
 	}
 	return false, nil
