@@ -94,7 +94,7 @@ func (j *Job) Name() string { return j.folder().Name() }
 
 // IsFor reports whether the job was made for this input, on these terms. An input with no Fingerprint fits none.
 func (j *Job) IsFor(in Input, terms Terms) bool {
-	return terms == j.Terms() && j.folder().IsFor(in, terms, JobOptions{Params: j.folder().Record().Params})
+	return jobdir.Meets(j.Terms(), terms, true) && j.folder().IsFor(in, terms, JobOptions{Params: j.folder().Record().Params})
 }
 
 // Manifests returns the hash of each manifest that was offered for the job. An honest cluster runs one of them.

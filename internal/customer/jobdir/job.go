@@ -22,6 +22,7 @@ import (
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 	"capline/internal/proto/keys"
+	"capline/internal/proto/spec"
 	"capline/internal/worker/function"
 )
 
@@ -146,6 +147,9 @@ func NewJob(root string, in Input, options Options) (*Job, error) {
 	var course Course
 	if in.Scanned != nil {
 		course.Kept, course.Rolled = in.Scanned.Kept.Groups, true
+		if terms.Function.Needs&spec.Fits != 0 {
+			record.Terms.Function = terms.Function.ForGroupsOf(int(SizesOf(in.Scanned.Sent).Most(1).Documents))
+		}
 	}
 	return newJob(root, record, course, options.Module, options.Data, nil)
 }

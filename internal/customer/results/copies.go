@@ -87,7 +87,7 @@ func (t *taker) sources(ctx context.Context, rd *Reader, records []matter.Record
 	all, err := rd.caller.Jobs(ctx)
 	for _, status := range slices.Backward(all) {
 		own, other := t.job.Terms().Function, status.Terms.Function
-		if slices.Contains(uploads, uploadOf(status)) && own.Module == other.Module && own.Data == other.Data && own.Cost == other.Cost && own.Format == other.Format {
+		if slices.Contains(uploads, uploadOf(status)) && own.Module == other.Module && own.Data == other.Data && own.Cost == other.Cost && own.Format.Unfitted() == other.Format.Unfitted() {
 			runs = append(runs, status.ID)
 		}
 	}

@@ -149,6 +149,12 @@ func rerunRecord(ctx context.Context, j *jobdir.Job, options *RerunOptions) (rec
 		MergeMargin: cmp.Or(options.MergeMargin, before.MergeMargin), Checks: cmp.Or(options.Checks, before.Checks), Weight: cmp.Or(options.Weight, before.Weight),
 	}.Terms(int(before.Groups))
 	terms.Cap = before.Cap
+	if terms.Function.Needs&spec.Fits != 0 {
+		// A folder that cannot tell leaves the format that suits groups of any size.
+		if sizes, err := j.Input().Contents().Sizes(); err == nil && !slices.Contains(sizes.Documents, 0) && len(sizes.Documents) == int(before.Groups) {
+			terms.Function = terms.Function.ForGroupsOf(int(sizes.Most(1).Documents))
+		}
+	}
 	record = jobdir.Record{Name: options.Name, Terms: j.WithParams(terms, revised.Params), Params: revised.Params, DiscardIDs: j.Record().DiscardIDs, Input: j.Input().ID()}
 	record.OtherMatters = slices.Concat(j.Record().OtherMatters, options.OtherMatters)
 	if options.Failed {

@@ -12,9 +12,11 @@ const (
 	Declines
 	// Workspace is the operations of package workspace, with instructions that passed their test.
 	Workspace
+	// Fits is the formats Fitted and FittedOneByOne.
+	Fits
 
 	AllAbilities Abilities = 1<<iota - 1
 )
 
 // AbilityNames has the name of each, by its bit.
-var AbilityNames = [...]string{"capline_tensor_1", "declines", "capline_tensor_2"}
+var AbilityNames = [...]string{"capline_tensor_1", "declines", "capline_tensor_2", "fitted"}

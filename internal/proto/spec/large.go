@@ -54,7 +54,8 @@ func (s Spec) AsAsked() Spec {
 	if !s.IsBuiltIn() {
 		s.Large, s.Varies, s.Unsummed = false, false, false
 	}
-	switch s.Format {
+	s.Needs &^= Fits
+	switch s.Format.Unfitted() {
 	case Matched:
 		s.Format = Current
 	case MatchedOneByOne:

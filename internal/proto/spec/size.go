@@ -19,11 +19,43 @@ const OneByOne Format = 2
 const (
 	Matched         Format = 3
 	MatchedOneByOne Format = 4
-	LastFormat             = MatchedOneByOne
 )
 
+// Fitted and FittedOneByOne take the place of those two where a family's lines may fill its result. They leave room for the whole
+// length of a summary. A job in one of them needs the ability Fits, which earlier workers lack, so other jobs stay in those two.
+const (
+	Fitted         Format = 5
+	FittedOneByOne Format = 6
+	LastFormat            = FittedOneByOne
+)
+
+// Unfitted is the format that calls a module as f does, and reads its output alike.
+func (f Format) Unfitted() Format {
+	switch f {
+	case Fitted:
+		return Matched
+	case FittedOneByOne:
+		return MatchedOneByOne
+	}
+	return f
+}
+
 // IsOneByOne reports whether a module is called on one document at a time.
-func (f Format) IsOneByOne() bool { return f == OneByOne || f == MatchedOneByOne }
+func (f Format) IsOneByOne() bool { return f == OneByOne || f.Unfitted() == MatchedOneByOne }
+
+// ForGroupsOf returns the spec of a new job whose groups have at most so many documents. It is in a Fitted format just if that can change a result.
+func (s Spec) ForGroupsOf(docs int) Spec {
+	s.Format, s.Needs = s.Format.Unfitted(), s.Needs&^Fits
+	if s.Format < Matched || NumberSize(int(s.SummaryBytes)) == NumberSize(0) || docs <= s.RoomForRecords() {
+		return s
+	}
+	if s.Needs |= Fits; s.Format.IsOneByOne() {
+		s.Format = FittedOneByOne
+	} else {
+		s.Format = Fitted
+	}
+	return s
+}
 
 // Sizes that a module's job may declare.
 const (
@@ -64,9 +96,23 @@ func (s Spec) MaxResult() int {
 
 // RoomForRecords is how many records of ResultBytes, which must be set, fit in a result beside its summary.
 func (s Spec) RoomForRecords() int {
-	return min((s.MaxResult()-resultHeader-int(s.SummaryBytes))/(recordHeader+int(s.ResultBytes)), MaxGroupDocs)
+	fixed, each := s.declaredTerms()
+	return min((s.MaxResult()-fixed)/each, MaxGroupDocs)
 }
 
+// SummaryRoom is what a group's lines leave for its summary, beyond what an empty one takes. Before Fitted that lacks a
+// byte of the length of a long one, and those formats' results must stay as they are.
+func (s Spec) SummaryRoom() int {
+	if s.Format < Fitted {
+		return int(s.SummaryBytes)
+	}
+	return int(s.SummaryBytes) + NumberSize(int(s.SummaryBytes)) - NumberSize(0)
+}
+
+// NumberSize is how many bytes a result takes for a length, a count or a code.
+func NumberSize(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
+
+// resultTerms gives a result's length as a part for the group, and one for each document.
 func (s Spec) resultTerms() (fixed, each int) {
 	switch {
 	case s.Format == 0:
@@ -77,10 +123,16 @@ func (s Spec) resultTerms() (fixed, each int) {
 		return 0, 1
 	case s.ResultBytes == 0:
 		return resultHeader + UndeclaredRoom, 1 // A repeated label's code may take a byte more than in format 0.
-	case s.Large:
-		return resultHeader + int(s.SummaryBytes), recordHeader + 1 + int(s.ResultBytes) // A length may take three bytes.
 	}
-	return resultHeader + int(s.SummaryBytes), recordHeader + int(s.ResultBytes)
+	return s.declaredTerms()
+}
+
+func (s Spec) declaredTerms() (fixed, each int) {
+	fixed, each = resultHeader+int(s.SummaryBytes), recordHeader+int(s.ResultBytes)
+	if s.Large {
+		each++ // A length may take three bytes.
+	}
+	return fixed, each
 }
 
 // PartialSize is the exact length of the output of a combine over so many groups before it is sealed, or 0 in format 0.

@@ -88,6 +88,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("the job is in format %d, and this capline knows up to %d: upgrade it", s.Format, LastFormat)
 	case s.Needs&^AllAbilities != 0:
 		return errors.New("the function needs an ability that this capline does not know: upgrade it")
+	case s.Format >= Fitted && s.Needs&Fits == 0:
+		return fmt.Errorf("a job in format %d must need the ability to run that", s.Format)
 	case s.ResultBytes > MaxResultBytes:
 		return fmt.Errorf("a document's result is at most %d bytes, not %d", MaxResultBytes, s.ResultBytes)
 	case s.SummaryBytes > MaxSummaryBytes:

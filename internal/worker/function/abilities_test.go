@@ -28,7 +28,7 @@ func TestAJobNeedsWhatItsModuleImports(t *testing.T) {
 	}
 	wasm = functiontest.Example(t)
 	s.Module = ModuleSpec(wasm).Module
-	if s, _, err = new(Loader).LoadNew(t.Context(), s, wasm, DataFile{}, nil); err != nil || s.Needs != 0 {
+	if s, _, err = new(Loader).LoadNew(t.Context(), s, wasm, DataFile{}, nil); err != nil || s.Needs != spec.Fits {
 		t.Errorf("with another module it needs %v (%v)", s.Needs, err)
 	}
 }

@@ -102,6 +102,19 @@ func parseDescription(output []byte, abi int) (description, error) {
 	return d, nil
 }
 
+// newSpec completes the spec of a module's new job, whose groups may be of any size.
+func (d description) newSpec(s spec.Spec) spec.Spec {
+	s = d.size(s)
+	s.Format = spec.Matched
+	if d.Each {
+		s.Format = spec.MatchedOneByOne
+	}
+	if d.Declines {
+		s.Needs |= spec.Declines
+	}
+	return s.ForGroupsOf(spec.MaxGroupDocs)
+}
+
 // size fills in the sizes that s leaves open. A module that declares none gets room for all that it could print in
 // format 0, and no more: a label for each document, or UndeclaredRoom if it has a summary too.
 func (d description) size(s spec.Spec) spec.Spec {

@@ -44,7 +44,7 @@ func (p moduleProgram) runOne(ctx context.Context, doc []byte) (piece, error) {
 func (p moduleProgram) assemble(ctx context.Context, docs int, pieceOf func(doc int) (piece, error)) ([]byte, error) {
 	size := p.resultSize(docs)
 	entries, summaries, err := p.fit(ctx, docs, pieceOf, size)
-	result := moduleResult{entries: entries, apart: docs > 1 && p.spec.Format == spec.Matched}
+	result := moduleResult{entries: entries, apart: docs > 1 && p.spec.Format.Unfitted() == spec.Matched}
 	if docs == 1 && len(summaries) == 1 {
 		result.summary = summaries[0]
 	} else if err == nil && p.HasOwnCombine() {
@@ -69,7 +69,7 @@ const MostSummaries = spec.MaxGroupDocs * spec.MaxSummaryBytes
 // It asks for one piece at a time, and keeps no more lines than fit, since all of them may take 32 times as much.
 func (p moduleProgram) fit(ctx context.Context, docs int, pieceOf func(doc int) (piece, error), size int) (entries []entry, summaries [][]byte, _ error) {
 	// Every document has room to be marked as failed, and each record takes what more it needs.
-	spare := size - failAll(docs, exchange.ResultTooLarge).size() - int(p.spec.SummaryBytes)
+	spare := size - failAll(docs, exchange.ResultTooLarge).size() - p.spec.SummaryRoom()
 	numbers, lines, summaryBytes := lineNumbers{}, []string{}, 0
 	for doc := range docs {
 		if summaryBytes > MostSummaries {

@@ -108,14 +108,8 @@ func (l *Loader) LoadNew(ctx context.Context, s spec.Spec, wasm []byte, data Dat
 	s.Format, s.Data, s.Needs = spec.Current, data.Data, 0
 	program, err := l.LoadFor(ctx, ident.Job{}, s, func(context.Context) ([]byte, error) { return bytes.Clone(wasm), nil }, data.Path, params)
 	if module, ok := program.(moduleProgram); ok {
-		module.spec = module.description.size(s)
-		module.spec.Format, module.spec.Needs = spec.Matched, needsOf(module.module)
-		if module.description.Declines {
-			module.spec.Needs |= spec.Declines
-		}
-		if module.description.Each {
-			module.spec.Format = spec.MatchedOneByOne
-		}
+		s.Needs = needsOf(module.module)
+		module.spec = module.description.newSpec(s)
 		return module.spec, module, nil
 	}
 	return s, program, err

@@ -83,20 +83,15 @@ func (n lineNumbers) sizeOf(e entry) int {
 		return 1
 	}
 	if number, known := n[e.line]; known {
-		return numberSize(firstRepeat + int(number))
+		return spec.NumberSize(firstRepeat + int(number))
 	}
 	n[e.line] = uint64(len(n))
-	return 1 + numberSize(len(e.line)) + len(e.line)
-}
-
-func numberSize(n int) int {
-	var encoded [binary.MaxVarintLen64]byte
-	return binary.PutUvarint(encoded[:], uint64(n))
+	return 1 + spec.NumberSize(len(e.line)) + len(e.line)
 }
 
 // size is the length of the result without its padding. It makes no copy of the lines, which may have 64 MiB.
 func (r moduleResult) size() int {
-	size, numbers := 1+numberSize(len(r.entries))+numberSize(len(r.summary))+len(r.summary), lineNumbers{}
+	size, numbers := 1+spec.NumberSize(len(r.entries))+spec.NumberSize(len(r.summary))+len(r.summary), lineNumbers{}
 	for _, e := range r.entries {
 		size += numbers.sizeOf(e)
 	}
@@ -122,7 +117,7 @@ func decodePadded(s spec.Spec, encoded []byte, followsInput bool) (r moduleResul
 		return r, errBadResult
 	}
 	encoded = encoded[:len(encoded)-s.SummarySize()]
-	r.apart = encoded[0] == markApart && s.Format == spec.Matched
+	r.apart = encoded[0] == markApart && s.Format.Unfitted() == spec.Matched
 	docs, rest, ok := cutNumber(encoded[1:])
 	if docs == 0 || docs > spec.MaxGroupDocs {
 		return r, errBadResult
