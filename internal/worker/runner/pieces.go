@@ -25,6 +25,7 @@ type spread struct {
 	// docs is nil until the group is open. made has the piece of each document that is finished.
 	docs, made [][]byte
 	madeBytes  int
+	doneDocs   int
 	// waiting has the places of the pieces that no core has taken, the longest document first, since that ends the task soonest.
 	waiting []int
 	active  []*piece
@@ -65,7 +66,7 @@ func (r *run) divide(docs [][]byte, found []saved.Piece) {
 }
 
 func (r *run) count(p saved.Piece, cores int) {
-	r.made[p.Place], r.madeBytes = p.Bytes, r.madeBytes+len(p.Bytes)
+	r.made[p.Place], r.madeBytes, r.doneDocs = p.Bytes, r.madeBytes+len(p.Bytes), r.doneDocs+1
 	if t := r.task; r.madeBytes > t.mostMade && t.run == r {
 		t.mostMade = r.madeBytes
 		t.Holder.Advanced()

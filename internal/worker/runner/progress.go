@@ -59,6 +59,11 @@ func (r *run) pace() jobPace {
 	return r.runner.paceOf(r.task)
 }
 
+// shareDone goes by bytes, but gives each document one step of Progress.Done at least, so that the shard sees a family get on.
+func (r *run) shareDone() uint16 {
+	return uint16(int64(r.doneDocs) + int64(exchange.AllDone-len(r.docs))*r.doneBytes/max(r.bytes, 1))
+}
+
 // A forecast has the time until each core is free.
 type forecast []time.Duration
 
@@ -74,8 +79,8 @@ func (m *Runner) Foresee(now loop.Moment) {
 	cores := make(forecast, max(m.busy, m.UsableCores()))
 	for _, r := range m.runs {
 		t, pace := r.task, r.pace()
-		t.done, t.worked, t.left = float64(r.doneBytes)/float64(max(r.bytes, 1)), r.worked, 0
-		if r.hasCore {
+		t.done, t.worked, t.left = r.shareDone(), r.worked, 0
+		if r.hasCore && r.begun { // Until then it waits for its module or its data.
 			t.worked += r.spent(now)
 		}
 		if r.hasCore && r.docs == nil {
@@ -109,9 +114,12 @@ func (m *Runner) Foresee(now loop.Moment) {
 	}
 }
 
-// Progress returns what Foresee last found. It is not known while the task's saved work has yet to be read.
-func (t *Task) Progress() (_ exchange.Progress, known bool) {
-	return exchange.Progress{
-		Name: t.Name(), Done: uint16(t.done * exchange.AllDone), WorkedMillis: exchange.Millis(t.worked), LeftMillis: exchange.Millis(t.left),
-	}, t.opened || !t.hasSaved
+// Progress returns what Foresee last found. A task that waits, even to start again, tells of no work, which is how the shard knows.
+// It is not known while the task's saved work has yet to be read.
+func (t *Task) Progress() (p exchange.Progress, known bool) {
+	p = exchange.Progress{Name: t.Name(), LeftMillis: exchange.Millis(t.left)}
+	if t.run != nil {
+		p.Done, p.WorkedMillis = t.done, exchange.Millis(t.worked)
+	}
+	return p, t.opened || !t.hasSaved
 }

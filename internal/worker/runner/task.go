@@ -48,7 +48,7 @@ type Task struct {
 	// doneAtFault is the weight of the documents that were finished when its sandbox last failed.
 	doneAtFault int64
 	// These are as Foresee last found them.
-	done         float64
+	done         uint16
 	worked, left time.Duration
 }
 
