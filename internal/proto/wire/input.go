@@ -67,7 +67,7 @@ func (c *Credit) Decode(body []byte) error {
 	return exchange.Finish(&r)
 }
 
-// An Unwanted asks for no more of a record whose task the machine no longer holds.
+// An Unwanted asks for no more of a record whose task the machine no longer holds, or with ModuleItem of a module that no task waits for.
 type Unwanted struct {
 	Job   ident.Job
 	Group uint32

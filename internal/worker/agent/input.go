@@ -29,8 +29,18 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 	if piece.Size == 0 {
 		a.noteRefusal(&piece)
 	}
+	wanted, err := a.takePiece(&piece, now)
+	if !wanted && int(piece.Offset)+len(piece.Data) < int(piece.Size) {
+		unwanted := wire.Unwanted{Job: piece.Job, Group: piece.Item, Received: uint64(a.link.credit.received)}
+		a.link.out = unwanted.Append(a.link.out)
+	}
+	return err
+}
+
+// takePiece reports whether the machine still has a task for which the piece is.
+func (a *Agent) takePiece(piece *wire.Piece, now moment) (wanted bool, _ error) {
 	if piece.Item == wire.ModuleItem {
-		return a.fetcher.TakeModule(&piece)
+		return a.fetcher.TakeModule(piece)
 	}
 	// A task may have been dropped, given back or deferred while its record was on the way.
 	var t *task
@@ -38,12 +48,9 @@ func (a *Agent) handlePiece(body []byte, now moment) error {
 		t = l.find(piece.Job, ident.GroupTask(piece.Item))
 	}
 	if t != nil && t.stage == awaited {
-		a.takeRecord(t, &piece, now)
-	} else if t == nil && int(piece.Offset)+len(piece.Data) < int(piece.Size) {
-		unwanted := wire.Unwanted{Job: piece.Job, Group: piece.Item, Received: uint64(a.link.credit.received)}
-		a.link.out = unwanted.Append(a.link.out)
+		a.takeRecord(t, piece, now)
 	}
-	return nil
+	return t != nil, nil
 }
 
 // noteRefusal marks the tasks that lack a piece, if the placer expects it to come in the end.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"slices"
 	"time"
 
 	"capline/internal/proto/spec"
@@ -86,6 +87,7 @@ func (f *Fetcher) Connect() { f.connected = true }
 // Disconnect follows its end. The next connection is asked for what is lacking.
 func (f *Fetcher) Disconnect() {
 	f.connected, f.needs, f.spans = false, nil, spans{}
+	f.modules = slices.DeleteFunc(f.modules, (*download).isUnwanted)
 	for _, module := range f.modules {
 		module.asked = false
 	}

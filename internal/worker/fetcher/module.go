@@ -19,14 +19,26 @@ type download struct {
 	bytes []byte
 	// asked is set while the present connection is bringing it.
 	asked bool
-	done  chan struct{}
+	// waiters counts the runs that want it. After the last it stays until its next piece, so that the job's next task can go on with it.
+	waiters int
+	done    chan struct{}
 }
 
-// Module asks the placer for a job's module. The loader checks its hash, and fetches each module once at a time.
+// Module asks the placer for a job's module. The loader checks its hash.
 func (f *Fetcher) Module(ctx context.Context, job ident.Job, hash spec.Hash) ([]byte, error) {
-	module := &download{want: wire.WantModule{Job: job, Module: ident.Hash(hash)}, done: make(chan struct{})}
-	f.loop.Change(func() { f.modules = append(f.modules, module) })
-	defer f.loop.Change(func() { f.forgetModule(module) })
+	var module *download
+	f.loop.Change(func() {
+		if module = f.moduleOf(job); module == nil {
+			module = &download{want: wire.WantModule{Job: job, Module: ident.Hash(hash)}, done: make(chan struct{})}
+			f.modules = append(f.modules, module)
+		}
+		module.waiters++
+	})
+	defer f.loop.Change(func() {
+		if module.waiters--; module.waiters == 0 && !module.asked {
+			f.forgetModule(module)
+		}
+	})
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -38,12 +50,23 @@ func (f *Fetcher) Module(ctx context.Context, job ident.Job, hash spec.Hash) ([]
 	return module.bytes, nil
 }
 
+func (f *Fetcher) moduleOf(job ident.Job) *download {
+	if i := slices.IndexFunc(f.modules, func(module *download) bool { return module.want.Job == job }); i >= 0 {
+		return f.modules[i]
+	}
+	return nil
+}
+
 func (f *Fetcher) forgetModule(module *download) {
 	f.modules = slices.DeleteFunc(f.modules, func(other *download) bool { return other == module })
 }
 
-// AwaitsModule reports whether a module is on its way.
-func (f *Fetcher) AwaitsModule() bool { return len(f.modules) > 0 }
+func (d *download) isUnwanted() bool { return d.waiters == 0 }
+
+// AwaitsModule reports whether a run waits for a module.
+func (f *Fetcher) AwaitsModule() bool {
+	return slices.ContainsFunc(f.modules, func(module *download) bool { return !module.isUnwanted() })
+}
 
 // AskForModules appends a request for the rest of each module that this connection is not yet bringing.
 func (f *Fetcher) AskForModules(out []byte) []byte {
@@ -56,16 +79,16 @@ func (f *Fetcher) AskForModules(out []byte) []byte {
 	return out
 }
 
-// TakeModule takes a piece of a module.
-func (f *Fetcher) TakeModule(piece *wire.Piece) error {
+// TakeModule takes a piece of a module, and reports whether any run wants it. If none does, the placer should send no more.
+func (f *Fetcher) TakeModule(piece *wire.Piece) (wanted bool, _ error) {
 	if piece.Size > spec.MaxModuleBytes {
-		return errUnasked
+		return false, errUnasked
 	}
-	i := slices.IndexFunc(f.modules, func(module *download) bool { return module.want.Job == piece.Job })
-	if i < 0 {
-		return nil // its tasks have gone
+	module := f.moduleOf(piece.Job)
+	if module == nil || module.isUnwanted() {
+		f.forgetModule(module)
+		return false, nil
 	}
-	module := f.modules[i]
 	module.bytes = slices.Grow(module.bytes, max(0, int(piece.Size)-len(module.bytes)))
 	module.bytes = piece.Continue(module.bytes)
 	if len(module.bytes) >= int(piece.Size) {
@@ -73,5 +96,5 @@ func (f *Fetcher) TakeModule(piece *wire.Piece) error {
 		close(module.done)
 		f.forgetModule(module)
 	}
-	return nil
+	return true, nil
 }
