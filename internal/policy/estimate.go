@@ -10,6 +10,7 @@ import (
 // hear takes a machine's word on its attempt. The soonest time that it has promised stands, so no word puts a copy off twice.
 func (h *holding) hear(p *exchange.Progress, now Moment) {
 	h.noteWait(waitOf(p), now)
+	h.noteAdvance(p.Done)
 	// One of which it can tell nothing may be waiting for its input, but not for long.
 	h.arrived = p.WorkedMillis|p.LeftMillis > 0 || h.task.IsCombine() || now-h.dealtAt > silentAfter+h.inputDelay
 	h.spent, h.saidDueAt = time.Duration(p.WorkedMillis)*time.Millisecond, 0

@@ -53,7 +53,7 @@ func (w *watch) gatherClocks(r *run, id ident.Machine, m *machine, h *holding) {
 	whole := func(d time.Duration) uint32 { return uint32(max(0, d) / time.Second) }
 	r.clocks = append(r.clocks, job.AttemptClocks{
 		Machine: id, Task: h.task, SilentSeconds: whole(min(m.silentBefore()+w.fleet.now-m.silentFrom(), LostAfter+silentAfter)),
-		KeptSeconds: whole(h.keptUntil(m.heardAt)), WaitSeconds: whole(h.saidWait),
+		KeptSeconds: whole(h.keptUntil(m.heardAt)), WaitSeconds: whole(h.excused()),
 	})
 }
 

@@ -65,7 +65,7 @@ func (f *fleet) quietFor(m *machine, runs map[uint32]*run) time.Duration {
 
 // timeToExcuse is the least time in which an attempt could be found kept too long, unless its machine says that it has been waiting.
 func (h *holding) timeToExcuse(now Moment) time.Duration {
-	return max(LostAfter, 2*h.job.timeLimit()) - (h.keptUntil(now) - h.saidWait)
+	return max(LostAfter, 2*h.job.timeLimit()) - (h.keptUntil(now) - h.excused())
 }
 
 // reviewQuiet summons a machine that holds work if the shard now has news for it, or needs its word sooner than it said.

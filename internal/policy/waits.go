@@ -32,6 +32,9 @@ type waits struct {
 	toldAt  Moment
 	// saidWait is by the machine's word, and seenWait is what the ledger has kept its result waiting.
 	saidWait, seenWait time.Duration
+	// advancedFor is the time up to its last word of further finished documents, of which done is the highest. sinceAdvance is the work since.
+	advancedFor, sinceAdvance time.Duration
+	done                      uint16
 	// waitsUntil is set while only that word, which no longer stands, keeps it from being lost.
 	waitsUntil Moment
 	// uploaded is the most that the ledger has had of its result, and moved what it has got of all the machine's since the deal.
@@ -54,10 +57,23 @@ func (h *holding) noteWait(kind waitKind, now Moment) {
 		h.seenWait += passed
 	case kind != notWaiting || h.waiting != notWaiting:
 		h.saidWait += passed
+	default:
+		h.sinceAdvance += passed
 	}
 	h.toldAt = now
 	h.setWaiting(kind)
 }
+
+// noteAdvance follows noteWait. Where each document has the time limit, only the machine knows how many a group has,
+// so an attempt's time runs from the last that it has finished.
+func (h *holding) noteAdvance(done uint16) {
+	if h.job.terms.Function.Format.IsOneByOne() && done > h.done && done != exchange.AllDone {
+		h.advancedFor, h.sinceAdvance, h.done = h.advancedFor+h.sinceAdvance, 0, done
+	}
+}
+
+// excused is the time that its machine's word has explained. Waits and advances share one ceiling, so that neither lie adds to the other.
+func (h *holding) excused() time.Duration { return h.saidWait + h.advancedFor }
 
 func waitOf(p *exchange.Progress) waitKind {
 	switch {
@@ -95,9 +111,9 @@ func (m *machine) mostWait(h *holding) time.Duration {
 	return max(j.timeLimit(), min(turn+seconds(float64(bytes)/exchange.LeastRate), longestWait))
 }
 
-// hasOutwaitedItsWord reports whether an attempt has said for longer than wordStands that it waits, and has done nothing else wrong.
+// hasOutwaitedItsWord reports whether an attempt has said for longer than wordStands that it waits or gets on, and has done nothing else wrong.
 func (w *watch) hasOutwaitedItsWord(m *machine, h *holding) bool {
-	return h.saidWait >= wordStands && !w.isKeptBeyond(m, h, max(longestWait, h.job.timeLimit()))
+	return h.excused() >= wordStands && !w.isKeptBeyond(m, h, max(longestWait, h.job.timeLimit()))
 }
 
 // aloneHoldsUp reports whether others have done their part of a job, which now waits only for tasks that one machine has long failed to begin.
