@@ -22,7 +22,8 @@ const (
 )
 
 // Fitted and FittedOneByOne take the place of those two where a family's lines may fill its result. They leave room for the whole
-// length of a summary. A job in one of them needs the ability Fits, which earlier workers lack, so other jobs stay in those two.
+// length of a summary. Fitted also bounds what a group's call prints by the job's sizes, if its lines have vectors.
+// A job in one of them needs the ability Fits, which earlier workers lack, so other jobs stay in those two.
 const (
 	Fitted         Format = 5
 	FittedOneByOne Format = 6
@@ -43,12 +44,20 @@ func (f Format) Unfitted() Format {
 // IsOneByOne reports whether a module is called on one document at a time.
 func (f Format) IsOneByOne() bool { return f == OneByOne || f.Unfitted() == MatchedOneByOne }
 
-// ForGroupsOf returns the spec of a new job whose groups have at most so many documents. It is in a Fitted format just if that can change a result.
+// ForGroupsOf returns the spec of a new job whose groups have at most so many documents. It is in a Fitted format if a full result calls for that.
 func (s Spec) ForGroupsOf(docs int) Spec {
+	if s.Format == Fitted && s.Large { // The bound on a group's output may call for it too.
+		return s
+	}
 	s.Format, s.Needs = s.Format.Unfitted(), s.Needs&^Fits
 	if s.Format < Matched || NumberSize(int(s.SummaryBytes)) == NumberSize(0) || docs <= s.RoomForRecords() {
 		return s
 	}
+	return s.InFittedFormat()
+}
+
+// InFittedFormat takes a spec in Matched or MatchedOneByOne.
+func (s Spec) InFittedFormat() Spec {
 	if s.Needs |= Fits; s.Format.IsOneByOne() {
 		s.Format = FittedOneByOne
 	} else {

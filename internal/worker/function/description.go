@@ -112,6 +112,9 @@ func (d description) newSpec(s spec.Spec) spec.Spec {
 	if d.Declines {
 		s.Needs |= spec.Declines
 	}
+	if s.Large && !d.Each && len(d.Vectors) > 0 { // See mayPrintAnyLength.
+		return s.InFittedFormat()
+	}
 	return s.ForGroupsOf(spec.MaxGroupDocs)
 }
 

@@ -110,16 +110,24 @@ func (p moduleProgram) finish(result moduleResult) []byte {
 	return append(encoded, p.partialOf(result)...)
 }
 
-// runFor picks the operation that may print enough for these documents.
+// runFor picks the operation that may print enough for these documents, and no more than their machine has set memory aside for.
+// Their lines and their summary may each take all of the result.
 func (p moduleProgram) runFor(docs [][]byte) sandbox.Operation {
+	size := p.spec.ResultSize(len(docs))
 	switch {
 	case !p.spec.Large:
 		return sandbox.Run
-	case p.spec.ResultSize(len(docs)) <= spec.MaxResultBytes+spec.MaxResult:
+	case size <= spec.MaxResultBytes+spec.MaxResult:
 		return sandbox.RunLong
+	case p.mayPrintAnyLength():
+		return sandbox.RunLongest
 	}
-	return sandbox.RunLongest
+	return sandbox.RunPrinting(2 * size)
 }
+
+// mayPrintAnyLength is for a job whose results would change if its output were bounded by its sizes. A line with a vector is stored
+// without its white space, of which the formats before Fitted take any amount.
+func (p moduleProgram) mayPrintAnyLength() bool { return p.HasVectors() && p.spec.Format < spec.Fitted }
 
 func isOwnFault(err error) bool { return slices.Contains(ownFaults, FailureOf(err)) }
 
@@ -142,6 +150,10 @@ func (p moduleProgram) runBy(ctx context.Context, run sandbox.Operation, docs []
 		line, output, _ = bytes.Cut(output, []byte("\n"))
 		if p.lines().Declines && string(line) == tooLongLine {
 			return result, ErrTooLong
+		}
+		// Reading a line makes several copies of it, and one that no call could print alone fails whatever it has.
+		if p.spec.ResultBytes > 0 && len(line) > sandbox.RunLong.MostOutput() && !p.mayPrintAnyLength() {
+			return result, fmt.Errorf("%w: a line of %d bytes", ErrOutputTooLarge, len(line))
 		}
 		stored, err := p.lines().Store(string(line))
 		if err != nil {

@@ -3,7 +3,7 @@ package sandbox
 import "testing"
 
 func TestALongOutputIsNotCopiedAsItGrows(t *testing.T) {
-	w, copied := &world{mostOutput: RunLongest.mostOutput()}, 0
+	w, copied := &world{mostOutput: RunLongest.MostOutput()}, 0
 	for range 20 {
 		before := w.output
 		if _, _ = w.print(make([]byte, maxOutput)); cap(w.output) != cap(before) {

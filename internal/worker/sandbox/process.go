@@ -214,7 +214,7 @@ func ranOut(ctx context.Context, err error) bool {
 // readAnswer also returns why it refused a question, if it did. The module has then been stopped.
 func (p *process) readAnswer(m *meter) (kind byte, body []byte, refusal, err error) {
 	for {
-		switch kind, body, err = readFrame(p.out, RunLongest.mostOutput()); {
+		switch kind, body, err = readFrame(p.out, RunLongest.MostOutput()); {
 		case err == nil && kind == kindStderr && p.stderr != nil:
 			_, _ = p.stderr.Write(body) // The result must not depend on who listens.
 		case err == nil && kind == kindSpent:

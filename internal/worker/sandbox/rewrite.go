@@ -216,7 +216,7 @@ func (r *rewritten) exportGlobals(d *decoder) []byte {
 		d.byte()
 		d.number()
 	})
-	r.reactor = slices.Contains(names, operationNames[Run]) && !slices.Contains(names, "_start")
+	r.reactor = slices.Contains(names, Run.name()) && !slices.Contains(names, "_start")
 	if !r.reactor {
 		return whole.rest
 	}

@@ -41,25 +41,30 @@ const (
 	Run
 	Combine
 	Summarize
-	// RunLong and RunLongest are Run for a module that may print one large record, or a group's.
+	// RunLong and RunLongest are Run for a module that may print one large record, or a group's. They leave room for the third
+	// that base64 adds. Each operation between them may print a further MiB.
 	RunLong
-	RunLongest
+	RunLongest = RunLong + 94
 )
 
-// mostOutput leaves room for the third that base64 adds to a large record.
-func (o Operation) mostOutput() int {
-	switch o {
-	case RunLong:
-		return 2 * maxOutput
-	case RunLongest:
-		return 96 * maxOutput
-	default:
-		return maxOutput
-	}
+// RunPrinting returns the least of the operations from RunLong on that may print so many bytes, or else RunLongest.
+func RunPrinting(bytes int) Operation {
+	further := (bytes - RunLong.MostOutput() + maxOutput - 1) / maxOutput
+	return RunLong + Operation(min(max(further, 0), int(RunLongest-RunLong)))
 }
 
-// operationNames are a command's argument, and a reactor's exports.
-var operationNames = [...]string{Describe: "describe", Run: "run", Combine: "combine", Summarize: "summarize", RunLong: "run", RunLongest: "run"}
+// MostOutput is how many bytes a call may print.
+func (o Operation) MostOutput() int {
+	if o < RunLong {
+		return maxOutput
+	}
+	return (2 + int(o-RunLong)) * maxOutput
+}
+
+// name is a command's argument, and a reactor's export.
+func (o Operation) name() string {
+	return [...]string{Describe: "describe", Run: "run", Combine: "combine", Summarize: "summarize", RunLong: "run"}[min(o, RunLong)]
+}
 
 // The interfaces that a module may have.
 const (

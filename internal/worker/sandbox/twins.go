@@ -44,7 +44,7 @@ func (t Twins) Call(ctx context.Context, job ident.Job, limit time.Duration, ope
 	case otherErr != nil && ownFault(otherErr) == nil:
 		return nil, otherErr
 	case !errors.Is(otherErr, ownFault(err)) || !bytes.Equal(output, other):
-		return nil, fmt.Errorf("%w, in %s", ErrEnginesDiffer, operationNames[operation])
+		return nil, fmt.Errorf("%w, in %s", ErrEnginesDiffer, operation.name())
 	}
 	return output, err
 }
