@@ -84,7 +84,7 @@ type Config struct {
 	Hooks        Hooks
 
 	// For tests: haste halves the long waits so many times, jobRest and dataRest are the first rests from a job and from data,
-	// and the others stand in for pki.Client.Siblings, function.SandboxReady and function.Lacking.
+	// and the others stand in for pki.Client.Siblings, Loader.SandboxReady and function.Lacking.
 	haste        uint
 	jobRest      time.Duration
 	dataRest     time.Duration
@@ -242,17 +242,15 @@ func New(identity Identity, config Config) (*Agent, error) {
 	if config.siblings == nil {
 		config.siblings = token.Cluster.CA.Client().Via(config.Dial).Siblings
 	}
+	config.Loader = cmp.Or(config.Loader, new(function.Loader))
 	if config.sandboxReady == nil {
-		config.sandboxReady = function.SandboxReady
+		config.sandboxReady = config.Loader.SandboxReady
 	}
 	if config.lacking == nil {
 		config.lacking = function.Lacking
 	}
 	if config.Data == nil {
 		config.Data = new(datacache.Cache)
-	}
-	if config.Loader == nil {
-		config.Loader = new(function.Loader)
 	}
 	a := &Agent{config: config, token: token, log: cmp.Or(config.Logger, silent), instance: rand.Uint64()}
 	a.lacks, err = config.lacking()

@@ -49,7 +49,7 @@ func (l *Loader) slot(key cacheKey) *cacheSlot {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pool == nil {
-		l.pool = &sandbox.Pool{Memory: l.Memory, Shed: l.shed}
+		l.pool = &sandbox.Pool{Memory: l.Memory, Threads: l.Threads, Shed: l.shed}
 	}
 	var slot *cacheSlot
 	if i := slices.IndexFunc(l.recent, func(s *cacheSlot) bool { return s.key == key }); i >= 0 {

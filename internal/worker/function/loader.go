@@ -26,6 +26,8 @@ type Loader struct {
 	Stderr io.Writer
 	// Memory, if set, is the most bytes that its modules and sandboxes may take together. Set it wherever modules are someone else's.
 	Memory int64
+	// Threads, if set, is the most that its sandboxes may take together. Its caller must keep calls within MostProcesses.
+	Threads int
 	// MayInterpret runs modules even on a processor where they can fail unlike on others. It suits a customer, who
 	// must be able to read results anywhere, and never a volunteer.
 	MayInterpret bool
@@ -45,6 +47,31 @@ type Loader struct {
 
 // SandboxReady reports, with ErrSandbox, why this machine cannot run modules for others.
 func SandboxReady(ctx context.Context) error { return sandbox.Check(ctx) }
+
+// SandboxReady also asks whether Threads has room for any call.
+func (l *Loader) SandboxReady(ctx context.Context) error {
+	if l.MostProcesses() < mostPerCall {
+		return fmt.Errorf("%w: the limit on threads leaves too few for it; raise ulimit -u, or the container's limit on processes", ErrSandbox)
+	}
+	return SandboxReady(ctx)
+}
+
+// MostProcesses is how many Threads has room for.
+func (l *Loader) MostProcesses() int { return sandbox.ProcessesWithin(l.Threads) }
+
+// mostPerCall is a sandbox, and the back end of its workspace.
+const mostPerCall = 2
+
+// ProcessesPerCall is the most that one call of a function takes.
+func ProcessesPerCall(s spec.Spec) int {
+	switch {
+	case s.IsBuiltIn():
+		return 0
+	case s.Needs&spec.Workspace != 0:
+		return mostPerCall
+	}
+	return 1
+}
 
 // ModuleSpec returns the spec that pins the given WASI module, at the default
 // limits.

@@ -159,7 +159,7 @@ func (r *run) nextPiece() *piece {
 	}
 	if len(r.active) > 0 {
 		call := r.callBytes()
-		if call+m.config.Loader.Claimed(m.isRunning) > m.freeMemory() {
+		if call+m.config.Loader.Claimed(m.isRunning) > m.freeMemory() || !m.hasProcessesFor(r.task) {
 			return nil
 		}
 		r.calls, m.workspaceBytes = append(r.calls, call), m.workspaceBytes+call

@@ -79,6 +79,9 @@ func (r *run) countOwnWork(now loop.Moment) {
 // start takes a task from the queue and gives it a core, if there is memory for it.
 func (m *Runner) start(place int) *run {
 	t := m.queue[place]
+	if !m.hasProcessesFor(t) {
+		return nil
+	}
 	workspace, overhead := t.workspace(), m.config.Loader.Overhead(t.Function)+m.resultBytes(t)
 	modules := m.config.Loader.Claimed(func(module spec.Hash) bool { return module == t.Function.Module || m.isRunning(module) })
 	if m.taskBytes = t.Size + workspace + overhead; m.toStart(t)+overhead+modules > m.freeMemory() {

@@ -38,7 +38,7 @@ func (m *Module) source(job ident.Job, model *tensorop.Model, limit time.Duratio
 
 func (m *Module) startBackend(ctx context.Context, model *tensorop.Model, limit time.Duration) (*process, error) {
 	o := m.options
-	p, err := startProcess(ctx, settings{
+	p, err := m.pool.start(ctx, settings{
 		Backend: &model.Bounds, DataPath: o.DataPath, DataBytes: o.DataBytes, MayInterpret: o.MayInterpret, Instructions: fastest().Name,
 	}, nil)
 	if err != nil {

@@ -53,6 +53,9 @@ type settings struct {
 	Instructions string
 	// Backend, if set, makes the process a backendServer for such a model. No module will follow.
 	Backend *tensorop.Bounds
+
+	// fewThreads is for the parent. It keeps Go's runtime from starting a thread for each core before the process can tell it not to.
+	fewThreads bool
 }
 
 // started answers the call that starts a module.

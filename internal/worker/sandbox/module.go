@@ -132,7 +132,7 @@ func (m *Module) start(ctx context.Context, limit time.Duration, oneCall bool, a
 	dir, remove := m.codeDir()
 	defer remove()
 	o := m.options
-	p, err := startProcess(ctx, settings{
+	p, err := m.pool.start(ctx, settings{
 		MemoryLimit: o.MemoryLimit, DataPath: o.DataPath, DataBytes: o.DataBytes, MachineMemory: uint64(m.pool.memory()),
 		CodeDir: dir, MayInterpret: o.MayInterpret, MustInterpret: o.mustInterpret, OneCall: oneCall, Instructions: fastest().Name,
 	}, o.Stderr)

@@ -64,7 +64,7 @@ func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, 
 		return nil, unfit
 	}
 	s.MustInterpret = s.MustInterpret || unfit != nil
-	p, err := spawn(stderr)
+	p, err := spawn(stderr, s.fewThreads)
 	if err != nil {
 		return nil, fmt.Errorf("%w: it cannot start: %w", ErrBroken, err)
 	}
@@ -88,7 +88,7 @@ func startProcess(ctx context.Context, s settings, stderr io.Writer) (*process, 
 	return p, nil
 }
 
-func spawn(stderr io.Writer) (*process, error) {
+func spawn(stderr io.Writer, fewThreads bool) (*process, error) {
 	path, err := ownExecutable()
 	if err != nil {
 		return nil, err
@@ -109,6 +109,9 @@ func spawn(stderr io.Writer) (*process, error) {
 	command := &exec.Cmd{
 		Path: path, Args: []string{processName}, Env: []string{},
 		Stdin: theirIn, Stdout: theirOut, Stderr: io.Discard, SysProcAttr: processAttributes(),
+	}
+	if fewThreads {
+		command.Env = []string{"GOMAXPROCS=2"}
 	}
 	started, exited := make(chan error), make(chan struct{})
 	go func() {

@@ -148,6 +148,7 @@ func Start(ctx context.Context, options Options) (*Worker, error) {
 func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 	f := w.folder
 	options.Change.applyTo(&f.Settings)
+	w.loader = &function.Loader{Threads: fitThreads()}
 	w.fitSettings()
 	// A GPU that was just asked for must work. One that is only remembered may lack its driver today, and the worker goes on.
 	w.gpu.steer(f.Settings, f.Settings.Paused && options.Change.GPU == nil)
@@ -164,7 +165,7 @@ func (w *Worker) prepare(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	f.Identity.Unsure = f.Identity.Unsure || !fresh && f.write(f.record) != nil // as its last run's may have
-	w.loader = &function.Loader{Memory: w.giving.Memory}
+	w.loader.Memory = w.giving.Memory
 	w.data = f.dataCache()
 	w.data.Forget = w.loader.Forget
 	w.trimData()
@@ -294,6 +295,10 @@ func (w *Worker) keepTotals(ctx context.Context) {
 func (w *Worker) fitSettings() {
 	before, chosen := w.giving, w.folder.Settings
 	w.giving = chosen.here()
+	if most := max(1, w.loader.MostProcesses()); w.giving.Cores > most {
+		w.giving.Cores = most
+		w.log.Warn("giving fewer cores, since the limit on threads has room for no more sandboxes", "cores", most)
+	}
 	if w.giving.Memory == before.Memory {
 		return
 	}
