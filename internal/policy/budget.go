@@ -38,6 +38,8 @@ type budget struct {
 	sampledFor     uint64
 	sampledHolders bool
 	sampleAt       Moment
+	// forLarge is the limit that was found for groups which outgrow most machines. It stands while any such is left.
+	forLarge uint32
 	// The limit, or the room that is kept back under it, last changed at limitAt.
 	limitAt Moment
 }
@@ -221,6 +223,10 @@ func (b *budget) weigh(stalled, untakeable bool) {
 	default:
 		limit = next
 	}
+	if len(j.large) == 0 {
+		b.forLarge = 0
+	}
+	limit = max(limit, b.forLarge)
 	b.room, b.readers, b.roomAt = reachable.Under(limit), int64(reachable.Below(limit)), j.Counts().Reads
 	// What is not certain counts twice: a combine that has to be split may cost its first reader's reads again.
 	// Cards that are on their way are spent already.

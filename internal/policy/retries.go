@@ -44,6 +44,8 @@ type retries struct {
 	recovered, recoveredAfter, parkedAt int
 	// What was dealt before waivedAt is not waited for, since the limit was raised to do without it.
 	waivedAt Moment
+	// largeChanged is set while the limit that large groups need may be another than was last found.
+	largeChanged bool
 }
 
 // sound counts the groups that have a result for every document.
@@ -288,10 +290,10 @@ func (r *retries) hasPlaceFor(e ident.Enrollment, id ident.Task) bool {
 	return r.hasLeftUndone(e, id) && r.unmanned(id, &s)+len(r.recalls[id]) > 0
 }
 
-// hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room.
+// hasRunOutOfOwners reports whether a task has gone wrong, and no known owner may take it though some have room and it waits for no other's.
 func (r *retries) hasRunOutOfOwners(id ident.Task) bool {
 	s := r.tasks.state(id)
-	return s.troubled && s.awaited == 0 && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && !r.anyCouldTake(r.job.pool().known, id) &&
+	return s.troubled && s.awaited == 0 && !r.job.awaitsRoom(id) && len(r.recalls[id]) == 0 && !r.combiner.canSplit(id) && !r.anyCouldTake(r.job.pool().known, id) &&
 		slices.ContainsFunc(r.job.pool().reachable, r.hasRoom)
 }
 

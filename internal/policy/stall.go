@@ -27,6 +27,8 @@ type stall struct {
 	// Both are next looked into at turnAt.
 	waitsItsTurn, hindered bool
 	turnAt                 Moment
+	// largeAt is when it may next work out what its large groups need.
+	largeAt Moment
 	// The job has stood idle for idleFor. Until it is accepted, a task brings it no nearer to its end if it costs no read,
 	// or a machine in poor standing takes it between two rests.
 	idleFor time.Duration
@@ -58,7 +60,7 @@ func (s *stall) check(quiet bool) {
 	}
 	idle := nobodyMay || quiet && j.awaited == 0 && (!f.isCrowded() || s.excusedFor > wordStands || s.allWhoCouldHelp(s.keepsWork))
 	s.stands, j.starved = false, false
-	if !idle || nobodyMay && s.budget.goLean() {
+	if !idle || nobodyMay && (s.budget.goLean() || s.makeRoomForLarge()) {
 		return
 	}
 	s.idleFor += elapsed
@@ -233,6 +235,8 @@ func (s *stall) raiseLimit() {
 	}
 	j := s.job
 	limit := max(j.Limit(), j.terms.LimitFor(s.headroom(), s.budget.mostNeeds()))
+	s.budget.forLarge = s.retries.limitForLarge(j.pool().reachable)
+	limit = max(limit, s.budget.forLarge)
 	for task := range s.lots.byTask {
 		limit = max(limit, j.Limit()+uint32(j.FanIn(task)))
 	}
