@@ -185,7 +185,7 @@ func checkAllAreAccepted(t *testing.T, c *client.Client, j *client.Job, groups [
 	}
 }
 
-func TestAProgramsUploadInSlicesIsCarriedOnAfterOneSliceHasFinished(t *testing.T) {
+func TestAProgramsUploadInSlicesIsCarriedOnAfterOneSliceIsSettled(t *testing.T) {
 	t.Parallel()
 	p := newSlicingCluster(t)
 	p.addWorkers("w", 5)
@@ -203,7 +203,7 @@ func TestAProgramsUploadInSlicesIsCarriedOnAfterOneSliceHasFinished(t *testing.T
 			return nil
 		}
 		for status, err := range c.Follow(t.Context(), j.ID()) {
-			if err != nil || status.Slices[0].Archived {
+			if err != nil || status.Slices[0].Settled {
 				return cmp.Or(err, broken)
 			}
 		}

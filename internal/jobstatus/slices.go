@@ -34,16 +34,18 @@ func Join(parts []Part) job.Status {
 	var running []Part
 	for _, p := range parts {
 		addCounts(&s, p)
-		if !p.State.Ended() {
+		if !p.State.Ended() && !p.Settled {
 			running = append(running, p)
 		}
 	}
 	s.Notice *= holdRankCount
-	if len(running) == 0 {
+	if !slices.ContainsFunc(parts, func(p Part) bool { return !p.State.Ended() }) {
 		joinEnds(&s, parts)
 		return s
 	}
-	s.State, s.EndedMs = job.Running, 0
+	if s.State, s.EndedMs = job.Running, 0; len(running) == 0 {
+		return s
+	}
 	held := slices.DeleteFunc(slices.Clone(running), func(p Part) bool { return p.State != job.Held })
 	if len(held) == len(running) || slices.ContainsFunc(held, func(p Part) bool { return StopsOthers(&p.Status) }) {
 		joinHolds(&s, held)

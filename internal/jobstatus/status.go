@@ -18,7 +18,7 @@ func Of(j *kernel.Job) job.Status {
 	counts, terms, note := j.Counts(), j.Order().Terms, job.ReadNote(j.Note())
 	limit := cmp.Or(note.UploadLimit, j.Limit(), terms.FirstLimit())
 	s := job.Status{
-		State: job.Running, Notice: note.Notice(j.Findings()),
+		State: job.Running, Settled: j.Settled(), Notice: note.Notice(j.Findings()),
 		Terms: terms, Limit: limit, Lifted: limit > terms.FirstLimit(),
 		Stored: counts.Stored, Skipped: counts.Skipped, Accepted: counts.Accepted, Failed: counts.GivenUp, Faulty: counts.Faulty,
 		Combines: counts.Combines, CombinesAccepted: counts.CombinesAccepted, Grants: counts.Grants, Reads: counts.Reads,
@@ -57,7 +57,7 @@ func Live(p *policy.Policy, j *kernel.Job) job.Status {
 	}
 	s.Notice, s.OpenedMs, s.Parked = progress.Note.Notice(j.Findings()), progress.Note.OpenedMs, uint32(progress.Parked)
 	switch {
-	case s.State != job.Running:
+	case s.State != job.Running || s.Settled:
 	case progress.Hold != "":
 		s.State, s.Hold, s.Liftable = job.Held, progress.Hold, progress.Shortage.Liftable
 		s.Reason, s.OwnersMissing = whyHeld(j, &progress)

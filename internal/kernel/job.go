@@ -134,9 +134,14 @@ func (j *Job) cancel(reason []byte) {
 	}
 }
 
-// finishIfDone is the only way to finish, so no policy can pass off part of a job as the whole.
-func (j *Job) finishIfDone() {
-	if j.counts.Unsettled == 0 && j.Dealing() && j.Uncovered() == 0 {
+// Settled reports whether nothing is left to do. Only such a job can finish, so no policy can pass off part of one as the whole.
+func (j *Job) Settled() bool { return j.counts.Unsettled == 0 && j.Dealing() && j.Uncovered() == 0 }
+
+// finishIfDone leaves a slice to the directory's word, since a merge may yet give it work while the others run.
+func (j *Job) finishIfDone() { j.finishIf(!j.isSlice()) }
+
+func (j *Job) finishIf(allowed bool) {
+	if allowed && j.Settled() {
 		j.end(finished, transcript.Finish)
 	}
 }

@@ -32,7 +32,7 @@
 // both sides of a combine, and from confirming a result that a combine has shown it.
 //
 // Held, never widened. The cap is in the job's order, which no command changes, and [Job.setLimit] keeps within it. When no
-// owner has room for a card, a draw gives nothing and the card stays. [Job.finishIfDone] is the only way to finish, so the job
+// owner has room for a card, a draw gives nothing and the card stays. Only a job that is [Job.Settled] finishes, so it
 // then waits, or is cancelled, or names the tasks that were given up. An overrun or a dispute stops [Job.Dealing] until the
 // customer answers that very finding, and an answer raises nothing. Putting the reason into words is left to the policy's side.
 //
@@ -46,6 +46,7 @@
 // the bar. A leader that crashes leaves slices waiting, and the next bars the same owners for the cap, since their accounts no longer change.
 // A ruling also bars a merged owner who is over a slice's limit, so that the slices' limits add up as their shares do.
 // A bar is a finding, and holds the job, only for a forbidden reader or a total over the cap. model/slices.pml checks this.
+// A slice finishes only when the directory says that all are settled, which it orders among the merges. So a merge finds every slice able to check again, or none.
 //
 // Placement. An offer of a fresh card names no card: that follows from the job's seed and the draws before it. Every other card
 // goes only to an owner whom [Job.drawLot] has named by the seed, and nothing that a machine says enters into a lot. All of it
@@ -114,6 +115,9 @@ func (k *Kernel) follow(update *feed.Update, dated bool) {
 		return
 	}
 	k.version, k.epoch = update.To, update.Epoch
+	for _, j := range k.jobs {
+		j.finishIf(slices.Contains(update.Finish, j.order.ID))
+	}
 	k.merge(k.jobs, update.Merges[min(k.MergeCount()-update.FirstMerge, len(update.Merges)):], update.MergeTags, false)
 	for _, order := range update.Open {
 		if _, known := k.byID[order.ID]; !known {

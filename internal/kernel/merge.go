@@ -22,10 +22,8 @@ func (k *Kernel) merge(jobs []*Job, merges []roster.Merge, tags job.MergeTags, o
 			j.applyMerge(merge, parts, &recounts[i], tags.In(merge, j.order.ID))
 		}
 	}
-	for _, r := range recounts {
-		if r.all != nil {
-			job.SortGroups(r.job.overruns)
-		}
+	for i := 0; len(merges) > 0 && i < len(jobs); i++ {
+		job.SortGroups(jobs[i].overruns)
 	}
 }
 
@@ -126,7 +124,6 @@ func (j *Job) voidDependent(owner ident.Enrollment, id ident.Task) {
 		}
 		return 1
 	}
-	slices.Reverse(votes)
 	best := slices.MaxFunc(votes, func(a, b int) int { return worth(a) - worth(b) })
 	for _, at := range votes {
 		if at != best || crossed || worth(at) < 0 {

@@ -19,21 +19,20 @@ type recount struct {
 	all, own *sparse.Bags[ident.Enrollment]
 }
 
-// join takes all of an owner's enrollments, and returns what it has read and what this run gave it.
-func (r *recount) join(members []ident.Enrollment) (all, own *sparse.Bag) {
+// counted makes the pass, unless that is done.
+func (r *recount) counted() *recount {
 	if j := r.job; r.all == nil {
 		r.all = j.gather(r.merges, 0)
 		if r.own = r.all; j.order.Rerun != nil && !j.terms().Readers.IsZero() {
 			r.own = j.gather(r.merges, j.InheritedAttempts())
 		}
 	}
-	return r.all.Join(members), r.own.Join(members)
+	return r
 }
 
-// given lists, in no order, what this run gave to an owner's enrollments.
+// given takes all of an owner's enrollments, and lists in no order what this run gave them.
 func (r *recount) given(members []ident.Enrollment) []uint32 {
-	_, own := r.join(members)
-	return own.Distinct()
+	return r.counted().own.Join(members).Distinct()
 }
 
 // gather gives each owner that the merges name a bag, with the groups of its attempts from one on.
@@ -61,8 +60,7 @@ func (j *Job) overrunsAbove(most uint32) (overruns []job.Overrun) {
 	}
 	r := recount{job: j, merges: owners}
 	for _, members := range owners {
-		read, _ := r.join(members)
-		overruns = append(overruns, job.Overrun{Owner: members[0], Enrollments: members, Groups: read.Sorted()})
+		overruns = append(overruns, job.Overrun{Owner: members[0], Enrollments: members, Groups: r.counted().all.Join(members).Sorted()})
 	}
 	return overruns
 }
@@ -89,7 +87,7 @@ func (r *recount) overlapOf(parts, members []ident.Enrollment) (found overlap) {
 	if accounts < 2 && found.exposure <= j.terms().Cap {
 		return found
 	}
-	read, _ := r.join(members)
+	read := r.counted().all.Join(members)
 	var suspects []ident.Task
 	for _, group := range read.TakeRepeats() {
 		suspects = append(suspects, ident.GroupTask(group))
@@ -106,11 +104,11 @@ func (r *recount) overlapOf(parts, members []ident.Enrollment) (found overlap) {
 	})}
 }
 
-// liveAttempts lists, newest first, the places of an owner's votes at a task, given or to come.
+// liveAttempts lists, oldest first, the places of an owner's votes at a task, given or to come.
 func (j *Job) liveAttempts(id ident.Task, theirs func(ident.Enrollment) bool) (places []int) {
 	for at, a := range j.attemptsAt(id) {
 		if a.live() && theirs(a.enrollment()) {
-			places = append(places, at)
+			places = slices.Insert(places, 0, at)
 		}
 	}
 	return places

@@ -60,6 +60,7 @@ type jobReader interface {
 	Ended() bool
 	Cancelled() (bool, string)
 	Dealing() bool
+	Settled() bool
 	Inherited() bool
 	Window() (cards, frontier uint32)
 	FreshLeft() int

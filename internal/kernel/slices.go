@@ -34,7 +34,6 @@ func (j *Job) rule(merges int, list []uint32) {
 			j.findings++
 		}
 	}
-	j.finishIfDone()
 }
 
 // AwaitsRuling reports whether the job is a slice that has had no ruling since it opened, or since the last merge.

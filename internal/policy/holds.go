@@ -47,6 +47,7 @@ func (r *run) wantedHold() job.Hold {
 		r.holds.inherited = ""
 	}
 	switch parked := len(r.retries.parked); {
+	case r.Settled(): // It is a slice, and waits only for the others.
 	case r.retries.failing():
 		return job.HoldFailing
 	case r.budget.isInVain(), r.dataWait.isInVain():

@@ -5,6 +5,7 @@ import (
 
 	"capline/internal/kernel"
 	"capline/internal/proto/exchange"
+	"capline/internal/proto/feed"
 	"capline/internal/proto/ident"
 )
 
@@ -21,6 +22,9 @@ func (r *Rig) Finish(run *Run) {
 		}
 		for task := range run.tasks {
 			r.dealByLot(run, task)
+		}
+		if run.Siblings != nil { // The kernel must know better, if it is not settled.
+			r.follow(&feed.Update{Finish: []ident.Job{run.ID}})
 		}
 	}
 	r.Check()

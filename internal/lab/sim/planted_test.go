@@ -108,8 +108,8 @@ var bugs = []bug{
 
 // sceneBugs are met in a scripted story, which is named in the place of the failure.
 var sceneBugs = []bug{
-	{"a ruling leaves out archived slices", "TestAnOwnerWhoIsOverItsShareOfAnArchivedSliceIsBarredInAll", []change{
-		{"ledger/control/rulings.go", "r.finding, err = c.askOnce(ctx, slice, q)", "@; if BUG { r.Status.LargestExposure *= uint32(1 - slice.Place) }"},
+	{"a ruling leaves out settled slices", "TestAnOwnerWhoIsOverItsShareOfASettledSliceIsBarredInAll", []change{
+		{"ledger/control/rulings.go", "r.finding, err = c.askOnce(ctx, slice, q)", "@; if BUG && r.Status.Accepted == r.Status.Terms.Groups { r.Status.LargestExposure = 0 }"},
 	}},
 	{"a slice deals on until its bar arrives", "TestAMergeBarsAnOwnerInEverySliceThoughLeadersCrashBeforeTheRuling", []change{
 		{"kernel/slices.go", "j.nextRuling <= j.merges", "@ && (!BUG || j.nextRuling == 0)"},

@@ -10,13 +10,13 @@ import (
 	jobs "capline/internal/proto/job"
 )
 
-// The first slice has ended when an owner loses its tag, so only the others give a key after that, to the owner that it is merged with.
+// The first slice is settled when an owner loses its tag, so only the others give a key after that, to the owner that it is merged with.
 func TestAForbiddenReaderOfOneSliceIsShownWithWhatItReadOfAll(t *testing.T) {
 	playSliced(t, slicedOwners, func(s *slicedScene) {
 		must.Get(s.operator.SetTags(s.ctx, client.TagsRequest{Names: s.names, Give: []string{theTag}}))
 		s.readers = must.Get(s.customer.Readers(s.ctx, client.ReadersRequest{Require: []string{theTag}}))
 		j, rest := s.submitFirstSlice()
-		first := s.until(j.ID(), "archived in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Archived })
+		first := s.until(j.ID(), "settled in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Settled })
 		owners := s.names[:2]
 		inFirst := s.readBy(owners, first)
 		must.Get(s.operator.SetTags(s.ctx, client.TagsRequest{Names: owners[:1], Take: []string{theTag}}))

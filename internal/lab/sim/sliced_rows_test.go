@@ -57,7 +57,7 @@ func TestTheRowsOfAJobInSlicesComeInOneOrderWheneverTheyAreRead(t *testing.T) {
 func TestReadsThatFindNoNewRowLeaveTheTranscriptsAsTheyAre(t *testing.T) {
 	playSliced(t, slicedOwners, func(s *slicedScene) {
 		j, _ := s.submitFirstSlice()
-		s.until(j.ID(), "archived in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Archived })
+		s.until(j.ID(), "settled in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Settled })
 		first := s.closeInstalment(j)
 		if second := s.closeInstalment(j); first != 1 || second != 1 {
 			s.failf("the rows end before instalment %d, and then before %d", first, second)

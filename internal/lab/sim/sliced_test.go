@@ -22,10 +22,10 @@ func playSliced(t *testing.T, owners int, script func(*slicedScene)) {
 	playWitnessed(t, func(w *world) { script(w.withSlices(owners)) })
 }
 
-// overInFirstSlice runs a job's first slice to its archive, and returns owners who together are over its share, though far within the cap.
+// overInFirstSlice runs a job's first slice until it is settled, and returns owners who together are over its share, though far within the cap.
 func (s *slicedScene) overInFirstSlice() (j *client.Job, owners []string, rest func()) {
 	j, rest = s.submitFirstSlice()
-	status := s.until(j.ID(), "archived in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Archived })
+	status := s.until(j.ID(), "settled in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Settled })
 	return j, s.fewestOver(int(status.Slices[0].Cap), status), rest
 }
 
@@ -35,7 +35,7 @@ func (s *slicedScene) expectNoFinding(j *client.Job) {
 	}
 }
 
-func TestAnOwnerWhoIsOverItsShareOfAnArchivedSliceIsBarredInAll(t *testing.T) {
+func TestAnOwnerWhoIsOverItsShareOfASettledSliceIsBarredInAll(t *testing.T) {
 	playSliced(t, slicedOwners, func(s *slicedScene) {
 		j, owners, rest := s.overInFirstSlice()
 		acknowledged := s.mergeOwners(owners)
@@ -64,46 +64,70 @@ func TestAnOwnerWhomAMergePutsOverItsPartOfTheLimitInOneSliceIsDealtNoMoreOfAny(
 	})
 }
 
-// The ruling needs the first slice's archive, which is withheld until each ledger has been killed in turn, the directory's leader first.
+// withoutLeader keeps a shard from having one until it is mended.
+func (s *slicedScene) withoutLeader(shard ident.Shard) (mend func()) {
+	for key := range s.storeNow() {
+		if strings.HasPrefix(key, "marks/") && path.Base(key) == fmt.Sprint(shard) {
+			mend = s.refuse(refusal{prefix: key, reads: true})
+		}
+	}
+	time.Sleep(30 * time.Second)
+	return mend
+}
+
+// The ruling needs the first slice's shard, which has no leader until each ledger has been killed in turn, the directory's leader first.
+// The other shards have the merge long before it is acknowledged.
 func TestAMergeBarsAnOwnerInEverySliceThoughLeadersCrashBeforeTheRuling(t *testing.T) {
 	playSliced(t, slicedOwners, func(s *slicedScene) {
 		j, owners, rest := s.overInFirstSlice()
 		s.stalls.Store(true)
 		rest()
-		killAll(s.ledgers)() // None has the archive in its memory now.
-		s.awaitWhole()
-		_, released := s.holdRead(archive.Prefix(j.ID()))
-		acknowledged := s.mergeOwners(owners)
-		s.stalls.Store(false)
 		first := int(s.health().Leader(layout.Directory)) - 1
+		mend := s.withoutLeader(s.statusOf(j.ID()).Slices[0].Shard)
+		ctx, giveUp := context.WithTimeout(s.ctx, 10*time.Second)
+		defer giveUp()
+		if reply, _ := s.operator.Merge(ctx, owners...); reply.Acknowledged {
+			s.failf("a merge is acknowledged without a shard")
+		}
+		applied := time.Now()
+		s.stalls.Store(false)
 		for i := range s.ledgers {
 			restart := kill(s.ledgers[(first+i)%len(s.ledgers)])
 			time.Sleep(8 * time.Second)
 			restart()
 			time.Sleep(8 * time.Second)
 		}
-		close(released)
+		mend()
+		s.awaitWhole()
 		s.untilArchived(j.ID())
-		s.expectNoKeys(owners, acknowledged)
+		s.expectNoKeys(owners, applied)
 		s.expectSound(j)
 		s.expectNoFinding(j)
 	})
 }
 
-func TestAMergedOwnerIsBarredIfTheArchiveOfASliceThatItReadIsLost(t *testing.T) {
-	playSliced(t, slicedOwners, func(s *slicedScene) {
-		j, owners, rest := s.overInFirstSlice()
-		restart := killAll(s.ledgers)
-		s.loseWithAllCopies(archive.Prefix(j.ID()))
-		restart()
-		acknowledged := s.mergeOwners(owners)
-		rest()
-		time.Sleep(3 * time.Minute)
-		s.expectNoKeys(owners, acknowledged)
+func TestResultsOfASettledSliceGetAFurtherCheckAfterAMergeWhileTheOthersRun(t *testing.T) {
+	playSliced(t, 2*slicedOwners, func(s *slicedScene) {
+		j, rest := s.submitFirstSlice()
+		s.until(j.ID(), "settled in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Settled || status.Slices[0].Archived })
+		time.Sleep(5 * time.Minute)
+		if status := s.statusOf(j.ID()); status.State != client.Running || status.Lifted {
+			s.failf("while a slice waits for the others the job is %+v", status)
+		}
 		s.mu.Lock()
-		defer s.mu.Unlock()
-		if later := slices.DeleteFunc(slices.Clone(s.keys), func(key keySeen) bool { return key.slice == j.ID() }); len(later) < 2*2*slicedGroups/sliceCount {
-			s.failf("progress: the other slices have given only %d keys", len(later))
+		readers := slices.DeleteFunc(slices.Clone(s.keys), func(key keySeen) bool { return key.group != 0 })
+		s.mu.Unlock()
+		var owners []string
+		for _, key := range readers {
+			owners = append(owners, key.owner)
+		}
+		if effects := must.Get(s.operator.PreviewMerge(s.ctx, owners...)).Effects; len(effects) != 1 || effects[0].Dependent == 0 {
+			s.failf("the readers of one group checked nothing for each other: %+v", effects)
+		}
+		s.mergeOwners(owners)
+		rest()
+		if s.expectSound(j); len(s.statusOf(j.ID()).Dependent) > 0 {
+			s.failf("independence: the job has finished with results on which an owner agreed with itself: %+v", s.statusOf(j.ID()))
 		}
 	})
 }
@@ -123,12 +147,12 @@ func TestAJobThatABarLeavesShortOfOwnersIsHeldUntilTheyCome(t *testing.T) {
 	})
 }
 
-func TestAForbiddenReaderOfAnArchivedSliceHoldsTheOthers(t *testing.T) {
+func TestAForbiddenReaderOfASettledSliceHoldsTheOthers(t *testing.T) {
 	playSliced(t, slicedOwners, func(s *slicedScene) {
 		excluded := s.names[len(s.names)-1]
 		s.readers = must.Get(s.customer.Readers(s.ctx, client.ReadersRequest{Exclude: []string{excluded}}))
 		j, rest := s.submitPart(false)
-		before := s.until(j.ID(), "archived in its last slices", func(status client.JobStatus) bool { return status.Slices[1].Archived && status.Slices[2].Archived })
+		before := s.until(j.ID(), "settled in its last slices", func(status client.JobStatus) bool { return status.Slices[1].Settled && status.Slices[2].Settled })
 		owners := []string{s.names[0], excluded}
 		effects := must.Get(s.operator.PreviewMerge(s.ctx, owners...)).Effects
 		acknowledged, read := s.mergeOwners(owners), s.readBy(owners, before)
@@ -329,13 +353,7 @@ func TestACancellationThatReachedOneSliceEndsTheOthers(t *testing.T) {
 		s.stalls.Store(true)
 		j := s.submitSliced()
 		status := s.until(j.ID(), "dealing", func(status client.JobStatus) bool { return status.Grants > 0 })
-		var mend func()
-		for key := range s.storeNow() {
-			if strings.HasPrefix(key, "marks/") && path.Base(key) == fmt.Sprint(status.Slices[2].Shard) {
-				mend = s.refuse(refusal{prefix: key, reads: true})
-			}
-		}
-		time.Sleep(30 * time.Second) // Its shard has no leader now.
+		mend := s.withoutLeader(status.Slices[2].Shard)
 		ctx, giveUp := context.WithTimeout(s.ctx, 3*time.Second)
 		defer giveUp()
 		_, err := s.customer.Cancel(ctx, j.ID())
@@ -436,7 +454,7 @@ func TestARestoreEndsASlicedJobAsOneAndKeepsOneThatWasArchived(t *testing.T) {
 		finished := s.submitSliced()
 		s.untilArchived(finished.ID())
 		cut, _ := s.submitFirstSlice()
-		s.until(cut.ID(), "archived in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Archived })
+		s.until(cut.ID(), "settled in its first slice", func(status client.JobStatus) bool { return status.Slices[0].Settled })
 		s.backUp()
 		for backup := range s.backups {
 			s.restoreFrom(backup)
@@ -462,8 +480,10 @@ func TestARestoreThatHasLostTheLogsFindsEverySliceOfAJob(t *testing.T) {
 		rerun := must.Get(s.customer.Rerun(s.ctx, finished, client.RerunOptions{Name: "again"})).Job
 		withoutArchive := s.untilArchived(rerun.ID()).Slices[0].ID
 		cut, _ := s.submitPart(false)
-		s.until(cut.ID(), "archived in its last slices", func(status client.JobStatus) bool { return status.Slices[1].Archived && status.Slices[2].Archived })
-		s.restoreWithout("logs/", archive.Prefix(withoutArchive))
+		s.until(cut.ID(), "settled in its last slices", func(status client.JobStatus) bool { return status.Slices[1].Settled && status.Slices[2].Settled })
+		must.Get(s.customer.Cancel(s.ctx, cut.ID()))
+		s.untilArchived(cut.ID())
+		s.restoreWithout("logs/", archive.Prefix(withoutArchive), archive.Prefix(cut.ID()))
 
 		want := map[ident.Job]client.State{finished.ID(): client.Finished, rerun.ID(): client.Cancelled, cut.ID(): client.Cancelled}
 		listed := must.Get(s.customer.Jobs(s.ctx))

@@ -21,7 +21,7 @@ import (
 	"capline/internal/proto/job"
 )
 
-// The directory's leader keeps the slices of each job in step: it gives them their rulings, ends them all if one is cancelled,
+// The directory's leader keeps the slices of each job in step: it gives them their rulings, ends them all once all are settled or one is cancelled,
 // and has them wait while one is held. It remembers nothing that a promise rests on. A slice waits for its ruling by itself,
 // and any leader works out one that bars all who must be, so a crash here costs only time. The kernel's comment has the argument.
 
@@ -159,7 +159,7 @@ func (c *caller) align(ctx context.Context, all sliced) (waits bool, _ error) {
 	}
 	c.aligner.waiting.CompareAndSwap(all[0].Order.ID, noted, waitingFor(all, records)) // A status may have seen a later hold.
 	if !slices.ContainsFunc(records, func(r record) bool { return r.AwaitsRuling }) {
-		return false, nil
+		return c.finishIfSettled(ctx, all, records, len(merges))
 	}
 	for i, r := range records {
 		if order := &all[i].Order; order.Rerun != nil && !r.lost && r.Status.Stored < order.Terms.Groups {
@@ -173,6 +173,18 @@ func (c *caller) align(ctx context.Context, all sliced) (waits bool, _ error) {
 		return false, err
 	}
 	return false, c.tellRunning(ctx, all, records, func(id ident.Job) kernel.Entry { return kernel.Entry(nil).Rule(id, len(merges), bars) })
+}
+
+// finishIfSettled takes records that have had so many merges, and reports whether the slices must be looked at again, since there has been another.
+func (c *caller) finishIfSettled(ctx context.Context, all sliced, records []record, merges int) (again bool, _ error) {
+	if slices.ContainsFunc(records, func(r record) bool { return !r.Status.Settled && !r.lost }) {
+		return false, nil
+	}
+	_, err := c.directory.Commit(ctx, directory.Command{Finish: &directory.Finish{Job: all[0].Order.ID, Merges: merges}}, nil)
+	if errors.Is(err, directory.ErrConflict) {
+		return true, nil
+	}
+	return false, err
 }
 
 var errMergedSince = errors.New("there has been another merge")

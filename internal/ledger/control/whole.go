@@ -104,7 +104,7 @@ func joinStatuses(all sliced, views []sliceView) api.JobStatus {
 		own, order := &v.status, &all[i].Order
 		status.Slices = append(status.Slices, api.SliceStatus{
 			ID: own.ID, Shard: own.Shard, Manifest: own.Manifest, First: order.Slice.First, Groups: order.Terms.Groups,
-			Stored: own.Stored, Cap: order.Terms.Cap, State: own.State, Archived: own.Archived,
+			Stored: own.Stored, Cap: order.Terms.Cap, State: own.State, Archived: own.Archived, Settled: own.Settled,
 		})
 		status.Archived, status.ArchivedMs = status.Archived && own.Archived, max(status.ArchivedMs, own.ArchivedMs)
 		status.ManifestLost = status.ManifestLost || own.ManifestLost

@@ -20,6 +20,7 @@ type Command struct {
 	Merge    *Merge         `json:"merge,omitempty"`
 	Bind     *Bind          `json:"bind,omitempty"`
 	Archive  *Archive       `json:"archive,omitempty"`
+	Finish   *Finish        `json:"finish,omitempty"`
 	Delete   *Delete        `json:"delete,omitempty"`
 	Abandon  *Abandon       `json:"abandon,omitempty"`
 	Progress *Progress      `json:"progress,omitempty"`
@@ -134,6 +135,8 @@ func (s *State) do(c Command) Outcome {
 		return s.bind(c.Bind)
 	case c.Archive != nil:
 		return s.archive(c.Archive)
+	case c.Finish != nil:
+		return s.finish(c.Finish)
 	case c.Delete != nil:
 		return s.delete(c.Delete)
 	case c.Abandon != nil:

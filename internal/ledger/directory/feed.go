@@ -70,7 +70,7 @@ func (s *feeder) addStandings(update *feed.Update, from uint64, everybody bool, 
 	return 0, 0, true
 }
 
-// addEvents adds the merges, and the shard's jobs to open and drop, in about so many bytes.
+// addEvents adds the merges, and the shard's jobs to open, finish and drop, in about so many bytes.
 func (s *feeder) addEvents(update *feed.Update, shard ident.Shard, bytes int) {
 	from := update.From
 	update.FirstMerge = sort.Search(len(s.MergeLog), func(i int) bool { return s.MergeLog[i].Version > from })
@@ -88,6 +88,8 @@ func (s *feeder) addJobs(update *feed.Update, shard ident.Shard) {
 		case j.Shard != shard:
 		case j.Dropped > from:
 			update.Drop = append(update.Drop, j.Order.ID)
+		case j.Finishing > from:
+			update.Finish = append(update.Finish, j.Order.ID)
 		case j.Bound > from && j.Order.WrappedSecret != nil:
 			update.Open = append(update.Open, j.Order)
 		}

@@ -55,6 +55,8 @@ type Job struct {
 	Dropped uint64 `json:"dropped,omitempty"`
 	// Ended is a version by which it had stopped dealing, where Dropped does not tell that: see former_tags.go.
 	Ended uint64 `json:"ended,omitempty"`
+	// Finishing is the version at which a slice was told to finish: see finish.go.
+	Finishing uint64 `json:"finishing,omitempty"`
 	// Noted is the last version that changed something that a restore must keep of it.
 	Noted uint64 `json:"noted,omitempty"`
 	// Copied is the Work of the job's copy in a backup, until the restored directory opens.

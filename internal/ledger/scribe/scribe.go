@@ -35,7 +35,7 @@ func News(k *kernel.Kernel, update feed.Update) (news kernel.Entry) {
 	}
 	if update.To > k.Version() || len(bars)+len(update.Tags)+len(update.Machines) > 0 {
 		news = news.Follow(&feed.Update{
-			From: update.From, To: update.To, Epoch: update.Epoch, Enrollments: bars, Machines: machines, Tags: update.Tags,
+			From: update.From, To: update.To, Epoch: update.Epoch, Enrollments: bars, Machines: machines, Tags: update.Tags, Finish: update.Finish,
 			FirstMerge: update.FirstMerge, Merges: update.Merges, MergeTags: update.MergeTags, Open: update.Open, Drop: update.Drop,
 		})
 	}

@@ -34,4 +34,6 @@ type SliceStatus struct {
 	// State is the slice's own. One that has ended is Archived soon after, and all its results can then be read.
 	State    job.State `json:"state"`
 	Archived bool      `json:"archived,omitempty"`
+	// Settled tells that it has nothing left to do, and waits to finish with the others.
+	Settled bool `json:"settled,omitempty"`
 }

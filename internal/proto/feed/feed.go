@@ -21,6 +21,8 @@ type Update struct {
 	Machines    []Machine    `json:"machines,omitempty"`
 	// Tags gives those that enrollments have now, if they may have changed after From.
 	Tags []Tagged `json:"tags,omitempty"`
+	// Finish lists the slices whose jobs have finished, before any of the Merges.
+	Finish []ident.Job `json:"finish,omitempty"`
 	// Merges are the directory's merges from number FirstMerge on, counting from zero.
 	FirstMerge int            `json:"first_merge,omitempty"`
 	Merges     []roster.Merge `json:"merges,omitempty"`

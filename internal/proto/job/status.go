@@ -63,6 +63,8 @@ type Status struct {
 	Liftable bool `json:"liftable,omitempty"`
 	// Needs is set for a job that is held for its tasks, or has ended without them.
 	Needs Need `json:"function_needs,omitempty"`
+	// Settled is only for a slice, which has nothing left to do and waits to finish with the others.
+	Settled bool `json:"settled,omitempty"`
 	// Notice counts the job's holds so far. A resume quotes it, so it cannot answer a later one.
 	Notice uint32 `json:"notice,omitempty"`
 
