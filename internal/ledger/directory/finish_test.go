@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -19,7 +20,9 @@ func TestAJobFinishesOnlyAsOfTheLatestMergeAndItsShardIsToldBeforeTheNext(t *tes
 		}
 	}
 	do(t, s, merging(s, "owner-1", "owner-3"))
-	s = restored(t, snapshotOf(t, s), nil)
+	if err := s.Restore(bytes.NewReader(snapshotOf(t, s))); err != nil {
+		t.Fatal(err)
+	}
 	if update := s.Update(s.job(id).Shard, from); !slices.Equal(update.Finish, []ident.Job{id}) || len(update.Merges) != 1 {
 		t.Errorf("the shard is told %+v", update)
 	}
