@@ -31,7 +31,7 @@ type SliceStatus struct {
 	Groups uint32 `json:"groups"`
 	Stored uint32 `json:"stored"`
 	Cap    uint32 `json:"cap_groups"`
-	// State is the slice's own. One that has ended is Archived soon after, and all its results can then be read.
+	// State is the slice's own. One that has ended is Archived soon after.
 	State    job.State `json:"state"`
 	Archived bool      `json:"archived,omitempty"`
 	// Settled tells that it has nothing left to do, and waits to finish with the others.

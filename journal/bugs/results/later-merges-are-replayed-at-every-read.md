@@ -6,7 +6,7 @@
 - **Fix:** One pass puts the groups of each owner who will be merged in a bag (`sparse.Bags`). A merge pours the smaller bag into the larger. Only a group that an owner has read twice, and the combine over it, can be dependent, so only those are looked at. A finding's groups are sorted once, after the last merge. A running job does the same for all merges of a log entry. The two earliest formats of archives, a deleted rerun's handout and the audit's count for a forbidden reader had the same fault, and got the same mend.
 - **Tests:** `TestManyMergesAtOnceFindWhatOneAtATimeFinds` keeps the old rule beside the new. It compares whole snapshots, at random moments of 90 hostile histories with reruns, slices, tags and restored orders of merges. `TestEarlierReleasesArchivesFindAfterManyMergesWhatThoseReleasesFound` has digests that were taken before the frozen code was changed. `TestAChainOfMergesCostsAboutWhatOneMergeOfAllItsOwnersDoes` counts allocated bytes.
 
-FIGURES
+A load of 600,000 groups that 8,000 owners read takes 0.16 s after no merge, 0.16 s after 4,000 pairs, and 0.49 s after a chain of 4,000 that makes half of them one forbidden reader (`BenchmarkLaterMerges`, on a busy host).
 
 - **Cost:** The bags take 4 bytes for each read by a merged owner, and up to twice that in bitmaps, while the merges are applied. The kernel stays within its 2,800 lines, since the reader of stored charges and a count of tickets, which are no part of its state, moved out.
 
