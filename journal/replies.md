@@ -29,7 +29,7 @@ Every request has at most 2 MiB. "Paged" means the rule above: no message has ov
 | `preview-merge` | effects, and the owner's names | a cursor, at 10 s or about 2 MiB; paged |
 | `merge`, `merges`, `hints`, `list-tags`, `standing`, `set-tags` | names or tags | paged |
 | `accounts`, `machines`, `usage` | rows | a cursor, at 10,000 rows; paged |
-| `invite` | a number for each name | the request |
+| `invite`, `check-invite`, `number-accounts`, `reissue` | a number or a name for each name | the request |
 | `results`, `settled`, `records`, `segments`, `read-pack`, `reply-page` | bytes | 2 MiB and one item |
 | `get-list`, `get-supplement`, `get-deposit-piece`, `release-piece` | one part | its format |
 | `read-function` | a module, an index or a part of data | its format: 32 MiB |
