@@ -49,14 +49,27 @@ func withoutCharset(value string) (mediaType string, params map[string]string, i
 // Text that is not UTF-8 and names no charset is read in the fallback, or in Windows-1252 if that is nil.
 // It must run under [extract.Guard].
 func Read(source []byte, fallback encoding.Encoding, work *extract.Allowance) extract.Result {
-	root, err := parser.ReadParts(bytes.NewReader(separated(fromHeader(source))))
+	source, isWhole := fromHeader(source)
+	source = separated(source)
+	root, err := parser.ReadParts(bytes.NewReader(source))
+	var footer []byte
+	if err == nil && root.FirstChild == nil && strings.EqualFold(root.Header.Get("Content-Transfer-Encoding"), "base64") {
+		if source, footer = cutFooter(source); len(footer) > 0 {
+			root, err = parser.ReadParts(bytes.NewReader(source))
+		}
+	}
 	if _, isTooMany := errors.AsType[*enmime.TooManyPartsError](err); isTooMany {
 		return extract.Result{Unreadable: fmt.Sprintf("a mail of over %d parts", mostParts)}
 	} else if err != nil {
 		return extract.Result{Unreadable: damaged}
+	} else if !isWhole {
+		return extract.Result{Unreadable: cutShort}
 	}
 	r := reading{source: source, work: work, fallback: fallback, texts: root.DepthMatchAll(isText)}
 	body := r.bodyOf(root)
+	if len(footer) > 0 {
+		body = strings.TrimSpace(body + "\n\n" + string(FileText(footer, fallback)))
+	}
 	if r.Unreadable == "" {
 		r.Text = r.laidOut(root.Header, body)
 	}
@@ -98,12 +111,11 @@ func (r *reading) bodyOf(p *enmime.Part) string {
 	default:
 		text, unreadable := r.textOf(p)
 		r.Unreadable = cmp.Or(r.Unreadable, unreadable)
-		return strings.TrimSpace(string(text))
+		return strings.TrimSpace(string(r.withoutPastedFiles(text)))
 	}
 	return ""
 }
 
-// bodyOfChildren takes the fullest of alternatives, since one is often only a pointer to the other.
 func (r *reading) bodyOfChildren(p *enmime.Part) string {
 	if hasError(p, enmime.ErrorMalformedChildPart) {
 		r.Attachments = append(r.Attachments, extract.Attachment{Unreadable: damaged}) // The parser has skipped a part.
@@ -115,7 +127,7 @@ func (r *reading) bodyOfChildren(p *enmime.Part) string {
 		}
 	}
 	if p.ContentType == "multipart/alternative" && len(bodies) > 1 {
-		return slices.MaxFunc(bodies, func(a, b string) int { return cmp.Compare(len(strings.Fields(a)), len(strings.Fields(b))) })
+		bodies = chosenOf(bodies)
 	}
 	return strings.Join(bodies, "\n\n")
 }
@@ -176,6 +188,9 @@ var meansUnencoded = regexp.MustCompile(`(?i)bit|plain|none|ascii|utf-?8`)
 func faultOf(p *enmime.Part) string {
 	if hasLoss(p) {
 		return damaged
+	}
+	if p.Header.Get("X-Apple-Content-Length") != "" && len(bytes.TrimSpace(p.Content)) == 0 {
+		return "missing, since Apple Mail keeps it in a file of its own"
 	}
 	if hasError(p, enmime.ErrorContentEncoding) && !meansUnencoded.MatchString(p.Header.Get("Content-Transfer-Encoding")) {
 		return "in an unknown transfer encoding"

@@ -22,12 +22,15 @@ var (
 // startBytes is how much is needed to tell a message's start.
 const startBytes = 64 << 10
 
+// beforeStart is what may stand before a mailbox.
+const beforeStart = "\ufeff\r\n \t"
+
 // BeginsAsMailbox takes a file's first bytes.
 func BeginsAsMailbox(head []byte) bool {
-	return bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff\r\n"), fromLine)
+	return bytes.HasPrefix(bytes.TrimLeft(head, beforeStart), fromLine)
 }
 
-// isStart takes a text from a "From " on. A header or an empty line follows that line, which has a time to the second, or else the header has a field of mail.
+// isStart takes a text from a "From " on. Unless that line is a usual one, a header follows it, and the line has a time to the second or the header a field of mail.
 func isStart(text []byte) bool {
 	first, header, _ := bytes.Cut(text[:min(len(text), startBytes)], []byte("\n"))
 	isSure, fields := hasTime(first), 0
@@ -37,11 +40,12 @@ func isStart(text []byte) bool {
 			if fields, isSure = fields+1, isSure || ofMailbox.Match(line); isSure && fields > 1 {
 				return true
 			}
+		case fields == 0 && quoted.Match(line): // It is from a mailbox that the message was in before.
 		case fields == 0 || !isFolded(line):
-			return len(bytes.TrimRight(line, "\r\n")) == 0 && (isSure && fields > 0 || usualStart.Match(first))
+			return len(bytes.TrimRight(line, "\r\n")) == 0 && isSure && fields > 0 || usualStart.Match(first)
 		}
 	}
-	return false
+	return usualStart.Match(first)
 }
 
 func hasTime(line []byte) bool {
@@ -65,7 +69,7 @@ func Starts(mailbox *io.SectionReader) ([]int64, error) {
 		}
 		at := 0
 		if offset == 0 {
-			at, hasCR = n-len(bytes.TrimLeft(buffer[:n], "\ufeff\r\n")), endsLinesInCR(buffer[:n])
+			at, hasCR = n-len(bytes.TrimLeft(buffer[:n], beforeStart)), endsLinesInCR(buffer[:n])
 		}
 		if hasCR {
 			crToLF(buffer[:n])
@@ -102,7 +106,7 @@ func Unboxed(boxed []byte) []byte {
 	if endsLinesInCR(boxed) {
 		crToLF(boxed)
 	}
-	_, message, _ := bytes.Cut(bytes.TrimLeft(boxed, "\ufeff\r\n"), []byte("\n"))
+	_, message, _ := bytes.Cut(bytes.TrimLeft(boxed, beforeStart), []byte("\n"))
 	if bytes.HasSuffix(message, []byte("\n\n")) || bytes.HasSuffix(message, []byte("\n\r\n")) {
 		message = bytes.TrimSuffix(message[:len(message)-1], []byte("\r"))
 	}

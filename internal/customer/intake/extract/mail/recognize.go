@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -21,7 +22,7 @@ var (
 
 // Is reports whether a document is a mail's source, as opposed to a text that only begins "From:". It may have no name.
 func Is(name string, content []byte) bool {
-	content = fromHeader(content)
+	content, _ = fromHeader(content)
 	if !isField(content) || !bytes.Contains(bytes.TrimSpace(content), []byte("\n")) { // On one line, its body would pass for a field's value.
 		return false
 	}
@@ -39,19 +40,47 @@ func Is(name string, content []byte) bool {
 }
 
 // IsNamed reports whether a file's name is that of a mail.
-func IsNamed(name string) bool { return strings.EqualFold(path.Ext(name), ".eml") }
+func IsNamed(name string) bool {
+	return strings.EqualFold(path.Ext(name), ".eml") || strings.EqualFold(path.Ext(name), ".emlx")
+}
 
-// fromHeader drops what stands before the first field: a byte-order mark, empty lines, and a mailbox's "From " line.
-func fromHeader(content []byte) []byte {
+// fromHeader drops what stands before the first field: a byte-order mark, blanks, and the "From " line of each mailbox that the mail has been in.
+func fromHeader(content []byte) (_ []byte, isWhole bool) {
+	content, isWhole = outOfAppleMail(content)
 	content = bytes.TrimLeft(content, "\ufeff\r\n")
-	hasMailboxLine := bytes.HasPrefix(content, []byte("From ")) || bytes.HasPrefix(content, []byte(">From "))
-	if hasMailboxLine || isField(content) {
+	if BeginsAsMailbox(content) {
+		content = bytes.TrimLeft(content, beforeStart)
+	}
+	if isEnvelope(content) || isField(content) {
 		content = withUsualLineEnds(content)
 	}
-	if hasMailboxLine {
+	for isEnvelope(content) {
 		_, content, _ = bytes.Cut(content, []byte("\n"))
+		content = bytes.TrimPrefix(content, []byte("\ufeff"))
 	}
-	return content
+	return content, isWhole
+}
+
+func isEnvelope(text []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(text, ">"), fromLine) }
+
+// outOfAppleMail takes a mail from between its length, which is mostly padded to a width, and a list of its flags.
+func outOfAppleMail(file []byte) (_ []byte, isWhole bool) {
+	const width = 10
+	if len(file) == 0 || file[0] < '1' || file[0] > '9' {
+		return file, true
+	}
+	line, _, hasEnd := bytes.Cut(file[:min(len(file), width+1)], []byte("\n"))
+	length, err := strconv.Atoi(string(bytes.TrimRight(line, " ")))
+	if !hasEnd || err != nil {
+		return file, true
+	}
+	switch rest := file[len(line)+1:]; {
+	case length <= len(rest) && bytes.HasPrefix(bytes.TrimSpace(rest[length:]), []byte("<?xml")):
+		return rest[:length], true
+	case len(line) == width && line[width-1] == ' ':
+		return rest, length <= len(rest)
+	}
+	return file, true
 }
 
 // withUsualLineEnds goes by the first line. Old Macs end one in CR, and Python on Windows often in CR CR LF.
