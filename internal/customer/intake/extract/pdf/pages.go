@@ -3,6 +3,7 @@ package pdf
 import (
 	"bytes"
 	"errors"
+	"math"
 	"strings"
 	"unicode"
 
@@ -20,7 +21,9 @@ type reading struct {
 	pdfium.Pdfium
 	work     *extract.Allowance
 	document references.FPDF_DOCUMENT
-	result   extract.Result
+	// form is opened for the first widget.
+	form   references.FPDF_FORMHANDLE
+	result extract.Result
 	// scans counts the pages that are pictures, and drawn those that have anything but text.
 	scans, drawn int
 	// sampled counts the glyphs that were asked for their letters, and unnamed those that have none.
@@ -43,6 +46,8 @@ func got[T any](response T, err error) T {
 
 func (r *reading) read(content []byte) extract.Result {
 	r.document = got(r.OpenDocument(&requests.OpenDocument{File: &content})).Document
+	defer r.closeForm()
+	r.checkWhole(content)
 	pages := got(r.FPDF_GetPageCount(&requests.FPDF_GetPageCount{Document: r.document})).PageCount
 	for i := range pages {
 		r.readPage(i)
@@ -53,6 +58,8 @@ func (r *reading) read(content []byte) extract.Result {
 	switch {
 	case pages == 0:
 		r.result.Unreadable = extract.Damaged
+	case got(r.FPDF_GetFormType(&requests.FPDF_GetFormType{Document: r.document})).FormType == enums.FPDF_FORMTYPE_XFA_FULL:
+		r.result.Unreadable = DynamicForm
 	case 2*r.scans > pages, len(r.result.Text) == 0 && r.drawn > 0:
 		r.result.Unreadable = extract.Scanned
 	case 2*r.unnamed > r.sampled:
@@ -109,55 +116,71 @@ func (r *reading) write(text string) {
 	}
 }
 
-// isPicture reports whether images take most of a page. A scanner's may be within a form.
+// isPicture reports whether a page has images that are larger than a logo, such as a card on a scanner's glass.
+// Very many objects count as one too: they are a scan in strips, or letters that were turned into shapes.
 func (r *reading) isPicture(page requests.Page) bool {
-	const mostObjects, leastShare = 256, 0.7
-	objects, area := got(r.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})).Count, 0.0
+	const mostObjects, leastShare = 256, 1.0 / 16
+	objects, area, left := got(r.FPDFPage_CountObjects(&requests.FPDFPage_CountObjects{Page: page})).Count, 0.0, mostObjects
 	r.drawn += min(objects, 1)
-	for i := range min(objects, mostObjects) {
-		if object := got(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject; r.isImage(object, 0) {
-			box := got(r.FPDFPageObj_GetBounds(&requests.FPDFPageObj_GetBounds{PageObject: object}))
-			area += float64(float64(box.Right-box.Left) * float64(box.Top-box.Bottom))
-		}
+	for i := 0; i < objects && left >= 0; i++ {
+		area += r.imageArea(got(r.FPDFPage_GetObject(&requests.FPDFPage_GetObject{Page: page, Index: i})).PageObject, &left)
 	}
-	return area > leastShare*got(r.FPDF_GetPageWidth(&requests.FPDF_GetPageWidth{Page: page})).Width*got(r.FPDF_GetPageHeight(&requests.FPDF_GetPageHeight{Page: page})).Height
+	return left < 0 || area > leastShare*got(r.FPDF_GetPageWidth(&requests.FPDF_GetPageWidth{Page: page})).Width*got(r.FPDF_GetPageHeight(&requests.FPDF_GetPageHeight{Page: page})).Height
 }
 
-// isImage also matches a form that begins with one.
-func (r *reading) isImage(object references.FPDF_PAGEOBJECT, depth int) bool {
-	const deepest = 4
-	kind := got(r.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type
-	if kind != enums.FPDF_PAGEOBJ_FORM || depth == deepest {
-		return kind == enums.FPDF_PAGEOBJ_IMAGE
+// imageArea is that of an image, or of those within a form. It looks at no more objects than are left.
+func (r *reading) imageArea(object references.FPDF_PAGEOBJECT, left *int) (area float64) {
+	*left--
+	switch got(r.FPDFPageObj_GetType(&requests.FPDFPageObj_GetType{PageObject: object})).Type {
+	case enums.FPDF_PAGEOBJ_IMAGE:
+		area = 1
+	case enums.FPDF_PAGEOBJ_FORM:
+		within := got(r.FPDFFormObj_CountObjects(&requests.FPDFFormObj_CountObjects{PageObject: object})).Count
+		for i := 0; i < within && *left >= 0; i++ {
+			area += r.imageArea(got(r.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject, left)
+		}
+	default:
+		return 0
 	}
-	first, err := r.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object})
-	return err == nil && r.isImage(first.PageObject, depth+1) // An empty form has none.
+	m := got(r.FPDFPageObj_GetMatrix(&requests.FPDFPageObj_GetMatrix{PageObject: object})).Matrix
+	return float64(area * math.Abs(float64(m.A)*float64(m.D)-float64(m.B)*float64(m.C))) // The conversion keeps every processor to the same rounding.
 }
 
 // readNotes adds comments, and what was typed into a form, which are no part of a page's text.
 func (r *reading) readNotes(page requests.Page) {
+	hasForm := false
 	for i := range got(r.FPDFPage_GetAnnotCount(&requests.FPDFPage_GetAnnotCount{Page: page})).Count {
 		opened, err := r.FPDFPage_GetAnnot(&requests.FPDFPage_GetAnnot{Page: page, Index: i})
 		if err != nil { // A page's list may have gaps.
 			continue
 		}
-		note, key := opened.Annotation, "Contents"
+		note, text := opened.Annotation, ""
 		switch got(r.FPDFAnnot_GetSubtype(&requests.FPDFAnnot_GetSubtype{Annotation: note})).Subtype {
 		case enums.FPDF_ANNOT_SUBTYPE_LINK, enums.FPDF_ANNOT_SUBTYPE_POPUP:
-			key = ""
 		case enums.FPDF_ANNOT_SUBTYPE_WIDGET:
-			key = "V"
+			if !hasForm {
+				hasForm = true
+				r.openForm(page)
+			}
+			text = r.entryOf(note)
 		case enums.FPDF_ANNOT_SUBTYPE_FILEATTACHMENT:
 			if file, err := r.FPDFAnnot_GetFileAttachment(&requests.FPDFAnnot_GetFileAttachment{Document: r.document, Annotation: note}); err == nil {
 				r.carry(file.Attachment)
 			}
+			fallthrough
 		default:
+			text = r.valueOf(note, "Contents")
 		}
-		if key != "" {
-			r.write(strings.ReplaceAll(got(r.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: note, Key: key})).Value, "\r", "\n"))
-		}
+		r.write(strings.ReplaceAll(text, "\r", "\n"))
 		got(r.FPDFPage_CloseAnnot(&requests.FPDFPage_CloseAnnot{Annotation: note}))
 	}
+	if hasForm {
+		r.leavePage(page)
+	}
+}
+
+func (r *reading) valueOf(note references.FPDF_ANNOTATION, key string) string {
+	return got(r.FPDFAnnot_GetStringValue(&requests.FPDFAnnot_GetStringValue{Annotation: note, Key: key})).Value
 }
 
 // carry takes a file within the PDF. Distiller leaves its settings in what it makes, and nobody attached those.

@@ -18,6 +18,8 @@ const magic = "%PDF-"
 const (
 	NoLetters = "in fonts that do not say which letters they show, and needs OCR"
 	TooLong   = "past the limit on the time for one PDF"
+	// A DynamicForm has only a page that asks for another viewer.
+	DynamicForm = "a form in XFA, which Capline does not read: print it to PDF"
 	// A Fault ends PDFium's work, and it does not say whether for want of memory.
 	Fault = "damaged, or past the limit on the memory for one PDF"
 )
@@ -34,18 +36,15 @@ func Read(content []byte, work *extract.Allowance) extract.Result {
 }
 
 func read(content []byte, work *extract.Allowance, seconds int) (result extract.Result) {
-	const instanceSteps, lastBytes = 1 << 20, 64 << 10
-	// PDFium would show what is left of a file that is cut short, and a label for that would pass for one of the whole.
-	if end := bytes.TrimRight(content, "\x00"); !bytes.Contains(end[max(0, len(end)-lastBytes):], []byte("%%EOF")) {
+	const instanceSteps = 1 << 20
+	if isCutShort(content) {
 		return extract.Result{Unreadable: extract.Damaged}
 	}
 	work.Spend(instanceSteps + len(content))
 	p, err := patienceFor(content, seconds), errLate
 	p.cancelled = work.Cancelled
 	if p.outcome != wasStopped {
-		if result, err = readApart(content, p.isLate); errors.Is(err, errDied) { // Something else may have ended it.
-			result, err = readApart(content, p.isLate)
-		}
+		result, err = readApart(content, p.isLate)
 	}
 	switch {
 	case p.isCancelled():
@@ -54,7 +53,7 @@ func read(content []byte, work *extract.Allowance, seconds int) (result extract.
 		p.remember(wasStopped)
 		work.SpendRest() // Each further PDF that the same file carries could take as long.
 		return extract.Result{Unreadable: TooLong}
-	case errors.Is(err, errDied):
+	case errors.Is(err, errCrashed):
 		return extract.Result{Unreadable: Fault}
 	case err != nil:
 		return extract.Result{Unreadable: "a PDF, and " + err.Error(), Failure: err}

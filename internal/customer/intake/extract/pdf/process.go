@@ -16,8 +16,8 @@ import (
 type process struct {
 	in  *gob.Decoder
 	out *gob.Encoder
-	// end kills it, and idle does so once no PDF has come for a while.
-	end  func()
+	// end kills it, and reports whether it had exited by itself. idle does so once no PDF has come for a while.
+	end  func() (hadExited bool)
 	idle *time.Timer
 }
 
@@ -56,7 +56,10 @@ func startProcess() (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &process{in: gob.NewDecoder(from), out: gob.NewEncoder(to), end: sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })}
+	p := &process{in: gob.NewDecoder(from), out: gob.NewEncoder(to), end: sync.OnceValue(func() bool {
+		_, _ = cmd.Process.Kill(), cmd.Wait()
+		return cmd.ProcessState != nil && cmd.ProcessState.Exited()
+	})}
 	var ready reply
 	if err = p.in.Decode(&ready); err == nil && ready.Failure != "" {
 		err = errors.New(ready.Failure)
@@ -69,41 +72,58 @@ func startProcess() (*process, error) {
 }
 
 var (
-	errLate = errors.New("it took too long")
-	errDied = errors.New("its process ended")
+	errLate    = errors.New("it took too long")
+	errCrashed = errors.New("its process crashed")
+	// A file cannot make anyone kill its reader, whose memory is bounded.
+	errKilled = errors.New("its reader, " + processName + ", was killed twice, perhaps for want of memory")
 )
 
 // readApart has a process read a file. It kills that if isLate says so before done is closed.
-func readApart(content []byte, isLate func(done <-chan struct{}) bool) (_ extract.Result, err error) {
-	const mostIdle = 10 * time.Second
+func readApart(content []byte, isLate func(done <-chan struct{}) bool) (result extract.Result, err error) {
+	const mostIdle, tries = 10 * time.Second, 2
 	p := <-processes()
 	defer func() { processes() <- p }()
-	if p == nil || !p.idle.Stop() {
-		if p, err = newProcess(); err != nil {
-			return extract.Result{}, err
+	if p != nil && !p.idle.Stop() {
+		p = nil
+	}
+	// The second try has a new process, since whatever ended one may have ended those that are idle too.
+	for range tries {
+		if p == nil {
+			if p, err = newProcess(); err != nil {
+				continue
+			}
+		}
+		if result, err = p.read(content, isLate); err == nil {
+			end := p.end
+			p.idle = time.AfterFunc(mostIdle, func() { end() })
+			break
+		} else if p = nil; errors.Is(err, errLate) {
+			break
 		}
 	}
+	return result, err
+}
+
+// read has ended the process if it fails.
+func (p *process) read(content []byte, isLate func(done <-chan struct{}) bool) (extract.Result, error) {
 	done, late := make(chan struct{}), make(chan bool)
-	go func(end func()) {
+	go func() {
 		is := isLate(done)
 		if is {
-			end()
+			p.end()
 		}
 		late <- is
-	}(p.end)
+	}()
 	var answer reply
-	if p.out.Encode(content) != nil || p.in.Decode(&answer) != nil || answer.Failure != "" {
-		err = errDied
-	}
+	isAnswered := p.out.Encode(content) == nil && p.in.Decode(&answer) == nil
 	close(done)
-	if <-late {
-		err = errLate
+	switch {
+	case <-late:
+		return extract.Result{}, errLate
+	case isAnswered && answer.Failure == "":
+		return answer.Result, nil
+	case p.end(), isAnswered:
+		return extract.Result{}, errCrashed
 	}
-	if err != nil {
-		p.end()
-		p = nil
-		return extract.Result{}, err
-	}
-	p.idle = time.AfterFunc(mostIdle, p.end)
-	return answer.Result, nil
+	return extract.Result{}, errKilled
 }
