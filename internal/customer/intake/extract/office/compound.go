@@ -103,13 +103,16 @@ func ReadCompound(content []byte, work *extract.Allowance) extract.Result {
 	return x.finished()
 }
 
+// wholeFiles are the streams in which an object is a file of Office, or of OpenDocument.
+var wholeFiles = []string{"Package", "package_stream", "EmbeddedOdf"}
+
 // carryObject takes what another program has put into a document. An equation, a chart or the like counts as the picture that shows it.
 func (x *reading) carryObject(s *storage, depth int) {
-	switch {
+	switch whole := slices.IndexFunc(wholeFiles, s.has); {
 	case s.has(wordStream):
 		x.readWord(s, depth+1)
-	case s.has("Package"):
-		x.Attachments = append(x.Attachments, extract.Attachment{Content: x.stream(s, "Package")})
+	case whole >= 0:
+		x.Attachments = append(x.Attachments, extract.Attachment{Content: x.stream(s, wholeFiles[whole])})
 	case s.has("CONTENTS"):
 		if content := x.stream(s, "CONTENTS"); bytes.HasPrefix(content, []byte("%PDF-")) {
 			x.Attachments = append(x.Attachments, extract.Attachment{Content: content})

@@ -2,6 +2,7 @@ package office
 
 import (
 	"encoding/xml"
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
@@ -27,6 +28,9 @@ const (
 	plainNumber look = iota
 	percentage
 	moment
+	timeOfDay
+	// A duration's hours go on past 24.
+	duration
 )
 
 // readWorkbook gives each sheet's name, and then a line for each row, with tabs between the cells.
@@ -74,6 +78,13 @@ func (x *reading) readShared(w *workbook, part string) {
 // literals matches what a number's format shows as it is.
 var literals = regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].|(?i)general`)
 
+// elapsed matches the one kind of bracket that is no literal.
+var elapsed = regexp.MustCompile(`(?i)^\[(h+|m+|s+)\]$`)
+
+func withoutLiterals(format string) string {
+	return strings.ToLower(literals.ReplaceAllStringFunc(format, elapsed.FindString))
+}
+
 func (x *reading) readLooks(part string) (looks []look) {
 	custom, isOfCells := map[string]string{}, false
 	x.walk(part, func(token xml.Token) {
@@ -85,7 +96,7 @@ func (x *reading) readLooks(part string) (looks []look) {
 			const longestFormat, formatSteps = 255, 4 << 10
 			x.work.Spend(formatSteps)
 			code := attribute(e, "formatCode")
-			custom[attribute(e, "numFmtId")] = literals.ReplaceAllString(code[:min(len(code), longestFormat)], "")
+			custom[attribute(e, "numFmtId")] = withoutLiterals(code[:min(len(code), longestFormat)])
 		case e.Name.Local == "cellXfs":
 			isOfCells = true
 		case e.Name.Local == "xf" && isOfCells:
@@ -97,8 +108,13 @@ func (x *reading) readLooks(part string) (looks []look) {
 
 func lookOf(id string, custom map[string]string) look {
 	number, _ := strconv.Atoi(id) // A style with none is plain.
+	among := func(first, last int) bool { return custom[id] == "" && number >= first && number <= last }
 	switch format := custom[id]; {
-	case strings.ContainsAny(format, "ymdhsYMDHS"), format == "" && (number >= 14 && number <= 22 || number >= 27 && number <= 36 || number >= 45 && number <= 47):
+	case strings.Contains(format, "["), among(46, 46):
+		return duration
+	case strings.ContainsAny(format, "hs") && !strings.ContainsAny(format, "yd"), among(18, 21), among(45, 47):
+		return timeOfDay
+	case strings.ContainsAny(format, "ymd"), among(14, 22), among(27, 36), among(50, 58):
 		return moment
 	case strings.Contains(format, "%"), number == 9, number == 10:
 		return percentage
@@ -149,9 +165,15 @@ func (w *workbook) shown(value []byte, kind, style string) []byte {
 		return []byte(strings.ToUpper(strconv.FormatBool(number != 0)))
 	case how == percentage:
 		return append(strconv.AppendFloat(nil, 100*number, 'g', 15, 64), '%')
-	case how == moment && number >= 0 && number <= lastDay:
+	case how == duration && math.Abs(number) <= lastDay:
+		seconds, sign := int64(math.Round(math.Abs(number)*secondsInADay)), ""
+		if number < 0 {
+			sign = "-"
+		}
+		return fmt.Appendf(nil, "%s%d:%02d:%02d", sign, seconds/3600, seconds/60%60, seconds%60)
+	case (how == moment || how == timeOfDay) && number >= 0 && number <= lastDay:
 		layout := time.DateTime
-		if number < 1 {
+		if number < 1 || how == timeOfDay {
 			layout = time.TimeOnly
 		} else if number == math.Trunc(number) {
 			layout = time.DateOnly
