@@ -34,6 +34,8 @@ const memberBytes = 4 << 10
 
 const tooPacked = "past the limit on what one archive unpacks to"
 
+var pathTooLong = fmt.Sprintf("an archive within another, whose path of over %d bytes leaves no room for its files' IDs", MaxIDBytes/2)
+
 // opensArchive leaves one that is named otherwise whole for a function that gets files as they are, since it may be in that function's own format.
 func (o Options) opensArchive(name string) bool {
 	return o.mayExtract() || strings.EqualFold(path.Ext(name), ".zip")
@@ -68,8 +70,11 @@ func (s *source) unpack(ctx context.Context, name string, content *io.SectionRea
 	outer := o.archiveOf(name)
 	if outer != nil {
 		u.depth, u.room = outer.depth+1, outer.room
-		if u.depth > deepestAttachment || len(name) > MaxIDBytes/2 {
+		if u.depth > deepestAttachment {
 			outer.unreadable[name] = tooDeep
+			return nil
+		} else if len(name) > MaxIDBytes/2 {
+			outer.unreadable[name] = pathTooLong
 			return nil
 		} else if *u.room <= 0 {
 			outer.unreadable[name] = tooPacked

@@ -30,7 +30,7 @@ const (
 )
 
 var containers = []container{
-	{"a mailbox that is no mbox file", "export it as mbox, or each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), hasMagic("!BDN"), nativeContainer},
+	{otherMailbox, "export it as mbox, or each message to a file of its own", strings.Fields(".mbox .mbx .pst .ost .nsf .olm"), isOtherMailbox, nativeContainer},
 	{"a mailbox", "name it .mbox", nil, func(_ string, content []byte) bool { return isMailbox("", content) }, nativeContainer},
 	{"an archive that Capline cannot open", "unpack it", strings.Fields(".zip .7z .rar .tar .tgz .gz .bz2 .xz .zst .lz4 .warc"), hasMagic("\x1f\x8b\x08", "7z\xbc\xaf", "Rar!\x1a"), nativeContainer},
 	{"a table of data", "pass it by itself, as Parquet, JSON Lines or CSV", strings.Fields(".avro .orc .arrow .feather .sqlite"), func(_ string, content []byte) bool { return dataFormatOf(content) != "" }, tableContainer},
@@ -40,6 +40,11 @@ var containers = []container{
 	{"a list of documents in JSON", "write one object on each line of a file whose name ends in .jsonl", nil, isJSONList, tableContainer},
 	{"a list of documents in XML", "export them as JSON Lines or CSV, and pass that", nil, isXMLList, tableContainer},
 }
+
+const otherMailbox = "a mailbox that is no mbox file"
+
+// isOtherMailbox matches Outlook's, MMDF and Babyl.
+var isOtherMailbox = hasMagic("!BDN", "\x01\x01\x01\x01\n", "\x01\x01\x01\x01\r\n", "BABYL OPTIONS:")
 
 // checkIsOneDocument refuses a container.
 func checkIsOneDocument(name string, content []byte, options Options) error {

@@ -117,6 +117,7 @@ type unpacking struct {
 	work         *extract.Allowance
 	docs         []Document
 	inlineImages int
+	skipped      int
 	cancelled    <-chan struct{}
 	// failure is the first that was no fault of a file.
 	failure error
@@ -135,6 +136,7 @@ func (x *unpacking) addWith(e *extractor, id string, content []byte, depth int) 
 	}
 	found := x.work.Run(func() extract.Result { return e.read(content, x.fallback, x.work) })
 	x.inlineImages, x.failure = x.inlineImages+found.InlineImages, cmp.Or(x.failure, found.Failure)
+	x.skipped += found.Skipped
 	if !found.IsContainer || depth == 0 || len(found.Attachments) == 0 {
 		x.addFile(id, content, found.Text, cmp.Or(found.Unreadable, whyBlank(e, found)))
 		if doc := &x.docs[len(x.docs)-1]; e.isNative && !isBlank(doc.Bytes) {

@@ -101,6 +101,7 @@ func (x *extraction) extracted(ctx context.Context) (*Input, error) {
 	}
 	in.places, in.digests, in.hasCopy, in.namesFamily = column[place]{}, column[Digest]{}, column[bool]{}, column[bool]{}
 	in.Extracted = Extracted{Mails: int(x.mails.Load()), Files: int(x.rows.length - x.mails.Load()), InlineImages: int(x.inlineImages.Load())}
+	in.Skipped += int(x.skipped.Load())
 	// starts has the first row that each raw row gives.
 	starts, next := make([]uint32, raw.Rows()+1), uint32(0)
 	for row := range raw.Rows() {
@@ -133,6 +134,9 @@ func (in *Input) addPiece(number uint32) {
 	in.addRow(number|isPiece, place{raw.places.at(p.of).offset, p.size, p.checksum}, p.digest, p.isAttachment || *raw.namesFamily.at(p.of))
 	if p.isAttachment {
 		in.Extracted.Attachments++
+	}
+	if !p.isAttachment && raw.Digest(p.of).Text == 0 && in.extraction.unreadable[p.of] == "" { // The scan has counted it.
+		in.Empty--
 	}
 	if p.reasonBytes > 0 {
 		in.Extracted.Unreadable++

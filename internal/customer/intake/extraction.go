@@ -38,6 +38,7 @@ type extraction struct {
 	release      func()
 	pieces       column[piece]
 	inlineImages atomic.Int64
+	skipped      atomic.Int64
 	mails        atomic.Uint32
 	// contents covers every piece's ID and text.
 	contents [sha256.Size]byte
@@ -152,6 +153,7 @@ func (x *extraction) unpack(ctx context.Context, read func(uint32) (Document, []
 		x.mails.Add(1)
 	}
 	x.inlineImages.Add(int64(u.inlineImages))
+	x.skipped.Add(int64(u.skipped))
 	return u.docs, u.failure
 }
 

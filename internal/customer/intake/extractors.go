@@ -2,8 +2,11 @@ package intake
 
 import (
 	"bytes"
+	"path"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/text/encoding"
 
@@ -45,15 +48,38 @@ var (
 			return office.ReadCompound(content, work)
 		}},
 		{isNative: true, takes: inAFile(hasMagic(archive.Magic)), read: readZip},
-		mailboxExtractor, mailExtractor, pageExtractor,
-		{takes: isOfficeInXML, read: func([]byte, encoding.Encoding, *extract.Allowance) extract.Result {
-			return extract.Result{Unreadable: "a file of Office that was saved as XML"}
-		}},
+		unread(isEmptied, emptied), mailboxExtractor, mailExtractor, pageExtractor,
+		unread(isOfficeInXML, "a file of Office that was saved as XML"),
+		unread(func(name string, content []byte) bool {
+			return name != "" && isOtherMailbox(name, content) && !isNoText(content)
+		}, otherMailbox),
 	}
 )
 
+// unread is for files that would otherwise pass for texts.
+func unread(takes func(string, []byte) bool, why string) *extractor {
+	return &extractor{takes: takes, read: func([]byte, encoding.Encoding, *extract.Allowance) extract.Result {
+		return extract.Result{Unreadable: why}
+	}}
+}
+
+const emptied = "damaged: it is empty, or has zeros in place of its content"
+
 func isOfficeInXML(name string, content []byte) bool {
 	return name != "" && bytes.Contains(content[:min(len(content), 256)], []byte("<?mso-application"))
+}
+
+// neverEmpty are the kinds of file, besides the native ones that are read, that have some bytes even if they show nothing.
+var neverEmpty = strings.Fields(".docm .dotx .xlsm .xlsb .pptm .ppsx .rtf .odt .ods .odp .msg .eml .emlx .htm .html .tif .tiff .jpg .jpeg .png .gif .bmp .heic .zip")
+
+// isEmptied matches what a failed copy or a cloud's placeholder leaves of a file.
+func isEmptied(name string, content []byte) bool {
+	const leastMagic = 8
+	isZeros := func(b []byte) bool { return len(bytes.TrimLeft(b, "\x00")) == 0 }
+	if name == "" || !isZeros(content[:min(len(content), leastMagic)]) {
+		return false
+	}
+	return isNamedAsNative(name) || slices.Contains(neverEmpty, strings.ToLower(path.Ext(name))) || len(content) >= leastMagic && isZeros(content)
 }
 
 // inAFile leaves alone a text that only begins as a native file does.
@@ -83,11 +109,21 @@ func readZip(content []byte, _ encoding.Encoding, work *extract.Allowance) (foun
 	}
 	found.IsContainer = true
 	for _, m := range archive.Members(r) {
-		if !isSkippedPath(m.Name) {
+		if isLeftOutOfArchive(m.Name) {
+			found.Skipped++
+		} else {
 			found.Attachments = append(found.Attachments, m.Attachment(work))
 		}
 	}
 	return found
+}
+
+// maildirFolder matches the folder of a Maildir that a message is in. Each but the inbox has a dot before its name.
+var maildirFolder = regexp.MustCompile(`(^|/)\.[^/]+/(cur|new)/`)
+
+// isLeftOutOfArchive is for one that cannot be refused for its hidden mail, as a folder is, and so has that read.
+func isLeftOutOfArchive(name string) bool {
+	return isSkippedPath(name) && isSkippedPath(maildirFolder.ReplaceAllString(name, "/"))
 }
 
 // readMailbox reads one that is not taken for a folder.

@@ -41,6 +41,8 @@ func (r *reader) examine(record *record) (f finding) {
 		if e := extractorOf(record.fileName(), content); e != nil && (e != pageExtractor || r.native == "") {
 			f.unfit = &unfit{isNative: f.unfit.isNative || e.isNative}
 		}
+	} else if f.isExtracted && r.source.options.mayExtract() && isNamedAsNative(record.fileName()) && isEmptied(record.fileName(), content) {
+		f.unfit = &unfit{isNative: true} // It was one, so the input is a collection.
 	}
 	f.err = cmp.Or(f.err, checkFamilyCell(record))
 	return f

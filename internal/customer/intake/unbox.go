@@ -65,7 +65,7 @@ func unpackInto(yield func(Document) bool, doc Document, room *int64, depth int)
 	for _, m := range members {
 		var content bytes.Buffer
 		switch id := doc.ID + "/" + m.Name; {
-		case isSkippedPath(m.Name):
+		case isLeftOutOfArchive(m.Name):
 			continue
 		case m.Unreadable != "":
 			goesOn = unreadable(id, m.Unreadable)

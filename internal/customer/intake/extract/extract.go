@@ -31,6 +31,8 @@ type Result struct {
 	Attachments []Attachment
 	// InlineImages counts the pictures within the text.
 	InlineImages int
+	// Skipped counts an archive's hidden files.
+	Skipped int
 	// IsContainer tells that the file is nothing but its Attachments.
 	IsContainer bool
 	// Failure is set if it is no fault of the file that it is Unreadable.

@@ -61,7 +61,7 @@ func KindOf(r *zip.Reader) (kind string) {
 
 // A Member is one file of an archive.
 type Member struct {
-	// Name is a path with slashes, which no other member has.
+	// Name is a path with slashes, which no other member has, and no folder.
 	Name string
 	Size int64
 	// Unreadable says why it cannot be unpacked.
@@ -71,16 +71,28 @@ type Member struct {
 
 // Members leaves out the folders.
 func Members(r *zip.Reader) (all []Member) {
-	taken := map[string]bool{}
+	var places []int
 	for place, file := range r.File {
 		if strings.HasSuffix(file.Name, "/") || strings.HasSuffix(file.Name, `\`) {
 			continue
 		}
-		m := MemberOf(file)
-		for m.Name == "" || taken[m.Name] {
-			m.Name += fmt.Sprintf("(%d)", place+1)
+		all, places = append(all, MemberOf(file)), append(places, place)
+	}
+	taken, names := map[string]bool{}, make([]string, len(all))
+	for i, m := range all {
+		names[i] = m.Name
+	}
+	slices.Sort(names)
+	isFolder := func(name string) bool {
+		i, _ := slices.BinarySearch(names, name+"/")
+		return i < len(names) && strings.HasPrefix(names[i], name+"/")
+	}
+	for i := range all {
+		m := &all[i]
+		for m.Name == "" || taken[m.Name] || isFolder(m.Name) {
+			m.Name += fmt.Sprintf("(%d)", places[i]+1)
 		}
-		all, taken[m.Name] = append(all, m), true
+		taken[m.Name] = true
 	}
 	return all
 }
