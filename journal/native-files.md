@@ -95,4 +95,4 @@ The bytes themselves were not taken: two PDFs share their fonts, and 95 letters 
 
 - A mailbox whose lines end in CR, and one whose messages have no header, were each read as one message. Generated variants showed the first, and FreeEed the second.
 - A DOCX with no list of its types passed for an archive, and its XML got a label. Office is now known by any of its usual parts, and a file in which no words are found has a problem.
-- A scan with a Bates number has text, so a page is judged by the area of its pictures.
+- A scan with a Bates number has text, so a page is judged by the area of its pictures. At first they had to cover 70% of it, which [missed scans with margins](bugs/inputs/scan-with-margins-is-labelled-by-its-stamp.md).
