@@ -144,6 +144,15 @@ func TestAPDFWithAGapIsDamaged(t *testing.T) {
 			expectRows(t, map[string][2]string{fmt.Sprint(name, at): {whole[:at] + strings.Repeat("\x00", 512) + whole[at+512:], "is damaged"}})
 		}
 	}
+	beside := func(entries, data string) string {
+		return native.Page("BT /F 9 Tf (words) Tj ET", "", fmt.Sprintf("<< %s /Length %d >>\nstream\n%s\nendstream", entries, len(data), data), packed)
+	}
+	picture := beside("/Subtype /Image", strings.Repeat("\xff", 600))
+	at := strings.LastIndex(picture, strings.Repeat("\xff", 100))
+	expectRows(t, map[string][2]string{
+		"from a picture on": {picture[:at] + strings.Repeat("\x00", 512) + picture[at+512:], "is damaged"},
+		"a padded file":     {beside("/Type /EmbeddedFile", content+strings.Repeat("\x00", 512)), "words"},
+	})
 	end := strings.LastIndex(packed, "\nendstream")
 	if got := rowsOfFile("f", pages(packed[:end-4]+packed[end:])); strings.Count(got, "\n") != 200 {
 		t.Errorf("with no checksum it gives %.80q", got)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klippa-app/go-pdfium/requests"
@@ -43,7 +44,11 @@ var (
 	hasNoWords = regexp.MustCompile(`/Subtype\s*/(Image|Type1C|CIDFontType0C|OpenType|XML)\b|/Length1\b|/FunctionType\b|/Alternate\b`)
 	isDeflated = regexp.MustCompile(`/Filter\s*\[?\s*/FlateDecode\b`)
 	isSpelled  = regexp.MustCompile(`/Filter\s*\[\s*/ASCII85Decode\s*/FlateDecode\b`)
-	endStream  = []byte("endstream")
+	// mayBePadded matches that of an attached file or a colour profile.
+	mayBePadded = regexp.MustCompile(`/EmbeddedFile\b|/Params\b|/N [134]\b`)
+	// statedLength has a second group if the length is in another object.
+	statedLength = regexp.MustCompile(`/Length\s+(\d+)(\s+\d)?`)
+	endStream    = []byte("endstream")
 	// gap is what a sector that was lost leaves in an object, at the least.
 	gap = make([]byte, 128)
 )
@@ -60,7 +65,7 @@ func hasWholeStreams(file []byte, isPlain bool, work *extract.Allowance) bool {
 		data, _, _ := bytes.Cut(rest, endStream)
 		length, isWhole := len(data), true
 		switch {
-		case hasGap(objects):
+		case hasGap(objects), hasLostEnd(dictionary, data):
 			return false
 		case !isPlain || hasNoWords.Match(dictionary) || len(bytes.TrimSpace(data)) == 0:
 		case isDeflated.Match(dictionary):
@@ -70,7 +75,7 @@ func hasWholeStreams(file []byte, isPlain bool, work *extract.Allowance) bool {
 			packed, _ := io.ReadAll(ascii85.NewDecoder(bytes.NewReader(spelled))) // A fault cuts it short.
 			_, isWhole = inflate(unpacker, slices.Concat(packed, endStream), packed, work)
 		default:
-			isWhole = !hasGap(data)
+			isWhole = !hasGap(data) || mayBePadded.Match(dictionary)
 		}
 		if !isWhole {
 			return false
@@ -93,6 +98,16 @@ func cutAtStream(file []byte) (objects, rest []byte) {
 			return objects, bytes.TrimPrefix(bytes.TrimPrefix(bytes.TrimLeft(file[at:], " "), []byte("\r")), []byte("\n"))
 		}
 	}
+}
+
+// hasLostEnd matches a stream that has zeros where it should end, and so has swallowed the next object.
+func hasLostEnd(dictionary, data []byte) bool {
+	stated := statedLength.FindSubmatch(dictionary)
+	if stated == nil || stated[2] != nil {
+		return false
+	}
+	length, err := strconv.Atoi(string(stated[1]))
+	return err == nil && length > 0 && length < len(data) && bytes.HasPrefix(data[length:], gap[:len(endStream)])
 }
 
 // hasGap matches zeros that stand amid text. Tables of numbers have zeros too, and other control characters beside them.
