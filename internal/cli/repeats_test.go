@@ -51,8 +51,10 @@ func newLossyOperator(t *testing.T) *lossyOperator {
 		if err == nil {
 			reply, err = o.pass(sealed)
 		}
-		if err == nil && call.Method == o.losing.Load() && key.Open(reply, new(json.RawMessage)) == nil {
-			o.lost.Add(1)
+		if err == nil && call.Method == o.losing.Load() {
+			if api.CodeOf(key.Open(reply, new(json.RawMessage))) != api.Unavailable { // Otherwise it may have had no effect.
+				o.lost.Add(1)
+			}
 			err = errors.New("the answer is lost")
 		}
 		if err != nil {
