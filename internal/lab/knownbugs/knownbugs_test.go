@@ -34,7 +34,7 @@ func nameOf(script string) string { return filepath.Base(filepath.Dir(script)) }
 
 var row = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
 
-func TestTheReadmeHasALineForEachHarmfulKnownIssue(t *testing.T) {
+func TestTheReadmeHasALineForEachKnownIssue(t *testing.T) {
 	named := func(text string, start *regexp.Regexp) (names []string) {
 		for _, match := range start.FindAllStringSubmatch(text, -1) {
 			names = append(names, match[1])
@@ -43,8 +43,7 @@ func TestTheReadmeHasALineForEachHarmfulKnownIssue(t *testing.T) {
 		return names
 	}
 	read := func(path string) string { return string(must.Get(os.ReadFile(filepath.Join(root, path)))) }
-	harmful, _, found := strings.Cut(read("docs/known-issues.md"), "\n## Others\n")
-	if lines, rows := named(read("README.md"), regexp.MustCompile("(?m)^- `([^`]+)`: ")), named(harmful, row); !found || !slices.Equal(lines, rows) {
+	if lines, rows := named(read("README.md"), regexp.MustCompile("(?m)^- `([^`]+)`: ")), named(read("docs/known-issues.md"), row); !slices.Equal(lines, rows) {
 		t.Errorf("the README has\n%s\nand docs/known-issues.md has\n%s", lines, rows)
 	}
 }
