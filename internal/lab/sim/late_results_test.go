@@ -92,3 +92,22 @@ func TestAWitnessThatMissedARestoreCanBeNamedAgain(t *testing.T) {
 		must.Get(w.operator.Accounts(w.ctx, client.Owner))
 	})
 }
+
+func TestALossThatARestoreHasWrittenOffMakesNoOldCopyOfTheStore(t *testing.T) {
+	playWitnessed(t, func(w *world) {
+		w.backUp()
+		copied := w.storeNow()
+		w.account(client.Owner, "latecomer")
+		restart := killAll(w.ledgers)
+		time.Sleep(time.Second)
+		w.takeStoreBack(copied)
+		if err := w.tryInstalling(w.backups[0], backup.Options{}); client.CodeOf(err) != client.Refused {
+			w.failf("a restore on the copy gives %v", err)
+		}
+		w.demand(w.tryInstalling(w.backups[0], backup.Options{RegisterLost: true}), "restoring")
+		restart()
+		w.awaitWhole()
+		w.restoreFrom(0)
+		must.Get(w.operator.Accounts(w.ctx, client.Owner))
+	})
+}

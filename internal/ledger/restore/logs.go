@@ -13,6 +13,7 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/migrate"
+	"capline/internal/proto/ident"
 )
 
 // A Log is one incarnation's directory, as far as a store has it.
@@ -134,7 +135,7 @@ func sight(ctx context.Context, marks replica.Marks) (at sighting, err error) {
 func (seen Witnessed) Check(logs Logs) error {
 	for name, at := range seen {
 		i := slices.IndexFunc(logs, func(log Log) bool { return log.Marks.Name == name })
-		if i < 0 && (at.ended || at.Index == 0) {
+		if i < 0 && (at.ended || at.Index == 0) || at.ended && logs.haveSettled(name) {
 			continue
 		}
 		// An incarnation is ended in its store before it is at the witness.
@@ -143,6 +144,13 @@ func (seen Witnessed) Check(logs Logs) error {
 		}
 	}
 	return nil
+}
+
+// haveSettled reports whether a later incarnation has ended this one and opened. It has then taken in all of its log, or written off the rest.
+func (logs Logs) haveSettled(name string) bool {
+	return slices.ContainsFunc(logs.Opened(), func(later Log) bool {
+		return slices.ContainsFunc(later.EndedIncarnations(), func(id ident.Hash) bool { return id.String() == path.Base(name) })
+	})
 }
 
 // proves reports whether a log that has passed the Check has all that its cluster ever confirmed.
