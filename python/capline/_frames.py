@@ -22,7 +22,8 @@ def write_frame(frame: object, file: IO[bytes], named: frozenset[str] = frozense
     columns = [(heading(name), as_array(column, within(name, named))) for name, column in columns_of(frame)]
     note = {"capline.retyped": json.dumps(list(retyped(columns)))}  # Only the program knows which column is the ID.
     table = pa.Table.from_arrays([array for _, array in columns], names=[name for name, _ in columns], metadata=note)
-    pq.write_table(table, file, compression="none", use_dictionary=False, write_statistics=False)
+    # Arrow ends a page only after a batch, and a page holds 2 GiB. Eight of the largest documents are a quarter of that.
+    pq.write_table(table, file, compression="none", use_dictionary=False, write_statistics=False, write_batch_size=8)
 
 
 def read_table(file: IO[bytes]) -> pa.Table:

@@ -185,3 +185,13 @@ def test_a_flag_names_a_key_that_few_rows_have(name):
     meta = [{f"header-{n}": ["x"]} | ({"family": "F", "case": {"family": "F"}} if n < 2 else {}) for n in range(300)]
     rows = quiet.run_locally(documents("rare", 300) | {"meta": meta}, family_column=name, with_="family")
     assert rows["family"].to_pylist().count("F") == 2
+
+
+def test_large_documents_that_stand_together_do_not_all_go_in_one_page(tmp_path):
+    text = "x" * 300_000
+    with open(tmp_path / "table.parquet", "wb") as file:
+        write_frame({"id": list(range(64)), "text": [text] * 64}, file)
+    written, value = (tmp_path / "table.parquet").read_bytes(), len(text).to_bytes(4, "little") + text.encode()
+    most_in_a_page = 2**31 // (64 << 20) - 1  # if each had the largest size
+    assert written.count(value) == 64
+    assert value * most_in_a_page not in written
