@@ -91,16 +91,28 @@ func (in *Input) CheckStillEmpty(ctx context.Context, object Object) error {
 }
 
 // Copy writes a range of an object at the same offset of w. It fails if the object is no longer the one that was listed.
-func (in *Input) Copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64) error {
-	return in.patiently(ctx, func() error {
-		// A proxy may pack the answer for a client that accepts gzip. A store may unpack a packed object for one that does not.
-		err := in.copy(ctx, w, object, offset, length, "identity")
-		if errors.Is(err, errOtherBytes) || errors.Is(err, errChanged) {
-			err = in.copy(ctx, w, object, offset, length, "gzip")
-		}
-		return in.explain(object.key, err)
-	})
+// An answer that breaks off further on than any before it has moved, so the patience starts again.
+func (in *Input) Copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64) (err error) {
+	rest := &span{next: offset, furthest: offset, end: offset + length}
+	for hasMoved := true; hasMoved; {
+		before := rest.furthest
+		err = in.patiently(ctx, func() error {
+			// A proxy may pack the answer for a client that accepts gzip. A store may unpack a packed object for one that does not.
+			err := in.copy(ctx, w, object, rest, "identity")
+			if errors.Is(err, errOtherBytes) || errors.Is(err, errChanged) {
+				err = in.copy(ctx, w, object, rest, "gzip")
+			}
+			if hasMoved = errors.Is(err, errBrokenOff) && rest.furthest > before; hasMoved {
+				return nil
+			}
+			return in.explain(object.key, err)
+		})
+	}
+	return err
 }
+
+// A span is what is left of a range. furthest is as far as any answer has come, even one whose bytes could not be kept.
+type span struct{ next, furthest, end int64 }
 
 var (
 	errChanged    = errors.New("it changed while it was being read; run the command again once nothing is writing to it")
@@ -108,7 +120,8 @@ var (
 	errOtherBytes = errors.New("the store sent other bytes than were asked for, as one does that unpacks objects or ignores ranges: copy the input to a disk, and pass that")
 )
 
-func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, offset, length int64, encoding string) error {
+func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, rest *span, encoding string) error {
+	offset, length := rest.next, rest.end-rest.next
 	var options minio.GetObjectOptions
 	_ = options.SetMatchETag(object.etag) // It refuses only an empty one, from a store that has none.
 	options.Set("Accept-Encoding", encoding)
@@ -127,7 +140,10 @@ func (in *Input) copy(ctx context.Context, w io.WriterAt, object Object, offset,
 	} else if asked := fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, object.Size); sent != asked || info.Size >= 0 && info.Size != length {
 		return errOtherBytes
 	}
-	if _, err := io.CopyN(io.NewOffsetWriter(w, offset), body, length); err != nil {
+	if copied, err := io.CopyN(io.NewOffsetWriter(w, offset), body, length); err != nil {
+		if rest.furthest = max(rest.furthest, offset+copied); info.Size == length { // Otherwise only its end would show that these are the bytes.
+			rest.next += copied
+		}
 		return fmt.Errorf("%w: %w", errBrokenOff, err)
 	}
 	if more, _ := io.CopyN(io.Discard, body, 1); more > 0 { // An answer need not say its length.
