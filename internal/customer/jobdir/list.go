@@ -98,10 +98,8 @@ type keptGroup struct {
 
 func keptGroupFile(group uint32) string { return fmt.Sprint("kept-", group) }
 
-// UnopenedList returns the list of a job whose folder has not heard that it opened.
-func UnopenedList(root string, id ident.Job) (sent.List, error) {
-	return sent.ReadList(filepath.Join(root, id.String(), listFile), id)
-}
+// ListPath is where a job's folder has its list until the job is settled.
+func ListPath(root string, id ident.Job) string { return filepath.Join(root, id.String(), listFile) }
 
 // HasList reports whether the folder has the list of a job that has yet to open.
 func (j *Job) HasList() bool {

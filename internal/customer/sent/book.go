@@ -171,6 +171,18 @@ func (b *Book) Add(l List) error {
 	return b.load(l.Job)
 }
 
+// AddUnsettled is Add for the list in an opened job's own folder, if that has one. The job's submit may still be running.
+// It then adds the list itself, before it removes that file.
+func (b *Book) AddUnsettled(job ident.Job, path string) error {
+	if l, err := ReadList(path, job); err == nil {
+		if err := b.Add(l); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	_ = b.load(job) // Whoever needs a list that is lacking says so.
+	return nil
+}
+
 // AddPublished is Add for a list that Publish has just found sound. It links the file where it can, since the upload waits meanwhile.
 func (b *Book) AddPublished(l List) error {
 	path := b.listPath(l.Job)

@@ -81,3 +81,20 @@ func TestAShortTextsRunsAreCountedAlikeWithoutReadingItAgain(t *testing.T) {
 		t.Errorf("the two counts give other sketches, of %d", len(all))
 	}
 }
+
+func TestAListIsFoundWhileItsOwnSubmitMovesItToTheBook(t *testing.T) {
+	data := encoded(t, api.Secret{1}, nil, document("D1", "The contract and the invoice are both attached."))
+	for round := range 50 {
+		dir, list := t.TempDir(), must.Get(saved(t, data))
+		own, other, settled := must.Get(OpenLocal(dir)), must.Get(OpenLocal(dir)), make(chan error, 1)
+		settle := func() { settled <- errors.Join(own.AddPublished(list), os.Remove(list.path)) }
+		if round == 0 {
+			settle()
+		} else {
+			go settle()
+		}
+		if err := errors.Join(other.AddUnsettled(testJob, list.path), <-settled); err != nil || !other.Has(testJob) {
+			t.Fatalf("the list is found: %t, with %v", other.Has(testJob), err)
+		}
+	}
+}

@@ -60,8 +60,8 @@ func (e *Engine) OpenBook(ctx context.Context, root string) (*sent.Book, error) 
 	// A submit may have been interrupted just as its job opened. Without the key, only its folder can give its list.
 	if _, lacksKey := book.Key(); lacksKey != nil {
 		for id, isListed := range book.Listed() {
-			if list, err := jobdir.UnopenedList(root, id); isListed && !book.Has(id) && err == nil {
-				if err := book.Add(list); err != nil {
+			if isListed && !book.Has(id) {
+				if err := book.AddUnsettled(id, jobdir.ListPath(root, id)); err != nil {
 					return nil, err
 				}
 			}
