@@ -15,7 +15,7 @@ func (a *app) sections() []section {
 		servers   = &serverCommands{&a.session}
 		accounts  = &accountCommands{&a.session}
 		input     = &inputCommands{&a.session}
-		folders   = &jobFolders{&a.session}
+		folders   = &jobFolders{session: &a.session}
 		audits    = &auditCommands{folders}
 		status    = &statusCommands{folders}
 		decisions = &decisionCommands{status}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,20 @@ import (
 )
 
 // jobFolders finds a customer's jobs in the profile, and shares them through deposits and logins.
-type jobFolders struct{ *session }
+type jobFolders struct {
+	*session
+	// finder lasts for the command, which may be given hundreds of names.
+	finder *jobFinder
+}
+
+// A jobFinder has one connection, and at most one listing of the jobs.
+type jobFinder struct {
+	roles  []profile.Role
+	client *client.Client
+	jobs   []client.JobStatus
+	// aliases has the further names that the jobs' folders give them. It is nil until the jobs have been listed.
+	aliases map[client.JobID][]string
+}
 
 // connect returns a client in the first of the roles that has a token.
 func (a *session) connect(roles ...profile.Role) (*client.Client, error) {
@@ -40,37 +54,44 @@ func (v viewpoint) roles() []profile.Role {
 
 // connectToJob connects, and finds the job that an argument names.
 func (a *jobFolders) connectToJob(ctx context.Context, arg string, roles ...profile.Role) (*client.Client, client.JobID, error) {
-	c, err := a.connect(roles...)
-	if err != nil {
-		return nil, client.JobID{}, err
+	if a.finder == nil || !slices.Equal(a.finder.roles, roles) {
+		c, err := a.connect(roles...)
+		if err != nil {
+			return nil, client.JobID{}, err
+		}
+		a.finder = &jobFinder{roles: roles, client: c}
 	}
+	f := a.finder
 	if id, err := client.ParseJobID(arg); err == nil {
-		return c, id, nil
+		return f.client, id, nil
 	}
-	jobs, err := c.Jobs(ctx)
-	if err != nil {
-		return nil, client.JobID{}, err
+	if f.aliases == nil {
+		jobs, err := f.client.Jobs(ctx)
+		if err != nil {
+			return nil, client.JobID{}, err
+		}
+		f.jobs, f.aliases = jobs, a.aliasesOf(jobs)
 	}
-	id, err := matchJob(a.withAlias(jobs, arg), arg)
-	return c, id, err
+	id, err := matchJob(f.jobs, f.aliases, arg)
+	return f.client, id, err
 }
 
-// withAlias gives a name to the jobs whose folders have it.
-func (a *jobFolders) withAlias(jobs []client.JobStatus, name string) []client.JobStatus {
-	for i, j := range jobs {
-		if local, err := a.openJob(j.ID); err == nil && local.HasAlias(name) {
-			jobs[i].Name = name
+func (a *jobFolders) aliasesOf(jobs []client.JobStatus) map[client.JobID][]string {
+	aliases := map[client.JobID][]string{}
+	for _, j := range jobs {
+		if local, err := a.openJob(j.ID); err == nil {
+			aliases[j.ID] = local.Aliases()
 		}
 	}
-	return jobs
+	return aliases
 }
 
 const jobHelp = "JOB is a job's ID, the first 4 or more digits of it, or its name."
 
-func matchJob(jobs []client.JobStatus, arg string) (id client.JobID, err error) {
+func matchJob(jobs []client.JobStatus, aliases map[client.JobID][]string, arg string) (id client.JobID, err error) {
 	var matches []string
 	for _, j := range jobs {
-		if jobtext.Names(arg, j) {
+		if jobtext.Names(arg, j) || slices.Contains(aliases[j.ID], arg) {
 			id, matches = j.ID, append(matches, j.ID.String())
 		}
 	}

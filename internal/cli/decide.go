@@ -224,7 +224,7 @@ func (a *decisionCommands) findDeleted(ctx context.Context, c *client.Client, ar
 			return folder.ID, err
 		}
 	}
-	if id, err := matchJob(a.pendingDeletions(), arg); exitCode(err) != exitNotFound {
+	if id, err := matchJob(a.pendingDeletions(), nil, arg); exitCode(err) != exitNotFound {
 		return id, err
 	}
 	return client.JobID{}, unlisted

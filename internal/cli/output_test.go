@@ -95,6 +95,6 @@ func TestAFailedDownloadLeavesTheOldFile(t *testing.T) {
 
 func printingTo(stdout, stderr io.Writer) *session { return &newApp(nil, stdout, stderr).session }
 
-func statusIn(s *session) *statusCommands { return &statusCommands{&jobFolders{s}} }
+func statusIn(s *session) *statusCommands { return &statusCommands{&jobFolders{session: s}} }
 
 func resultsIn(s *session) *resultCommands { return &resultCommands{statusIn(s), &inputCommands{s}} }

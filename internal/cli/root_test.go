@@ -127,7 +127,7 @@ func TestAPercentageIsTheSameCapAsItsShare(t *testing.T) {
 func TestAJobIsNamedOnlyWithoutDoubt(t *testing.T) {
 	jobs := []client.JobStatus{{ID: client.JobID{0xab, 0xcd, 1}, Name: "mail"}, {ID: client.JobID{0xab, 0xcd, 2}}, {ID: client.JobID{0x12}, Name: "abcd02"}}
 	for arg, want := range map[string]int{"mail": exitOK, "ABCD01": exitOK, "abcd": exitUsage, "abcd02": exitUsage, "12": exitNotFound, "": exitNotFound} {
-		id, err := matchJob(jobs, arg)
+		id, err := matchJob(jobs, nil, arg)
 		if err == nil && (want != exitOK || id != jobs[0].ID) || err != nil && exitCode(err) != want {
 			t.Errorf("%q gives %v, %v", arg, id, err)
 		}
