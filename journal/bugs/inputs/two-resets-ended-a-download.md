@@ -7,4 +7,4 @@
 **Fix.** A repeat asks only for the rest, and one that gets further than any before it starts the patience again.
 An answer that did not state its length starts over, since only its end shows whether the store has unpacked the object. It still counts as progress if it gets further.
 
-**Test.** `TestADownloadThatBreaksOffGoesOnForAsLongAsItGetsFurther` counts the bytes sent, with no patience at all. A store that gets no further is still given up.
+**Test.** `TestADownloadThatBreaksOffGoesOnForAsLongAsItGetsFurther` has a store whose every answer breaks off after a tenth, and no patience at all. A store that gets no further is still given up.
