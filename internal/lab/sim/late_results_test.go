@@ -23,13 +23,16 @@ func TestARestoreKeepsTheResultsThatWereShownAfterItsCommand(t *testing.T) {
 		w.open()
 		fleet := w.addKeepers("owner", 3)
 		fleet.order((*agent.Agent).Pause)
+		owners := []string{"owner0", "owner1", "owner2"}
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: owners, Give: []string{theTag}}))
+		readers := must.Get(w.customer.Readers(w.ctx, client.ReadersRequest{Require: []string{theTag}}))
 		submit := func() *client.Job { // It has many times the tasks that the fleet can hold.
 			groups := make([][]client.Document, 2000)
 			for i := range groups {
 				groups[i] = []client.Document{{ID: fmt.Sprint(i), Bytes: fmt.Append(nil, api.NewSecret().Hash())}}
 			}
 			input := client.InputOf(groups)
-			j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true}))
+			j := must.Get(client.NewJob(w.newFolder(), input, client.JobOptions{Cap: client.Percent(100), NoCombine: true, Readers: readers}))
 			must.Get(w.customer.Submit(w.ctx, j, input, nil))
 			return j
 		}
@@ -55,7 +58,12 @@ func TestARestoreKeepsTheResultsThatWereShownAfterItsCommand(t *testing.T) {
 		w.mount(dir)
 		restart()
 		w.awaitWhole()
+		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: owners, Take: []string{theTag}}))
+		must.Get(w.operator.Merge(w.ctx, owners...))
 		for i, j := range []*client.Job{before, after} {
+			if found := must.Get(w.customer.Status(w.ctx, j.ID())).Overruns; len(found) > 0 {
+				w.failf("job %d, whose readers all had the tag until it ended, has the findings %+v", i, found)
+			}
 			if now := w.resultsOf(j); len(now) == 0 || !slices.Equal(now, shown[i]) {
 				w.failf("job %d had %d results, and has %d, or others", i, len(shown[i]), len(now))
 			}

@@ -163,7 +163,7 @@ func (h *heir) findArchives(ctx context.Context) error {
 	for _, j := range unsure {
 		for info, err := range h.Blobs.List(ctx, archive.Prefix(j.Order.ID)) {
 			if err == nil && (j.Archive == nil || j.Archive.Key != info.Key) {
-				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size})
+				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size}, 0)
 			}
 			if err != nil {
 				return err
@@ -173,7 +173,8 @@ func (h *heir) findArchives(ctx context.Context) error {
 	return nil
 }
 
-func (h *heir) takeArchive(ctx context.Context, found *directory.Archive) error {
+// takeArchive takes a version after which the archive has no grant, or zero if none is known.
+func (h *heir) takeArchive(ctx context.Context, found *directory.Archive, ended uint64) error {
 	var highest ident.Enrollment
 	err := h.Archives.Inspect(ctx, found, func(j *kernel.Job) {
 		archive.Describe(found, new(jobstatus.Of(j)))
@@ -187,7 +188,7 @@ func (h *heir) takeArchive(ctx context.Context, found *directory.Archive) error 
 	} else if err != nil {
 		return err
 	}
-	fact := directory.JobFact{Place: directory.Archived, Archive: found}
+	fact := directory.JobFact{Place: directory.Archived, Archive: found, Ended: ended}
 	fact.Order.ID = found.Job
 	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Job: &fact}}, Owners: uint32(highest)})
 }

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -44,7 +45,8 @@ func (h *heir) takeLateResultsOf(ctx context.Context, earlier Log, group ident.S
 		}
 		archive, err := h.Archives.WriteUnhosted(ctx, j)
 		if err == nil {
-			err = h.takeArchive(ctx, archive)
+			known, _ := earlier.Job(archive.Job)
+			err = h.takeArchive(ctx, archive, cmp.Or(known.Ended, known.Dropped, earlier.Version()))
 		}
 		if err != nil {
 			return err

@@ -12,6 +12,9 @@ brought, it ends the job as the command would have, and writes its archive. From
 The same model found a second way to this loss. If the store lacked one archive of a job that the backup had, the command took no log at all, and every other
 running job went back to the backup. The new step goes job by job, so it mends that too.
 
+A model that then tried to break the fix found that such an archive had no date for its job's end. Once a required tag was retired, a merge made its lawful readers forbidden.
+It now has the last version of the earlier directory. If the leader dies between writing and recording the archive, the next finds it undated, which errs toward a finding.
+
 **Not chosen.** Staying closed until `restore` is run again would lose nothing either. But the manual of release `525c1981` has the same order, so its operators would have had a longer outage.
 Comparing marks, to skip a replay, tells little: an idle shard's mark moves too.
 
