@@ -9,18 +9,18 @@ import (
 	"testing"
 )
 
-// watched has the tests that have called Keep.
+// watched names the running tests that have called Keep.
 var watched sync.Map
 
 // Keep saves all of a test's temporary folders if it fails, with their logs, profiles and keys. Call it before starting
 // any server, so that it runs once they have stopped.
 func Keep(t testing.TB) {
-	if _, isWatched := watched.LoadOrStore(t, true); isWatched {
+	if _, isWatched := watched.LoadOrStore(t.Name(), true); isWatched {
 		return
 	}
 	folders := filepath.Dir(t.TempDir())
 	t.Cleanup(func() {
-		if watched.Delete(t); !t.Failed() {
+		if watched.Delete(t.Name()); !t.Failed() {
 			return
 		}
 		kept, err := os.MkdirTemp("", "capline-failed-")
