@@ -41,6 +41,8 @@ type link struct {
 	pulse atomic.Uint64
 	// occupied is set while the reader is busy with what it has read. The ledger is not to blame for that time.
 	occupied atomic.Bool
+	// toldUnserved belongs to the goroutine that pings.
+	toldUnserved uint64
 }
 
 func (l *link) lively(now bids.Moment) bool {
@@ -264,6 +266,12 @@ func (ls *linkSet) receive(l *link, batch wire.Batch) error {
 				return err
 			}
 			p.board.summon(&summons, now)
+		case wire.KindUnserved:
+			var running wire.Unserved
+			if err := running.Decode(body); err != nil {
+				return err
+			}
+			p.unserved.noteRunning(running)
 		case wire.KindPulse:
 			var pulse wire.Pulse
 			if err := pulse.Decode(body); err != nil {

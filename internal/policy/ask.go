@@ -23,8 +23,8 @@ type Ask struct {
 	Urgent int
 	// NoFresh tells that the machine may take no fresh cards now, but only what its owner is called for, or one of a job that is starved.
 	NoFresh bool
-	// Unserved lists the jobs whose input its placer cannot read.
-	Unserved []ident.Job
+	// Unserved lists the jobs whose input its placer cannot read. All asks of one placer share the list until it changes.
+	Unserved wire.Unserved
 	// InputDelay is how long its placer says that input now waits before it leaves. That time makes no task late.
 	InputDelay time.Duration
 
@@ -40,6 +40,8 @@ type Ask struct {
 	exchange.Advice
 	// CalledOff counts the tasks that the machine still holds and should drop. The reply leaves them out of its count, so any worker asks for its list.
 	CalledOff int
+	// Running, now and then, lists those of Unserved that are this shard's and have not ended, for the placer.
+	Running wire.Unserved
 
 	// calls has those that the turn answers.
 	calls []*call
@@ -54,10 +56,10 @@ func (a *Ask) Reset() {
 
 func (a *Ask) offer(o kernel.Offer) { a.Offers, a.Offered = append(a.Offers, o), a.Offered+o.N }
 
-func (a *Ask) cannotRead(j *liveJob) bool { return slices.Contains(a.Unserved, j.order.ID) }
+func (a *Ask) cannotRead(j *liveJob) bool { return a.Unserved.Has(j.order.ID) }
 
 // shuns takes the machine's word for this ask alone, so that it changes nothing for any other.
-func (a *Ask) shuns(j *liveJob) bool { return slices.Contains(a.Request.Shunned, j.order.ID) }
+func (a *Ask) shuns(j *liveJob) bool { return a.Request.Shuns(j.order.ID) }
 
 // wouldHold reports whether a machine has a task of a job, whose report may yet be a failure, or has just been offered one.
 func (a *Ask) wouldHold(m *machine, j *liveJob) bool {

@@ -6,7 +6,6 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/kernel/roster"
 	"capline/internal/proto/ident"
-	"capline/internal/proto/wire"
 )
 
 // A call offers one task to one owner, whose machines the placers then bring to the shard.
@@ -101,7 +100,7 @@ func (s *switchboard) isAnswering(owner ident.Enrollment) bool {
 	return s.fleet.anyEnrollment(owner, func(e ident.Enrollment) bool { return s.fleet.now < s.lineOf(e).busyUntil && !s.fleet.hasLeft(e) })
 }
 
-// listCalled returns the enrollments that the placers should call.
+// listCalled returns the enrollments that the placers should call, in a list that is valid until the next change.
 func (s *switchboard) listCalled() []ident.Enrollment {
 	s.ringing = slices.DeleteFunc(s.ringing, func(e ident.Enrollment) bool {
 		l := &s.lines[e]
@@ -111,5 +110,23 @@ func (s *switchboard) listCalled() []ident.Enrollment {
 		l.listed = len(l.calls) > 0
 		return !l.listed
 	})
-	return slices.Clone(s.ringing[:min(len(s.ringing), wire.MaxCalled)])
+	return s.ringing
+}
+
+// appendInTurn appends all of some lists, or as much as there is room for. Each turn then goes on from where the last stopped.
+func appendInTurn(dst []ident.Enrollment, room, turn int, lists ...[]ident.Enrollment) []ident.Enrollment {
+	total, skip := 0, 0
+	for _, list := range lists {
+		total += len(list)
+	}
+	if total > room {
+		skip = turn * room % total
+	}
+	for i, left := 0, min(room, total); left > 0; i++ {
+		list := lists[i%len(lists)]
+		from := min(skip, len(list))
+		part := list[from:min(len(list), from+left)]
+		dst, skip, left = append(dst, part...), skip-from, left-len(part)
+	}
+	return dst
 }

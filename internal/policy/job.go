@@ -69,7 +69,10 @@ func (j *liveJob) fitsAny() bool {
 	return j.memoryMiB <= spec.LeastMemory>>20 && j.terms.Function.Needs == 0
 }
 
-func (j *liveJob) saveNote() { *j.commands = j.commands.SetNote(j.order.ID, j.note.Encode()) }
+func (j *liveJob) saveNote() {
+	*j.commands = j.commands.SetNote(j.order.ID, j.note.Encode())
+	j.spill()
+}
 
 // noteLongTask leaves the job's times for the next leader, whenever they rest on twice as many tasks.
 func (j *liveJob) noteLongTask() {

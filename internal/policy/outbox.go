@@ -14,7 +14,7 @@ type outbox struct {
 	given kernel.Commands
 }
 
-// spill must come between the commands of any rule whose work has no bound.
+// spill must come between the commands of any rule whose work has no bound, and between those of different jobs.
 func (o *outbox) spill() {
 	if o.commands.Size() >= entryBytes {
 		o.full, *o.commands = append(o.full, *o.commands), kernel.Commands{}

@@ -299,7 +299,7 @@ func (m *account) open(f *wire.Forward) (request exchange.Request, bidSeq uint64
 		request = bid
 		request.Seq = bidSeq + 1
 	}
-	request.Shunned = bid.Shunned
+	request.Shunned, request.AlsoShunned = bid.Shunned, bid.AlsoShunned
 	request.Want, request.Idle = bid.Want-min(bid.Want, f.Taken), bid.Idle-min(bid.Idle, f.Taken)
 	if f.NoFresh {
 		request.Want, request.Idle = exchange.UrgentRoom, 0
@@ -351,7 +351,7 @@ func (l *Ledger) deal(m *account, request *exchange.Request) {
 		if j.hasData && !slices.Contains(request.Data, j.Function.Data.ID()) {
 			return false
 		}
-		return j.dealt < j.groups && len(m.held) < j.Held && (j.Function.IsBuiltIn() || !request.NoModules) && !slices.Contains(request.Shunned, j.ID)
+		return j.dealt < j.groups && len(m.held) < j.Held && (j.Function.IsBuiltIn() || !request.NoModules) && !request.Shuns(j.ID)
 	}
 	if i := slices.IndexFunc(l.jobs, may); i >= 0 {
 		j := l.jobs[i]

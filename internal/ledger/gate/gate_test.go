@@ -42,6 +42,7 @@ type rig struct {
 
 	out      *wire.Sender
 	verdicts chan wire.Verdict
+	running  chan wire.Unserved
 }
 
 func check(t testing.TB, err error) {
@@ -54,7 +55,7 @@ func check(t testing.TB, err error) {
 func newRig(t testing.TB) *rig { return newRigOf(t, spec.Spec{Format: spec.Current}) }
 
 func newRigOf(t testing.TB, function spec.Spec) *rig {
-	r := &rig{t: t, verdicts: make(chan wire.Verdict, 1<<18)}
+	r := &rig{t: t, verdicts: make(chan wire.Verdict, 1<<18), running: make(chan wire.Unserved, 16)}
 	quiet, dir, members := slog.New(slog.DiscardHandler), t.TempDir(), []replica.Member{{Node: 1, Addr: "alone:1"}}
 	r.gate = New(Config{
 		Vault: custody.NewVault(custody.Secret{1}, ident.Hash{1}), Logger: quiet,
@@ -121,6 +122,9 @@ func (r *rig) link() {
 			for kind, body := range frames.All() {
 				if verdict := (wire.Verdict{}); kind == wire.KindVerdict && verdict.Decode(slices.Clone(body)) == nil {
 					r.verdicts <- verdict
+				}
+				if running := (wire.Unserved{}); kind == wire.KindUnserved && running.Decode(body) == nil {
+					r.running <- running
 				}
 			}
 		}

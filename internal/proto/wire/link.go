@@ -9,7 +9,7 @@ import (
 	"capline/internal/proto/ident"
 )
 
-// The frames of a link. A placer sends Forwards, Gones, Presents and Pings, and a ledger node sends the rest.
+// The frames of a link. A placer sends Forwards, Gones, Presents and Pings, a ledger node sends the rest, and both send Unserved.
 const (
 	KindForward Kind = iota + 32
 	KindVerdict
@@ -17,6 +17,7 @@ const (
 	KindPulse
 	KindGone
 	KindSummons
+	KindUnserved
 )
 
 // Limits and timing of a link.
@@ -27,8 +28,6 @@ const (
 	PulseEvery = 250 * time.Millisecond
 	// MaxCalled is the most enrollments that one bulletin carries. Append drops the rest.
 	MaxCalled = 4096
-	// MaxUnserved is the most jobs that a Ping names.
-	MaxUnserved = 256
 	// MaxShard is the highest shard number.
 	MaxShard = 1023
 
@@ -203,17 +202,12 @@ type Ping struct {
 	Pulse uint64
 	// Delay is about the longest that the servers now take over a request, until its input can leave the placer.
 	Delay time.Duration
-	// Unserved lists the jobs whose input the blob store refuses this placer.
-	Unserved []ident.Job
 }
 
 // Append implements Message.
 func (p *Ping) Append(dst []byte) []byte {
 	dst, start := begin(dst, KindPing)
 	dst = codec.AppendUint(codec.AppendUint(dst, p.Pulse), uint16(min(p.Delay, time.Minute).Milliseconds()))
-	for _, job := range p.Unserved {
-		dst = append(dst, job[:]...)
-	}
 	return finish(dst, start)
 }
 
@@ -222,10 +216,6 @@ func (p *Ping) Decode(body []byte) error {
 	r := codec.NewReader(body)
 	p.Pulse = codec.Uint[uint64](&r)
 	p.Delay = time.Duration(codec.Uint[uint16](&r)) * time.Millisecond
-	p.Unserved = make([]ident.Job, min(len(body)/len(ident.Job{}), MaxUnserved))
-	for i := range p.Unserved {
-		r.Fill(p.Unserved[i][:])
-	}
 	return r.Done()
 }
 

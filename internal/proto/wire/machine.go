@@ -156,7 +156,7 @@ type Bid struct {
 	Sealed []byte
 }
 
-// maxBid bounds a sealed bid. Half of it is left for later abilities and fields.
+// maxBid bounds a sealed bid. The largest leaves an eighth of it for later abilities and fields.
 const maxBid = 4 << 10
 
 // Append implements Message.

@@ -28,7 +28,7 @@ type need struct {
 func (a *Agent) willing() bool { return a.wish == "" && !a.paused && !a.suspended && !a.runner.Unfit() }
 
 func (a *Agent) need(now moment) need {
-	if !a.willing() || a.tally[deferred] > 0 || a.isBacklogged() || len(a.shunned) > exchange.MaxShunned {
+	if !a.willing() || a.tally[deferred] > 0 || a.isBacklogged() {
 		return need{}
 	}
 	held := a.held()
@@ -124,7 +124,7 @@ func (a *Agent) sealBid(n need, now moment) wire.Bid {
 	b.standing, b.want, b.idle = true, n.want, n.idle
 	asked := a.newRequest(a.number)
 	asked.Want, asked.Idle, asked.Date = uint8(n.want), uint8(n.idle), a.date
-	asked.Shunned = a.shunned[:min(len(a.shunned), exchange.MaxShunned)]
+	asked.Shun(a.shunned, uint32(a.number))
 	asked.Drained = a.tally.owed() == a.tally[reported]
 	a.number += uint64(n.want) + exchange.UrgentRoom
 	sealed := a.seal(wire.AnyShard, &asked)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"capline/internal/base/sleep"
-	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/worker/loop"
 )
@@ -19,7 +18,12 @@ type setback struct {
 	job     ident.Job
 	faults  int
 	resting bool
+	// forgetAt is when its faults stop counting.
+	forgetAt loop.Moment
 }
+
+// faultsCountFor is how long after a rest the next is the longer for it.
+const faultsCountFor = 6 * LongestRest
 
 func (m *Runner) setbackOf(job ident.Job) *setback {
 	if at := slices.IndexFunc(m.setbacks, func(s *setback) bool { return s.job == job }); at >= 0 {
@@ -33,8 +37,8 @@ func (m *Runner) restFrom(job ident.Job, fault error) bool {
 	s := m.setbackOf(job)
 	if s == nil {
 		s = &setback{job: job}
-		// The oldest make way, so that they never take more than half of a bid's list.
-		m.setbacks = append(m.setbacks[max(0, len(m.setbacks)+1-exchange.MaxShunned/2):], s)
+		now := m.loop.Now()
+		m.setbacks = append(slices.DeleteFunc(m.setbacks, func(old *setback) bool { return !old.resting && now >= old.forgetAt }), s)
 	} else if s.resting {
 		return false
 	}
@@ -43,7 +47,7 @@ func (m *Runner) restFrom(job ident.Job, fault error) bool {
 	s.faults, s.resting = s.faults+1, true
 	m.loop.Go(func() {
 		if sleep.For(ctx, rest) {
-			m.loop.Change(func() { s.resting = false })
+			m.loop.Change(func() { s.resting, s.forgetAt = false, m.loop.Now()+faultsCountFor })
 		}
 	})
 	return true
@@ -51,8 +55,9 @@ func (m *Runner) restFrom(job ident.Job, fault error) bool {
 
 // AppendResting appends the jobs that the machine rests from, but for those that are listed already.
 func (m *Runner) AppendResting(jobs []ident.Job) []ident.Job {
+	listed := jobs
 	for _, s := range m.setbacks {
-		if s.resting && !slices.Contains(jobs, s.job) {
+		if s.resting && !slices.Contains(listed, s.job) {
 			jobs = append(jobs, s.job)
 		}
 	}

@@ -38,3 +38,24 @@ func TestTheFirstRestFromAJobLastsFifteenSeconds(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRestIsForgottenForThoseOfOtherJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobs = 200
+		m := newBench(t.Context(), Config{})
+		m.loop.Change(func() {
+			for i := range jobs {
+				m.restFrom(ident.Job{1, byte(i)}, function.ErrSandbox)
+			}
+			if resting := m.AppendResting(nil); len(resting) != jobs {
+				t.Errorf("it rests from %d jobs of %d", len(resting), jobs)
+			}
+		})
+		time.Sleep(2 * time.Hour)
+		m.loop.Change(func() {
+			if m.restFrom(ident.Job{2}, function.ErrSandbox); len(m.setbacks) != 1 {
+				t.Errorf("hours later it remembers %d jobs", len(m.setbacks))
+			}
+		})
+	})
+}
