@@ -62,19 +62,44 @@ func TestConnectionsThatSayNothingCannotTakeThePlacersOwnFiles(t *testing.T) {
 	c.OpenFiles = fewFiles
 	p := c.AddPlacer()
 	var conns []net.Conn
+	ended := make(chan error, fewConnections+1)
 	for range fewConnections + 1 {
-		conns = append(conns, must.Get(net.Dial("tcp", p.Address)))
+		conn := must.Get(net.Dial("tcp", p.Address))
+		_ = conn.SetDeadline(time.Now().Add(20 * time.Second)) // before the placer would give up on a handshake
+		go func() {
+			_, err := conn.Read(make([]byte, 1))
+			ended <- err
+		}()
+		conns = append(conns, conn)
 	}
-	last := conns[fewConnections]
-	_ = last.SetDeadline(time.Now().Add(20 * time.Second)) // before the placer would give up on a handshake
-	if _, err := last.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Fatalf("a connection past the limit got %v", err)
+	if err := <-ended; !errors.Is(err, io.EOF) {
+		t.Fatalf("with one connection past the limit, the first to end got %v", err)
 	}
 	for _, conn := range conns {
 		_ = conn.Close()
 	}
 	startFleet(c, fewMachines)
 	c.Await("their places are free again", func() bool { return p.Metric("machines") == fewMachines })
+}
+
+func TestConnectionsThatSayNothingKeepNobodyOut(t *testing.T) {
+	c := edgetest.Start(t)
+	c.OpenFiles = fewFiles
+	p := c.AddPlacer()
+	client := c.Token().Cluster.CA.Client()
+	var newest net.Conn
+	for range fewConnections {
+		conn := must.Get(net.Dial("tcp", p.Address))
+		defer func() { _ = conn.Close() }()
+		newest = conn
+	}
+	c.Await("a customer gets in", func() bool {
+		conn, err := client.Dial(t.Context(), p.Address, pki.Placer, "http/1.1")
+		return err == nil && conn.Close() == nil
+	})
+	if _, err := client.Handshake(t.Context(), newest, pki.Placer, "http/1.1"); err != nil {
+		t.Errorf("that was only once every silent connection had been closed: %v", err)
+	}
 }
 
 // A deafConn never gets the answer to what it sends.

@@ -43,9 +43,14 @@ func checkCell(ctx context.Context, key string, value []byte, limit int) error {
 // file server does atomically and only if the old name is there. No lock is held, so a frozen writer blocks nobody.
 
 func (f folder) Load(ctx context.Context, key string) ([]byte, Version, error) {
-	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
+	if err := checkKey(key); err != nil {
 		return nil, "", err
 	}
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	defer leave()
 	list := func() ([]fs.DirEntry, error) { return f.readDir(key) }
 	entries, err := valuesIn(list)
 	if isAbsent(err) || err == nil && len(entries) == 0 {
@@ -97,11 +102,16 @@ func (f folder) Swap(ctx context.Context, key string, old Version, value []byte)
 	if err := checkCell(ctx, key, value, MaxCell); err != nil {
 		return "", err
 	}
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer leave()
 	cell, name := f.file(key), hex.EncodeToString(value)
 	if old == "" {
 		return Version(name), blobError(key, f.createCell(cell, name, nil))
 	}
-	err := os.Rename(filepath.Join(cell, string(old)), filepath.Join(cell, name))
+	err = os.Rename(filepath.Join(cell, string(old)), filepath.Join(cell, name))
 	if isAbsent(err) {
 		err = ErrChanged
 	} else if err == nil {

@@ -16,6 +16,8 @@ const (
 	instanceRole = "instance-role"
 	rereadEvery  = time.Second
 	roleTimeout  = 5 * time.Second
+	// promptRenewal is how long a request waits for new keys while it has valid ones.
+	promptRenewal = 200 * time.Millisecond
 )
 
 // A source is where a bucket's credentials come from. It never falls through to another, so a mistake cannot
@@ -23,8 +25,19 @@ const (
 type source struct {
 	credentials.Provider
 	name string
-	// readAt spares each request the parsing of a file. The library's lock guards it.
+
+	// The library's lock guards the rest. readAt spares each request the parsing of a file, and a failing service a crowd.
 	readAt time.Time
+	// held has the last keys, and failure says why there are no later ones.
+	held    credentials.Value
+	failure error
+	// renewing is nil unless the provider is at work, which nothing else may then call.
+	renewing chan renewal
+}
+
+type renewal struct {
+	keys credentials.Value
+	err  error
 }
 
 func chooseSource(asked string) (*source, error) {
@@ -70,15 +83,49 @@ func environmentSource() *source {
 	return &source{Provider: new(credentials.EnvAWS), name: "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"}
 }
 
-func (s *source) RetrieveWithCredContext(cc *credentials.CredContext) (credentials.Value, error) {
-	value, err := s.Provider.RetrieveWithCredContext(cc)
-	if err != nil {
-		return value, fmt.Errorf("cannot get credentials from %s: %w", s.name, err)
+// RetrieveWithCredContext goes on with keys until their stated end, if their renewal fails or hangs.
+// Keys with no end are only as good as their source.
+func (s *source) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	var patience time.Duration
+	if s.renewing == nil && (s.failure == nil || time.Since(s.readAt) >= rereadEvery) {
+		renewing := make(chan renewal, 1)
+		go func() {
+			keys, err := s.Provider.RetrieveWithCredContext(nil)
+			renewing <- renewal{keys, err}
+		}()
+		if s.renewing = renewing; s.failure == nil {
+			patience = promptRenewal
+		}
 	}
-	s.readAt = time.Now()
-	return value, nil
+	if s.renewing != nil {
+		s.awaitRenewal(patience)
+	}
+	if s.failure != nil && !s.holdsValidKeys() {
+		return credentials.Value{}, fmt.Errorf("cannot get credentials from %s: %w", s.name, s.failure)
+	}
+	return s.held, nil
 }
 
+func (s *source) awaitRenewal(patience time.Duration) {
+	var impatient <-chan time.Time
+	if s.holdsValidKeys() && len(s.renewing) == 0 {
+		impatient = time.After(patience)
+	}
+	select {
+	case r := <-s.renewing:
+		if s.renewing, s.failure = nil, r.err; r.err == nil {
+			s.held = r.keys
+		}
+	case <-impatient:
+	}
+	s.readAt = time.Now()
+}
+
+func (s *source) holdsValidKeys() bool { return time.Now().Before(s.held.Expiration) }
+
 func (s *source) IsExpired() bool {
+	if s.renewing != nil || s.failure != nil {
+		return time.Since(s.readAt) >= rereadEvery || !s.holdsValidKeys()
+	}
 	return time.Since(s.readAt) >= rereadEvery && s.Provider.IsExpired()
 }

@@ -27,6 +27,7 @@ type folder struct {
 	found *atomic.Bool
 	// readOnly keeps reads from mending what they find.
 	readOnly bool
+	mount    *mount
 }
 
 func openFolder(path string) (Store, error) { return newFolder(path, false) }
@@ -36,7 +37,7 @@ func newFolder(path string, readOnly bool) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the blob folder: %w", err)
 	}
-	f := folder{root, new(atomic.Bool), readOnly}
+	f := folder{root, new(atomic.Bool), readOnly, newMount(root)}
 	_, err = os.Stat(root)
 	f.found.Store(err == nil)
 	if !readOnly {
@@ -98,6 +99,11 @@ func (f folder) write(ctx context.Context, key string, r io.Reader, size int64, 
 	if err != nil {
 		return blobError(key, err)
 	}
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return blobError(key, err)
+	}
+	defer leave()
 	staging, err := f.staging()
 	if err != nil {
 		return blobError(key, err)
@@ -145,6 +151,11 @@ func (f folder) Get(ctx context.Context, key string) (io.ReadCloser, error) {
 }
 
 func (f folder) open(ctx context.Context, key string) (*os.File, error) {
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	if _, err := f.Stat(ctx, key); err != nil {
 		return nil, err
 	}
@@ -168,9 +179,14 @@ func (f folder) ReadAt(ctx context.Context, key string, p []byte, off int64) err
 }
 
 func (f folder) Stat(ctx context.Context, key string) (Info, error) {
-	if err := errors.Join(checkKey(key), ctx.Err()); err != nil {
+	if err := checkKey(key); err != nil {
 		return Info{}, err
 	}
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return Info{}, err
+	}
+	defer leave()
 	info, err := f.stat(key)
 	headway.Note(ctx)
 	if err != nil {
@@ -191,10 +207,15 @@ func (f folder) Path(key string) (string, error) {
 }
 
 func (f folder) Delete(ctx context.Context, key string) error {
-	if err := cmp.Or(checkKey(key), ctx.Err()); err != nil {
+	if err := checkKey(key); err != nil {
 		return err
 	}
-	err := f.unstage(key + keyEnd)
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	err = f.unstage(key + keyEnd)
 	if err == nil {
 		_, err = f.Stat(ctx, key)
 	}
@@ -209,9 +230,14 @@ func (f folder) Delete(ctx context.Context, key string) error {
 
 func (f folder) DeletePrefix(ctx context.Context, prefix string) error {
 	prefix, err := folderOf(prefix)
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	if err != nil {
 		return err
 	}
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if err := f.unstage(prefix); err != nil {
 		return err
 	}
@@ -239,7 +265,7 @@ func (f folder) List(ctx context.Context, prefix string) iter.Seq2[Info, error] 
 // walk yields the blobs under prefix, and reports whether to go on. Blobs
 // deleted meanwhile, and files that no key names, are passed over.
 func (f folder) walk(ctx context.Context, prefix string, yield func(Info, error) bool) bool {
-	entries, err := f.readDir(prefix)
+	entries, err := f.entries(ctx, prefix)
 	if err != nil && !isAbsent(err) {
 		yield(Info{}, blobError(prefix, err))
 		return false
@@ -260,6 +286,15 @@ func (f folder) walk(ctx context.Context, prefix string, yield func(Info, error)
 		}
 	}
 	return true
+}
+
+func (f folder) entries(ctx context.Context, prefix string) ([]fs.DirEntry, error) {
+	leave, err := f.mount.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return f.readDir(prefix)
 }
 
 func isAbsent(err error) bool {

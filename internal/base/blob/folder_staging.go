@@ -52,7 +52,7 @@ func (f folder) unstage(start string) error {
 func (f folder) Traces(ctx context.Context, prefix string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		start, err := folderOf(prefix)
-		staged, listErr := f.readDir(stagingName)
+		staged, listErr := f.entries(ctx, stagingName)
 		if err = cmp.Or(err, listErr); err != nil && !isAbsent(err) {
 			yield("", err)
 			return

@@ -52,5 +52,9 @@ func (k *profileKeys) RetrieveWithCredContext(*credentials.CredContext) (credent
 		// The library's own text repeats the output, with its secrets.
 		err = fmt.Errorf("its credential_process gave no keys in Amazon's form: %w", errors.Unwrap(failure.Err))
 	}
-	return credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken, SignerType: credentials.SignatureV4}, err
+	value := credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken, SignerType: credentials.SignatureV4}
+	if keys.CanExpire {
+		value.Expiration = keys.Expires.Add(renewBefore) // The library's cache has taken that off.
+	}
+	return value, err
 }

@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"capline/internal/base/lobby"
 	"capline/internal/base/logqueue"
 )
 
@@ -51,9 +53,34 @@ func Start(addr string, registry *prometheus.Registry, ready func() error) (stop
 	mux.HandleFunc("/debug/pprof/", profileWithoutArguments)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	return serve(listener, mux), nil
+}
+
+// A server keeps its files, however many connections a monitor forgets to close. They take one in filesShare at most.
+const mostConnections, filesShare = 128, 16
+
+func serve(listener net.Listener, handler http.Handler) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	connections := lobby.New(min(mostConnections, lobby.OpenFileLimit()/filesShare))
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew: // This runs in the loop that accepts.
+			connections.AwaitPlace(ctx)
+			connections.Seat(conn, lobby.Silent)
+		case http.StateActive:
+			connections.Seat(conn, lobby.Speaking)
+		case http.StateIdle:
+			connections.Seat(conn, lobby.Idle)
+		default:
+			connections.Leave(conn)
+		}
+	}
 	go func() { _ = server.Serve(listener) }()
-	return func() { _ = server.Close() }, nil
+	return func() {
+		cancel()
+		_ = server.Close()
+	}
 }
 
 // profileWithoutArguments gives text at debug=1 however much is asked for. Above that, a stack has its calls' arguments, among which are secrets.

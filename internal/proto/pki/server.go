@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,16 +15,21 @@ import (
 	"time"
 
 	"capline/internal/base/direct"
+	"capline/internal/base/lobby"
 )
 
 const (
 	protocolHTTP1 = "http/1.1"
 	protocolHTTP2 = "h2"
 
-	maxHandshakes = 8192
-	maxStreams    = 4096
-	acceptPause   = 50 * time.Millisecond
-	idleTimeout   = 2 * time.Minute
+	// MaxStrangers is the most connections that a server keeps in their handshakes, or idle with no role.
+	MaxStrangers = 8192
+	// By default they may take one in so many of its files.
+	strangersShare = 4
+	warnEvery      = time.Minute
+	maxStreams     = 4096
+	acceptPause    = 50 * time.Millisecond
+	idleTimeout    = 2 * time.Minute
 )
 
 // A Protocol is one kind of connection on a server's port.
@@ -47,7 +53,9 @@ type Server struct {
 	Doorman *Doorman
 	// Screen, if set, may refuse a peer by its first message, before the handshake has cost anything.
 	Screen func(*tls.ClientHelloInfo) error
-	Logger *slog.Logger
+	// Strangers, if set, takes the place of the default.
+	Strangers *lobby.Lobby
+	Logger    *slog.Logger
 }
 
 // Require admits to next only the peers that have one of the roles.
@@ -68,17 +76,24 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if log == nil {
 		log = slog.Default()
 	}
+	strangers := cmp.Or(s.Strangers, lobby.New(min(MaxStrangers, lobby.OpenFileLimit()/strangersShare)))
 	protocols := map[string]Protocol{}
 	maps.Copy(protocols, s.Protocols)
 	if s.HTTP != nil {
-		web := startHTTP(ctx, s.HTTP, listener.Addr(), log)
+		web := startHTTP(ctx, s.HTTP, listener.Addr(), strangers, log)
 		defer func() { _ = web.server.Close() }()
 		for _, name := range []string{protocolHTTP1, protocolHTTP2, ""} {
 			protocols[name] = Protocol{Serve: web.adopt}
 		}
 	}
 	config := s.config(protocols)
-	for slots := make(chan struct{}, maxHandshakes); ; {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if strangers.Seat(hello.Conn, lobby.Speaking); s.Screen == nil {
+			return nil, nil
+		}
+		return nil, s.Screen(hello)
+	}
+	for warnAt := time.Now(); ; {
 		raw, err := listener.Accept()
 		switch {
 		case ctx.Err() != nil && err != nil:
@@ -90,10 +105,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		slots <- struct{}{}
+		if strangers.AwaitPlace(ctx) && !time.Now().Before(warnAt) {
+			log.Warn("so many connections are silent or idle that the oldest are being closed")
+			warnAt = time.Now().Add(warnEvery)
+		}
+		conn := tls.Server(direct.Conn(raw), config)
+		strangers.Seat(conn.NetConn(), lobby.Silent)
 		go func() {
-			defer func() { <-slots }()
-			if err := s.admit(ctx, tls.Server(direct.Conn(raw), config), protocols); err != nil {
+			err := handshake(ctx, conn)
+			if strangers.Leave(conn.NetConn()); err == nil {
+				err = s.admit(conn, protocols)
+			}
+			if err != nil {
 				log.Debug("refused a connection", "peer", raw.RemoteAddr(), "error", err)
 				_ = raw.Close()
 			}
@@ -101,12 +124,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) admit(ctx context.Context, conn *tls.Conn, protocols map[string]Protocol) error {
+func handshake(ctx context.Context, conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
-		return err
-	}
+	return conn.HandshakeContext(ctx)
+}
+
+func (s *Server) admit(conn *tls.Conn, protocols map[string]Protocol) error {
 	state := conn.ConnectionState()
 	protocol, known := protocols[state.NegotiatedProtocol]
 	if !known || protocol.Role != Anyone && protocol.Role != PeerRole(&state) {
@@ -135,9 +159,6 @@ func (s *Server) config(protocols map[string]Protocol) *tls.Config {
 	config := baseConfig()
 	config.NextProtos = slices.DeleteFunc(slices.Sorted(maps.Keys(protocols)), func(name string) bool { return name == "" })
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.Credential.current.Load(), nil }
-	if s.Screen != nil {
-		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, s.Screen(hello) }
-	}
 	if s.AskCertificates {
 		config.ClientAuth = tls.RequestClientCert
 	}
@@ -159,18 +180,32 @@ type httpPort struct {
 	once   sync.Once
 }
 
-func startHTTP(ctx context.Context, handler http.Handler, addr net.Addr, log *slog.Logger) *httpPort {
+func startHTTP(ctx context.Context, handler http.Handler, addr net.Addr, strangers *lobby.Lobby, log *slog.Logger) *httpPort {
 	port := &httpPort{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{}), server: &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       idleTimeout,
+		ConnState:         func(conn net.Conn, state http.ConnState) { followStranger(strangers, conn.(*tls.Conn), state) },
 		MaxHeaderBytes:    16 << 10,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}}
 	go func() { _ = port.server.Serve(port) }()
 	return port
+}
+
+// followStranger seats a connection with no role whenever it has no request open.
+func followStranger(strangers *lobby.Lobby, conn *tls.Conn, state http.ConnState) {
+	switch peer := conn.ConnectionState(); {
+	case PeerRole(&peer) != Anyone:
+	case state == http.StateNew:
+		strangers.Seat(conn.NetConn(), lobby.Silent)
+	case state == http.StateIdle:
+		strangers.Seat(conn.NetConn(), lobby.Idle)
+	default:
+		strangers.Leave(conn.NetConn())
+	}
 }
 
 func (p *httpPort) adopt(conn *tls.Conn) {

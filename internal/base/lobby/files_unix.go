@@ -1,14 +1,14 @@
 //go:build unix
 
-package placer
+package lobby
 
 import (
 	"math"
 	"syscall"
 )
 
-// openFileLimit is how many files the process may have open.
-func openFileLimit() int {
+// OpenFileLimit is how many files the process may have open.
+func OpenFileLimit() int {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxInt32
