@@ -42,7 +42,7 @@ func (n *node) followLayout(ctx context.Context) error {
 		if err != nil {
 			n.log.Debug("cannot read the layout", "error", err)
 			n.announceMove(ctx)
-			n.findPeers(ctx)
+			n.findLayout(ctx)
 			err = n.openAssigned(ctx, n.mesh.Layout(), false)
 		} else {
 			n.recordMoves(ctx, current)
@@ -75,7 +75,7 @@ func (n *node) reopen(ctx context.Context) error {
 	}
 	if len(onDisk) == 0 {
 		n.log.Info("the data folder is empty, so this ledger will copy its replicas from its peers")
-		for !n.findPeers(ctx) && sleep.For(ctx, layoutEvery) { // The config's layout may be years old.
+		for !n.findLayout(ctx) && sleep.For(ctx, layoutEvery) { // The config's layout may be years old.
 		}
 	}
 	known := n.mesh.Layout()

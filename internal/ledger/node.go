@@ -73,6 +73,8 @@ type node struct {
 	peersReach atomic.Pointer[reachByNode]
 	// tooSmall belongs to followLayout: see lacksMemory.
 	tooSmall bool
+	// So does storedLayout.
+	storedLayout storedLayout
 
 	mu     sync.Mutex
 	hosted map[ident.Shard]*hosted

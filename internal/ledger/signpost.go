@@ -33,10 +33,17 @@ func (n *node) lifeLed() (life rollcall.Life) {
 	return life
 }
 
-// findPeers learns the newest layout that it can. It returns false if it could ask neither another ledger nor the blob store.
-func (n *node) findPeers(ctx context.Context) bool {
-	known := n.mesh.Survey(ctx)
-	return n.store.FindLedgers(ctx, n.mesh, known) == nil || n.hearsAPeer(known)
+// findPeers learns the newest layout that a ledger has. It returns false if it could ask neither another ledger nor the blob store.
+func (n *node) findPeers(ctx context.Context) (known layout.Health, asked bool) {
+	known = n.mesh.Survey(ctx)
+	return known, n.store.FindLedgers(ctx, n.mesh, known) == nil || n.hearsAPeer(known)
+}
+
+// findLayout is findPeers, and then turns to the blob store's log if need be.
+func (n *node) findLayout(ctx context.Context) bool {
+	known, asked := n.findPeers(ctx)
+	n.learnStoredLayout(ctx, known)
+	return asked
 }
 
 func (n *node) hearsAPeer(known layout.Health) bool {

@@ -96,6 +96,10 @@ func (w *world) expectRestored(backupDir, owner string) {
 	w.demand(w.tryInstalling(backupDir, backup.Options{RegisterLost: true}), "restoring")
 	restart()
 	time.Sleep(time.Minute)
+	w.expectOwner(owner)
+}
+
+func (w *world) expectOwner(owner string) {
 	if owners := must.Get(w.operator.Accounts(w.ctx, client.Owner)); !slices.ContainsFunc(owners, func(o client.Account) bool { return o.Name == owner }) {
 		w.failf("owner %s was confirmed, and is lost", owner)
 	}

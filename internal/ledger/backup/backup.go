@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"capline/internal/base/headway"
@@ -47,6 +48,12 @@ type Label struct {
 	Rotations uint32 `json:"rotations,omitempty"`
 	// LeftOut lists the shards that have just been saved as empty. It is for the caller, and is not stored.
 	LeftOut []ident.Shard `json:"left_out,omitempty"`
+}
+
+// A storedLabel also lists the files, so that one which is lost is missed. Earlier releases' list none.
+type storedLabel struct {
+	Label
+	Files []string `json:"files,omitempty"`
 }
 
 // A folder is a backup that is being written or read.
@@ -103,7 +110,7 @@ func TakeVia(ctx context.Context, dir string, vault *custody.Vault, ledgers *mes
 				return err
 			}
 		}
-		return errors.Join(f.savePlacers(placersIn(found.Health)), f.downloadCopies(ctx, ledgers, found.Health))
+		return errors.Join(f.savePlacers(placersIn(found.Health)), f.saveWitness(ctx, ledgers, found.Health), f.downloadCopies(ctx, ledgers, found.Health))
 	})
 	if label.LeftOut = leftOut; err != nil {
 		return label, err
@@ -157,7 +164,11 @@ func write(dir string, vault *custody.Vault, shards []ident.Shard, save func(fol
 				return fmt.Errorf("cannot back up %s: %w", layout.GroupName(group), err)
 			}
 		}
-		text, err := json.MarshalIndent(label, "", "  ")
+		files, err := sealedFilesIn(dir)
+		if err != nil {
+			return err
+		}
+		text, err := json.MarshalIndent(storedLabel{label, files}, "", "  ")
 		if err != nil {
 			return err
 		}
@@ -182,6 +193,30 @@ func open(dir string, vault *custody.Vault) (folder, error) {
 		return f, errors.New("the backup is from after the cluster's secret was rotated, and the config from before: give a present one")
 	}
 	return f, nil
+}
+
+func sealedFilesIn(dir string) (names []string, _ error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if name := file.Name(); strings.HasPrefix(name, copyPrefix) || strings.HasSuffix(name, ".sealed") {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// missingFiles lists those that the backup had when it was taken, and lacks now.
+func (f folder) missingFiles() ([]string, error) {
+	var label storedLabel
+	text, err := os.ReadFile(filepath.Join(f.dir, labelName))
+	if err == nil {
+		err = json.Unmarshal(text, &label)
+	}
+	present, listErr := sealedFilesIn(f.dir)
+	return slices.DeleteFunc(label.Files, func(name string) bool {
+		_, found := slices.BinarySearch(present, name)
+		return found
+	}), errors.Join(err, listErr)
 }
 
 func (f folder) stateOf(group ident.Shard) sealedFile {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"capline/internal/base/blob"
+	"capline/internal/base/words"
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/replica"
 	"capline/internal/ledger/restore"
@@ -41,6 +42,8 @@ type source struct {
 	upgraded bool
 	// witness is zero if the cluster has none, or the operator has said that history is lost.
 	witness replica.Witness
+	// choice is the last choice of a witness that the backup or the copy has.
+	choice setup.WitnessChoice
 	// unread says what was passed over.
 	unread []string
 }
@@ -71,6 +74,9 @@ func readSource(ctx context.Context, from string, config setup.LedgerConfig) (*s
 	}
 	s := &source{directory: logs[0].State}
 	s.adopt(store, logs[0])
+	if s.choice, err = config.WitnessIn(ctx, store); err != nil {
+		return nil, api.Errorf(api.Unavailable, "%s cannot be read: %v", from, err)
+	}
 	return s, nil
 }
 
@@ -85,6 +91,15 @@ func readBackup(from string, config setup.LedgerConfig) (*source, error) {
 	}
 	if _, err := f.placers(); err != nil {
 		return nil, err
+	}
+	if s.choice, err = f.witness(); err != nil {
+		return nil, err
+	}
+	if missing, err := f.missingFiles(); err != nil {
+		return nil, err
+	} else if len(missing) > 0 {
+		s.unread = append(s.unread, fmt.Sprintf("The backup has lost %s, such as %s. Those hold its recent archives, its placers and its choice of a witness. "+
+			"If the blob store is lost too, and they can be found, start nothing, and restore again.", words.Count(len(missing), "file"), missing[0]))
 	}
 	for _, group := range f.Groups {
 		if len(s.directory.Layout().Members(group)) == 0 {

@@ -136,7 +136,12 @@ func (c LedgerConfig) PostedWitness(ctx context.Context, s *Store) (WitnessChoic
 	return c.readChoice(ctx, s, s.key("witness"))
 }
 
-func (c LedgerConfig) readChoice(ctx context.Context, s *Store, key string) (WitnessChoice, error) {
+// WitnessIn is PostedWitness for any copy of the store.
+func (c LedgerConfig) WitnessIn(ctx context.Context, copied blob.Reader) (WitnessChoice, error) {
+	return c.readChoice(ctx, copied, GuardStore(nil, "", c.Vault().Root()).key("witness"))
+}
+
+func (c LedgerConfig) readChoice(ctx context.Context, s blob.Reader, key string) (WitnessChoice, error) {
 	stored, err := s.Get(ctx, key)
 	if errors.Is(err, blob.ErrNotFound) {
 		return WitnessChoice{}, nil

@@ -168,6 +168,11 @@ func (k *Keeper) compare(ctx context.Context) error {
 
 var compareRPC = rpc.Path[setup.WitnessChoice, setup.WitnessChoice]("/v1/witness/compare")
 
+// ChoiceAt returns the latest choice that a ledger knows of.
+func ChoiceAt(ctx context.Context, ledgers *mesh.Mesh, addr string) (setup.WitnessChoice, error) {
+	return compareRPC.CallAt(ctx, ledgers, addr, setup.WitnessChoice{})
+}
+
 const peersWithin = 1500 * time.Millisecond
 
 func (k *Keeper) compareWithPeers(ctx context.Context) {
