@@ -300,15 +300,19 @@ func documentsToRun(input *jobdir.Job, m *pack.Manifest) (bySlice []uint64) {
 		return nil
 	}
 	for _, slice := range input.Slices() {
-		var groups []uint32
-		for group := slice.Place.First; group < slice.Place.First+slice.Groups; group++ {
-			if !m.Skipped.Has(group) {
-				groups = append(groups, group)
-			}
-		}
-		bySlice = append(bySlice, uint64(input.Contents().SizeOf(sizes, groups).Documents))
+		bySlice = append(bySlice, uint64(input.Contents().SizeOf(sizes, groupsToRun(slice, m.Skipped)).Documents))
 	}
 	return bySlice
+}
+
+// groupsToRun goes by the whole job's numbers.
+func groupsToRun(slice jobdir.Slice, skipped pack.GroupSet) (groups []uint32) {
+	for group := slice.Place.First; group < slice.Place.First+slice.Groups; group++ {
+		if !skipped.Has(group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // PlanRerun weighs what [Engine.Rerun] would do against the room that the owners seen in the last day have left. It changes nothing.
@@ -338,10 +342,9 @@ func (e *Engine) PlanRerun(ctx context.Context, j *jobdir.Job, options RerunOpti
 		}
 	}
 	request := api.PlanRerunRequest{Job: j.ID(), Terms: manifest.Terms}
-	for group := range manifest.Terms.Groups {
-		if !manifest.Skipped.Has(group) {
-			request.Groups++
-		}
+	for _, slice := range j.Slices() {
+		groups := uint32(len(groupsToRun(slice, manifest.Skipped)))
+		request.Groups, request.SliceGroups = request.Groups+groups, append(request.SliceGroups, groups)
 	}
 	return api.PlanRerun.Call(ctx, e.caller, request)
 }

@@ -215,7 +215,6 @@ func (c *caller) weighRerun(ctx context.Context, request api.PlanRerunRequest) (
 }
 
 // weighSlices has a plan go by its neediest slice, since each must finish within its own share of the cap. readers are the plan's owners who have read any.
-// Of a rerun that leaves groups out it is not known how many each slice has.
 func weighSlices(plan *job.RerunPlan, request api.PlanRerunRequest, all sliced, parts []exposed, readers []job.Exposure) error {
 	if len(all) == 1 || request.Terms.Groups != all[0].Order.Slice.Groups {
 		return nil
@@ -224,15 +223,24 @@ func weighSlices(plan *job.RerunPlan, request api.PlanRerunRequest, all sliced, 
 		terms := request.Terms.OfSlice(all[i].Order.Terms.Groups, all[i].Order.Terms.Documents)
 		if refusal := terms.Refusal(); refusal != "" {
 			return api.Errorf(api.Refused, "%s has only its share of the cap, and there %s", nameOf(&all[i].Order), refusal)
+		}
+		groups := terms.Groups
+		if len(request.SliceGroups) == len(all) {
+			groups = min(groups, request.SliceGroups[i])
 		} else if request.Groups < request.Terms.Groups {
+			groups -= min(groups, request.Terms.Groups-request.Groups) // This is the fewest that it can have.
+		}
+		if groups == 0 {
 			continue
 		}
 		read := slices.DeleteFunc(slices.Collect(exposuresIn(parts[i].latest.Exposures)), func(e job.Exposure) bool {
 			_, counts := slices.BinarySearchFunc(readers, e.Owner, func(r job.Exposure, owner ident.Enrollment) int { return cmp.Compare(r.Owner, owner) })
 			return !counts
 		})
-		if own := terms.PlanRerun(terms.Groups, plan.Owners, read); own.OwnersMissing > plan.OwnersMissing {
-			plan.OwnersMissing, plan.RoomFor = own.OwnersMissing, 0
+		own := terms.PlanRerun(groups, plan.Owners, read)
+		plan.OwnersMissing = max(plan.OwnersMissing, own.OwnersMissing)
+		if own.RoomFor != job.Unlimited && (plan.RoomFor == job.Unlimited || own.RoomFor < plan.RoomFor) {
+			plan.RoomFor = own.RoomFor
 		}
 	}
 	return nil

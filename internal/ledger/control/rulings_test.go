@@ -6,6 +6,7 @@ import (
 
 	"capline/internal/ledger/directory"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
 )
 
@@ -42,6 +43,21 @@ func TestARerunsPlanGoesByItsNeediestSlice(t *testing.T) {
 	for owners, want := range map[int]int{enough: 0, enough - 2: 2} {
 		if missing, err := weigh(terms, owners); missing != want || err != nil || terms.Plan(owners).OwnersMissing > 0 {
 			t.Errorf("beside %d owners, %d are missing: %v", owners, missing, err)
+		}
+	}
+	// The first slice has been read to its share, and the second not at all.
+	terms.MergeMargin = 0
+	var spent []job.Exposure
+	for owner := range ident.Enrollment(30) {
+		spent = append(spent, job.Exposure{Owner: owner + 1, Groups: 10})
+	}
+	parts := []exposed{{latest: finding{Exposures: tallyOf(slices.Values(spent))}}, {}}
+	for _, groups := range [][]uint32{{20, 0}, {0, 20}} {
+		plan := terms.PlanRerun(20, len(spent), spent)
+		fitsAsAWhole := plan.OwnersMissing == 0
+		err := weighSlices(&plan, api.PlanRerunRequest{Terms: terms, Groups: 20, SliceGroups: groups}, all, parts, spent)
+		if short := groups[0] > 0; err != nil || !fitsAsAWhole || plan.OwnersMissing > 0 != short || plan.RoomFor == 0 != short {
+			t.Errorf("a rerun of %v groups has the plan %+v: %v", groups, plan, err)
 		}
 	}
 	terms.MergeMargin = 11

@@ -68,6 +68,8 @@ type PlanRerunRequest struct {
 	Job    ident.Job `json:"job"`
 	Terms  job.Terms `json:"terms"`
 	Groups uint32    `json:"groups"`
+	// SliceGroups has how many of those are in each slice.
+	SliceGroups []uint32 `json:"slice_groups,omitempty"`
 }
 
 // A PrepareRequest shows the job's secret, so that nobody can get a ticket for another's job.
