@@ -1,6 +1,7 @@
 package kernel_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -49,4 +50,27 @@ func BenchmarkAttempts(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entries*turnsPerEntry), "ns/attempt")
+}
+
+// BenchmarkMergesInARunningJob times an entry of one merge, and of as many as the feed puts in one, for a job of 600,000 groups that is nearly dealt.
+func BenchmarkMergesInARunningJob(b *testing.B) {
+	const groups, owners = 600_000, 22_000
+	id, k := ident.Job{1}, new(kernel.Kernel)
+	k.Apply(kernel.NewEntry(nil).Follow(&feed.Update{To: 1, Open: []job.Order{{ID: id, Terms: job.Terms{Groups: groups, Cap: groups / 200, Checks: 1}}}}).
+		Store(id, 0, groups, ident.Hash{}).Decided(kernel.Commands{}.SetLimit(id, groups/400).SetWindow(id, 25_600).SetTickets(id, 4096)), false)
+	for e := range ident.Enrollment(owners) {
+		k.Apply(kernel.NewEntry(nil).Turn(&kernel.Turn{Machine: ident.Machine(e + 1), Enrollment: e + 1, Seq: 1, Want: 54, Offers: []kernel.Offer{{Job: 1, N: 54}}}), false)
+	}
+	image := imageOf(k)
+	for _, merges := range []int{1, 256} {
+		update := &feed.Update{From: 1, To: 2, Merges: chainOf(merges + 1)}
+		b.Run(fmt.Sprint(merges), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				k := shardFrom(image)
+				b.StartTimer()
+				k.Apply(kernel.NewEntry(nil).Follow(update), true)
+			}
+		})
+	}
 }
