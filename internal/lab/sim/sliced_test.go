@@ -367,6 +367,34 @@ func TestACancellationThatReachedOneSliceEndsTheOthers(t *testing.T) {
 	})
 }
 
+// A ruling that went without those archives would bar owners for less than they have read, and fail the audit once they are back.
+func TestACancellationEndsTheLastSliceThoughTheOthersArchivesAreLostAfterAMerge(t *testing.T) {
+	playSliced(t, slicedOwners, func(s *slicedScene) {
+		j, _ := s.submitPart(false)
+		status := s.until(j.ID(), "settled in its last slices", func(status client.JobStatus) bool { return status.Slices[1].Settled && status.Slices[2].Settled })
+		mend := s.withoutLeader(status.Slices[0].Shard)
+		briefly := func() context.Context {
+			ctx, giveUp := context.WithCancel(s.ctx)
+			time.AfterFunc(10*time.Second, giveUp)
+			return ctx
+		}
+		_, cancelErr := s.customer.Cancel(briefly(), j.ID())
+		time.Sleep(time.Minute)
+		if reply, _ := s.operator.Merge(briefly(), s.names...); cancelErr == nil || reply.Acknowledged || s.keysStored() != 1 {
+			s.failf("the cancel gives %v and the merge %+v, and %d slices have their keys", cancelErr, reply, s.keysStored())
+		}
+		restart := killAll(s.ledgers)
+		for _, slice := range status.Slices[1:] {
+			s.loseWithAllCopies(archive.Prefix(slice.ID))
+		}
+		restart()
+		mend()
+		if time.Sleep(3 * time.Minute); s.keysStored() > 0 {
+			s.failf("a slice runs on")
+		}
+	})
+}
+
 func TestOneResumeAnswersForAFailingFunctionInEverySlice(t *testing.T) {
 	playSliced(t, 2*slicedOwners, func(s *slicedScene) {
 		s.fails.Store(true)

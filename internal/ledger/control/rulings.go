@@ -118,12 +118,10 @@ func (c *caller) awaitMerge(ctx context.Context, after uint64, most time.Duratio
 	}
 }
 
-// A record is what a slice answered. It is lost if its archive cannot be read.
-type record struct {
-	finding
-	lost bool
-}
+// A record is what a slice answered.
+type record struct{ finding }
 
+// recordsOf takes a slice whose archive is lost for cancelled, unless it was told to finish. It can have ended in no other way.
 func (c *caller) recordsOf(ctx context.Context, all sliced, merged uint64, q query) ([]record, error) {
 	return eachSlice(ctx, all, func(ctx context.Context, slice *directory.Job) (r record, err error) {
 		if slice.Place == directory.Live {
@@ -132,8 +130,10 @@ func (c *caller) recordsOf(ctx context.Context, all sliced, merged uint64, q que
 			}
 		}
 		r.finding, err = c.askOnce(ctx, slice, q)
-		if slice.Place == directory.Archived && api.CodeOf(err) == api.Damaged {
-			return record{finding{Status: job.Status{State: job.Finished}}, true}, nil
+		if slice.Place == directory.Archived && api.CodeOf(err) == api.Damaged && !q.Exposures {
+			if r.Status.State, err = job.Finished, nil; slice.Finishing == 0 {
+				r.Status.State, r.Status.Reason = job.Cancelled, "one of the job's slices was cancelled"
+			}
 		}
 		return r, err
 	})
@@ -162,7 +162,7 @@ func (c *caller) align(ctx context.Context, all sliced) (waits bool, _ error) {
 		return c.finishIfSettled(ctx, all, records, len(merges))
 	}
 	for i, r := range records {
-		if order := &all[i].Order; order.Rerun != nil && !r.lost && r.Status.Stored < order.Terms.Groups {
+		if order := &all[i].Order; order.Rerun != nil && r.Status.Stored < order.Terms.Groups {
 			return true, nil
 		}
 	}
@@ -177,7 +177,7 @@ func (c *caller) align(ctx context.Context, all sliced) (waits bool, _ error) {
 
 // finishIfSettled takes records that have had so many merges, and reports whether the slices must be looked at again, since there has been another.
 func (c *caller) finishIfSettled(ctx context.Context, all sliced, records []record, merges int) (again bool, _ error) {
-	if slices.ContainsFunc(records, func(r record) bool { return !r.Status.Settled && !r.lost }) {
+	if slices.ContainsFunc(records, func(r record) bool { return !r.Status.Settled }) {
 		return false, nil
 	}
 	_, err := c.directory.Commit(ctx, directory.Command{Finish: &directory.Finish{Job: all[0].Order.ID, Merges: merges}}, nil)
@@ -195,7 +195,7 @@ var errMergedSince = errors.New("there has been another merge")
 func (c *caller) ruling(ctx context.Context, all sliced, records []record, owners *directory.MergedOwners, merges int, merged uint64) (_ []job.Bar, err error) {
 	var ruling job.Ruling
 	mayBar := func(r record) bool {
-		return r.lost || r.Status.LargestExposure > min(r.Status.Limit, r.Status.Terms.Cap) || len(r.Status.Overruns) > 0
+		return r.Status.LargestExposure > min(r.Status.Limit, r.Status.Terms.Cap) || len(r.Status.Overruns) > 0
 	}
 	if merges > 0 && slices.ContainsFunc(records, mayBar) {
 		if records, err = c.recordsOf(ctx, all, merged, query{Exposures: true}); err != nil {
@@ -206,13 +206,6 @@ func (c *caller) ruling(ctx context.Context, all sliced, records []record, owner
 			var runs []directory.Job
 			c.directory.Inspect(func(state *directory.State) { runs = state.Runs(all[i].Order.Input()) })
 			keepLimit(&ruling, &r.finding, runs, owners)
-		}
-	}
-	for i, r := range records {
-		if r.lost {
-			for owner := range owners.PossibleReaders(&all[i]) {
-				ruling.Suspect(owner)
-			}
 		}
 	}
 	stands := false

@@ -60,7 +60,7 @@ func (s *feeder) Portion(shard ident.Shard, from uint64, whole bool, at Cursor, 
 	return p
 }
 
-// cutEvents takes an update back to an earlier version if its merges and jobs would take over so many bytes, and gives the merges their tags.
+// cutEvents takes an update back to an earlier version if its merges and jobs would take over so many bytes, and gives the merges their tags and the drops their kinds.
 func (s *feeder) cutEvents(update *feed.Update, wanted func(*Job) bool, bytes int) {
 	type change struct {
 		version uint64
@@ -91,5 +91,6 @@ func (s *feeder) cutEvents(update *feed.Update, wanted func(*Job) bool, bytes in
 		update.Open = slices.DeleteFunc(update.Open, func(order job.Order) bool { return s.job(order.ID).Bound > update.To })
 		update.Drop = slices.DeleteFunc(update.Drop, func(id ident.Job) bool { return s.job(id).Dropped > update.To })
 	}
+	update.Deleted = slices.DeleteFunc(slices.Clone(update.Drop), func(id ident.Job) bool { return s.job(id).Place == Archived })
 	update.MergeTags = s.TagsOfMerges(update.Merges, wanted)
 }

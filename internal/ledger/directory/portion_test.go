@@ -37,3 +37,16 @@ func TestAShardThatFollowsInPortionsMissesNothing(t *testing.T) {
 		t.Errorf("entries of up to %d bytes, in place of %d, brought %d merges and the jobs %v, and not %v", largest, whole, k.MergeCount(), got, want)
 	}
 }
+
+// A restored shard may have a short copy of a job whose fuller archive was found. Its usage must not be taken for the job's.
+func TestAShardIsToldWhichOfTheJobsThatItDropsLeaveNoArchive(t *testing.T) {
+	s := founded(t, 0)
+	for id, end := range map[byte]Command{1: {Archive: &Archive{Job: ident.Job{1}, Key: "a"}}, 2: {Delete: &Delete{Job: ident.Job{2}}}} {
+		do(t, s, binding(id, 10))
+		from := s.Version()
+		do(t, s, end)
+		if update := s.Update(s.job(ident.Job{id}).Shard, from); len(update.Drop) != 1 || len(update.Deleted) != int(id)-1 {
+			t.Errorf("of job %d its shard is told %+v", id, update)
+		}
+	}
+}

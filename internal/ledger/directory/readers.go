@@ -87,13 +87,6 @@ func (m *MergedOwners) MayHaveRead(j *Job, enrollments []ident.Enrollment) bool 
 	return mayHaveRead(j, enrollments, m.inherited)
 }
 
-// PossibleReaders yields the lowest enrollment of each of the owners that may have read a job.
-func (m *MergedOwners) PossibleReaders(j *Job) iter.Seq[ident.Enrollment] {
-	return func(yield func(ident.Enrollment) bool) {
-		m.since(0)(func(members []ident.Enrollment) bool { return !m.MayHaveRead(j, members) || yield(members[0]) })
-	}
-}
-
 func mayHaveRead(j *Job, enrollments []ident.Enrollment, inherited uint64) bool {
 	return j.Archive == nil || j.Dropped <= inherited || j.Archive.Readers.amongUpTo(enrollments, 1) > 0
 }

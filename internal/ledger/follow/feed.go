@@ -215,7 +215,7 @@ func (f *Feed) sync(ctx context.Context, sh lead.Shard, progress poll, ahead *pa
 	sh.Muster().FollowDoubt(update.Muster.Doubt, update.Muster.Respondents...)
 	err = f.Fences.Raise(ctx, sh.ID(), update.Ending)
 	if err == nil {
-		err = f.Archives.Usage.BeforeDrop(ctx, sh, update.Drop)
+		err = f.Archives.Usage.BeforeDrop(ctx, sh, update.Deleted)
 	}
 	// Each part's news is worked out from the kernel as it then is, and goes into the next entry.
 	var news kernel.Entry

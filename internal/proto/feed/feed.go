@@ -32,6 +32,8 @@ type Update struct {
 	Drop []ident.Job `json:"drop,omitempty"`
 
 	// The rest, and the enrollments' presence, is for the shard's leader and stays out of the log.
+	// Deleted has those of Drop that leave no archive, and so no other record of their usage.
+	Deleted []ident.Job `json:"deleted,omitempty"`
 	// RolledBack tells that a machine has proved that the cluster lost what it had confirmed.
 	RolledBack bool `json:"rolled_back,omitempty"`
 	// Confirmed is a version that the shard has said that it applied.
