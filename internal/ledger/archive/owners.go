@@ -9,15 +9,14 @@ import (
 	"capline/internal/ledger/directory"
 	"capline/internal/ledger/dirlog"
 	"capline/internal/ledger/rpc"
-	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
-// keepOwnersRPC returns once the directory is open, and the blob store has its log, and so every owner.
-var keepOwnersRPC = rpc.Path[api.None, api.None]("/v1/control/registered")
+// keepOwnersRPC returns once the directory is open, and the blob store has its log, and so every owner. It tells whether a job has an archive by then.
+var keepOwnersRPC = rpc.Path[ident.Job, bool]("/v1/control/registered")
 
-func (s *Store) serveKeepOwners(ctx context.Context, _ api.None) (api.None, error) {
+func (s *Store) serveKeepOwners(ctx context.Context, id ident.Job) (archived bool, _ error) {
 	d, err := s.Directory.Leading()
 	if err == nil {
 		err = d.Barrier(ctx, func(*directory.State) {})
@@ -25,16 +24,23 @@ func (s *Store) serveKeepOwners(ctx context.Context, _ api.None) (api.None, erro
 	if err == nil {
 		err = d.Await(ctx, func(*dirlog.View) bool { return d.Saving() })
 	}
-	return api.None{}, err
+	if err == nil {
+		d.Inspect(func(state *directory.State) {
+			j, _ := state.Job(id)
+			archived = j.Place == directory.Archived
+		})
+	}
+	return archived, err
 }
 
 // keepOwners comes before an archive is written, since a restore takes in any that it finds. An archive
 // has only the numbers of its owners. Its merges need no keeping, as it has them whole.
-func (s *Store) keepOwners(ctx context.Context) error {
-	if _, err := keepOwnersRPC.Call(ctx, s.Mesh, layout.Directory, api.None{}); err != nil {
-		return fmt.Errorf("the blob store may lack the job's owners: %w", err)
+func (s *Store) keepOwners(ctx context.Context, id ident.Job) (archived bool, _ error) {
+	archived, err := keepOwnersRPC.Call(ctx, s.Mesh, layout.Directory, id)
+	if err != nil {
+		return false, fmt.Errorf("the blob store may lack the job's owners: %w", err)
 	}
-	return nil
+	return archived, nil
 }
 
 // HighestOwner returns the highest number in a job's record.

@@ -199,7 +199,8 @@ func (s *Store) archive(ctx context.Context, sh lead.Shard, id ident.Job) error 
 	if err != nil || write == nil {
 		return err
 	}
-	if err = s.keepOwners(ctx); err == nil {
+	outdone, err := s.keepOwners(ctx, id)
+	if err == nil && !outdone { // A restore may have found a fuller copy's archive, and this one's usage is then not the job's.
 		err = s.Usage.Record(ctx, used) // It comes first, since a restore takes in any archive that it finds.
 	}
 	if err != nil {

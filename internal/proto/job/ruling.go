@@ -47,12 +47,6 @@ func (r *Ruling) KeepLimit(part uint32, exposures iter.Seq[Exposure], isMerged f
 	}
 }
 
-// Suspect bars an owner who may be over its share of a slice whose record is lost.
-func (r *Ruling) Suspect(owner ident.Enrollment) {
-	r.init()
-	r.barred[owner] = true
-}
-
 // Bars returns the ruling, in the order of the owners.
 func (r *Ruling) Bars() (bars []Bar) {
 	for owner := range maps.Keys(r.barred) {
