@@ -1,10 +1,12 @@
 package policy_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"capline/internal/kernel"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
@@ -104,4 +106,15 @@ func TestAFalseWordOfProgressGainsNoMoreThanOneOfWaiting(t *testing.T) {
 			t.Errorf("%s keeps it for %v, and a wait for %v", name, got, waiting)
 		}
 	}
+}
+
+func TestAFamilyThatTakesHoursDoesNotHoldItsJob(t *testing.T) {
+	t.Parallel()
+	f, j := oneFamily(t, 3*time.Hour)
+	held := f.runUntil(4*time.Hour, func() bool { return j.Ended() || f.status(j).State == job.Held }) && !j.Ended()
+	heldAt := f.now
+	if !f.runUntil(4*time.Hour, j.Ended) {
+		t.Fatal("its results did not end it:", f.status(j).Reason)
+	}
+	knownbugs.Expect(t, "family-of-hours-holds-its-job", held, fmt.Sprintf("it was held after %v, and finished after %v", heldAt, f.now))
 }
