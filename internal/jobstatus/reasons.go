@@ -11,6 +11,7 @@ import (
 	"capline/internal/proto/exchange"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 // stillAfter is how long a running job gives out nothing before its status says why.
@@ -122,7 +123,7 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 		reason += fmt.Sprintf(" if owners go on leaving or losing attempts as they have, which has cost room for %d reads, and %d if none do", s.Lost, s.Missing)
 	}
 	if s.Unfit > 0 {
-		reason += fmt.Sprintf(" (the machines of %d others keep failing, take no work, or lack the memory or disk: see --function-memory and --data)", s.Unfit)
+		reason += whyUnfit(s.Unfit, terms.Function.Needs)
 	}
 	if s.Unheard > 0 {
 		reason += fmt.Sprintf("; of those, %d have had no bid passed on, which may be the placers' doing", s.Unheard)
@@ -137,6 +138,15 @@ func shortage(j *kernel.Job, s *job.Shortage) (reason string) {
 		reason += fmt.Sprintf("; resume the job to let each read up to %d", terms.HighestLimit())
 	}
 	return reason
+}
+
+// whyUnfit explains the owners who are there and do not count.
+func whyUnfit(owners int, needs spec.Abilities) string {
+	const others = "keep failing, take no work, or lack the memory or disk: see --function-memory and --data"
+	if needs == 0 {
+		return fmt.Sprintf(" (the machines of %d others %s)", owners, others)
+	}
+	return fmt.Sprintf(" (the machines of %d others may have a worker of an earlier release, which cannot run this function until its owner upgrades it; or they %s)", owners, others)
 }
 
 // whyStill says why a running job is not moving, if it is not.

@@ -7,6 +7,7 @@ import (
 	"capline/internal/kernel"
 	"capline/internal/proto/ident"
 	"capline/internal/proto/job"
+	"capline/internal/proto/spec"
 )
 
 // Machines are not told of the data of a job that has no key, so none is fetching it.
@@ -33,5 +34,13 @@ func TestAHoldNamesAllThatAResumeAccepts(t *testing.T) {
 	}
 	if hold, reason := finding(&job.Status{Overruns: []job.Overrun{{Acknowledged: true}}}); hold != job.HoldOverrun {
 		t.Errorf("with no disputed result, the reason is %q", reason)
+	}
+}
+
+func TestAJobThatEarlierWorkersCannotRunNamesTheUpgrade(t *testing.T) {
+	for _, needs := range []spec.Abilities{0, spec.Fits, spec.Workspace, spec.Declines} {
+		if why := whyUnfit(5, needs); strings.Contains(why, "upgrade") != (needs != 0) || !strings.Contains(why, "--function-memory") {
+			t.Errorf("with the needs %b it says %q", needs, why)
+		}
 	}
 }
