@@ -21,20 +21,22 @@ import (
 const matterHelp = jobHelp + " A matter's name stands for all of its batches."
 
 // connectToJobOrMatter is connectToJob, but returns the matter if the argument names one. A job's name comes first,
-// since finding a matter takes all of the customer's lists. submit keeps the two apart.
+// since finding a matter takes all of the customer's lists. submit and rerun keep the two apart.
 func (a *jobFolders) connectToJobOrMatter(ctx context.Context, arg string, roles ...profile.Role) (*client.Client, client.JobID, *results.Matter, error) {
 	c, id, noJob := a.connectToJob(ctx, arg, roles...)
 	mayBeChance := submit.IsDecimal(arg) && (noJob == nil && strings.HasPrefix(id.String(), arg) || exitCode(noJob) == exitUsage)
-	if c == nil || exitCode(noJob) != exitNotFound && !mayBeChance {
+	name, isMatter := strings.CutPrefix(arg, submit.MatterPrefix)
+	if c == nil || exitCode(noJob) != exitNotFound && !mayBeChance && (!isMatter || noJob != nil && exitCode(noJob) != exitUsage) {
 		return c, id, nil, noJob
 	}
 	root, err := a.jobsRoot()
 	if err != nil {
 		return c, id, nil, noJob
 	}
-	name, isMatter := strings.CutPrefix(arg, submit.MatterPrefix)
 	m, err := c.Reader().FindMatter(ctx, root, name)
 	switch code := client.CodeOf(err); {
+	case code == client.NotFound && noJob == nil: // An earlier release had no matters, and a job of that may be named so.
+		return c, id, nil, nil
 	case err == nil, isMatter:
 		return c, client.JobID{}, m, err
 	case mayBeChance, code == client.Forbidden:

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 
 	"capline/internal/base/words"
 	"capline/internal/customer/intake"
@@ -137,14 +138,22 @@ func SourceOf(ctx context.Context, reader *results.Reader, flags Options, jobs .
 	source.IDs = idsOfJobs(jobs)
 	source.examples = func(needsOne bool) ([]function.Record, error) { return jobs[0].Tester().Examples(ctx, needsOne) }
 	current := 0
-	source.FamilyOf = func(label results.Label) string { return origins[current].DistinctFamilyOf(label.ID) }
+	batchesOnce := sync.OnceValues(func() (*results.Batches, error) { return reader.BatchesOf(ctx, jobs) })
+	if flags.Wants(WithFamily) {
+		batches, err := batchesOnce()
+		if err != nil {
+			return source, err
+		}
+		familyOf := batches.Families(origins)
+		source.FamilyOf = func(label results.Label) string { return familyOf(current, label.ID) }
+	}
 	source.FunctionOf = func(label results.Label) string { return FunctionOf(label, jobs[current].Terms().Function) }
 	source.turnTo = func(job int) { current = job }
 	source.Each = func(report *Report, write func(results.Label) error) error {
 		if len(jobs) > 1 && !flags.Wants(withRun) {
 			write = onceEach(write, jobs, &current)
 		}
-		batches, err := reader.BatchesOf(ctx, jobs)
+		batches, err := batchesOnce()
 		if err != nil {
 			return err
 		}

@@ -76,3 +76,9 @@ func (in *Input) Within(row uint32) uint64 {
 		return in.Digest(row).ID
 	}
 }
+
+// IsUnreadable tells a file of which no text could be extracted from a blank one, which has the same Digest.
+func (in *Input) IsUnreadable(row uint32) bool {
+	p := in.pieceOf(row)
+	return p != nil && p.reasonBytes > 0
+}

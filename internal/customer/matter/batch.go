@@ -7,6 +7,7 @@ type Input interface {
 	// Digests returns a Row's ID and Text.
 	Digests(row uint32) (id, text uint64)
 	Within(row uint32) uint64
+	IsUnreadable(row uint32) bool
 	// CountFamilies takes a document that is in none for a family of one.
 	CountFamilies() int
 	Members(family int) []uint32
@@ -84,13 +85,18 @@ func (b *Batch) prepare() {
 	})
 	for row, family := range b.familyOf {
 		b.byID.add(uint32(row))
-		b.versions[family] += versionOfOne(b.in.Digests(uint32(row)))
+		id, _ := b.in.Digests(uint32(row))
+		b.versions[family] += versionOfOne(id, b.contentOf(uint32(row)))
 	}
 }
 
 func (b *Batch) textOf(row uint32) uint64 {
 	_, text := b.in.Digests(row)
 	return text
+}
+
+func (b *Batch) contentOf(row uint32) uint64 {
+	return Row{Text: b.textOf(row), Unreadable: b.in.IsUnreadable(row)}.content()
 }
 
 func (b *Batch) membersWith(row uint32) []uint32 { return b.in.Members(int(b.familyOf[row])) }
@@ -103,7 +109,7 @@ func (b *Batch) Record() Record {
 			rows = rows[:0]
 			for _, row := range b.in.Members(family) {
 				id, text := b.in.Digests(row)
-				rows = append(rows, Row{ID: id, Text: text, Name: b.Names[row], Tie: b.Ties[row], Within: b.in.Within(row), Heads: b.Heads[row]})
+				rows = append(rows, Row{ID: id, Text: text, Name: b.Names[row], Tie: b.Ties[row], Within: b.in.Within(row), Heads: b.Heads[row], Unreadable: b.in.IsUnreadable(row)})
 			}
 			visit(rows)
 		}

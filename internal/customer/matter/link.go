@@ -164,7 +164,7 @@ func (b *Batch) compare(r Record) (c contact, _ error) {
 			row, found := b.byID.find(member.ID)
 			switch {
 			case !found:
-			case b.textOf(row) != member.Text:
+			case b.contentOf(row) != member.content():
 				c.changed++
 			case member.Text != 0:
 				c.same, hasID = c.same+1, true

@@ -55,6 +55,7 @@ func (in input) Digests(row uint32) (id, text uint64) {
 	return digest(in.ids[row]), digest(in.docs[in.ids[row]].text)
 }
 func (in input) Within(uint32) uint64        { return 0 }
+func (in input) IsUnreadable(uint32) bool    { return false }
 func (in input) CountFamilies() int          { return len(in.families) }
 func (in input) Members(family int) []uint32 { return in.families[family] }
 

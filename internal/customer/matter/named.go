@@ -41,29 +41,13 @@ func Jobs(matter []Record) (jobs []ident.Job) {
 	return jobs
 }
 
-// MadeAnew is Replaced for a job that a named matter has taken in, and that has no record. It returns the IDs to which that batch, or a later one, gave rows.
-func MadeAnew(matter []Record, job ident.Job) (map[uint64]bool, error) {
-	anew, first := map[uint64]bool{}, slices.IndexFunc(matter, func(r Record) bool { return r.Name != "" && slices.Contains(r.Same, job) })
-	for i := first; i >= 0 && i < len(matter); i++ {
-		err := matter[i].eachRow(func(r Row, _ version) {
-			if r.Role >= Kept {
-				anew[r.ID] = true
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return anew, nil
-}
-
 // HaveRows tells of each of a batch's documents whether one of some records gave it a row, with the text that it has now.
 func (b *Batch) HaveRows(records []Record) ([]bool, error) {
 	b.prepare()
 	have := make([]bool, len(b.Names))
 	return have, b.eachShared(records, func(_ int, r Row, row uint32, _ bool) {
 		if r.Role >= Kept {
-			have[row] = r.Text == b.textOf(row)
+			have[row] = r.content() == b.contentOf(row)
 		}
 	})
 }

@@ -41,7 +41,25 @@ type Row struct {
 	Within uint64
 	// Heads tells that whoever names the document is of its family. That is so unless its cell names a family, and not a parent.
 	Heads bool
-	Role  Role
+	// Unreadable tells a file that gave no text from a blank one, which gets a label.
+	Unreadable bool
+	Role       Role
+}
+
+// content differs between two states of a document if a row that was made from one does not hold for the other.
+func (r Row) content() uint64 {
+	if r.Unreadable {
+		return 1
+	}
+	return r.Text
+}
+
+// Given stands for the document with its content, if its job gave it a row, and is otherwise zero.
+func (r Row) Given() uint64 {
+	if r.Role < Kept {
+		return 0
+	}
+	return uint64(versionOfOne(r.ID, r.content()))
 }
 
 // A Header is what a record says of the whole batch.
@@ -90,7 +108,7 @@ func versionOfOne(id, text uint64) version {
 
 func versionOf(family []Row) (v version) {
 	for _, r := range family {
-		v += versionOfOne(r.ID, r.Text)
+		v += versionOfOne(r.ID, r.content())
 	}
 	return v
 }
@@ -112,6 +130,7 @@ const (
 	headsFlag
 	tiedFlag
 	withinFlag
+	unreadableFlag
 )
 
 func appendFamily(dst []byte, family []Row) []byte {
@@ -128,6 +147,9 @@ func appendFamily(dst []byte, family []Row) []byte {
 		}
 		if r.Within != 0 {
 			flags |= withinFlag
+		}
+		if r.Unreadable {
+			flags |= unreadableFlag
 		}
 		dst = append(dst, flags)
 		for _, digest := range [...]uint64{r.ID, r.Text, r.Name} {
@@ -164,7 +186,7 @@ func readFamilies(from io.Reader, visit func([]Row)) error {
 			digest, stored = binary.BigEndian.Uint64(stored), stored[8:]
 			return digest
 		}
-		r := Row{ID: next(), Text: next(), Name: next(), Heads: flags&headsFlag != 0, Role: Role(flags & roleMask)}
+		r := Row{ID: next(), Text: next(), Name: next(), Heads: flags&headsFlag != 0, Unreadable: flags&unreadableFlag != 0, Role: Role(flags & roleMask)}
 		if flags&tiedFlag != 0 {
 			r.Tie = next()
 		}

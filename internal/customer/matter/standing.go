@@ -3,7 +3,7 @@ package matter
 import "capline/internal/proto/ident"
 
 // A Mark is something that the records say of one row of a batch.
-type Mark uint8
+type Mark uint16
 
 // The marks.
 const (
@@ -21,6 +21,8 @@ const (
 	Torn
 	// Known tells that the matter has the document.
 	Known
+	// Revised tells that some record, however old, has it with another text or in another family.
+	Revised
 )
 
 // A Standing is how a batch's rows stand in their matter.
@@ -61,7 +63,7 @@ func (b *Batch) Judge(links Links) (Standing, error) {
 // noteRunsElsewhere is for documents that have their rows in another matter.
 func (b *Batch) noteRunsElsewhere(others []Record, marks []Mark) error {
 	return b.eachShared(others, func(_ int, r Row, row uint32, isAsHere bool) {
-		if r.Role != Left && r.Text == b.textOf(row) {
+		if r.Role != Left && r.content() == b.contentOf(row) {
 			marks[row] |= Ran | markIf(isAsHere, Made)
 		}
 	})
@@ -93,7 +95,7 @@ func (b *Batch) eachShared(records []Record, visit func(record int, r Row, row u
 func (b *Batch) fold(matter []Record, s *Standing) (Kin, error) {
 	before := Kin{b.Names, make([]uint64, len(b.Names)), make([]bool, len(b.Names))}
 	err := b.eachShared(matter, func(record int, r Row, row uint32, isAsHere bool) {
-		marks := s.Marks[row]&^(Changed|Listed) | markIf(r.Text != b.textOf(row), Changed) | markIf(matter[record].InList && isAsHere, Listed)
+		marks := s.Marks[row]&^(Changed|Listed) | markIf(r.content() != b.contentOf(row), Changed) | markIf(matter[record].InList && isAsHere, Listed)
 		if !matter[record].NoTies || marks&Known == 0 {
 			before.Ties[row], before.Heads[row] = r.Tie, r.Heads
 			marks = marks&^Moved | markIf(!b.NoTies && !b.hasEnds(row, r.Tie, r.Heads), Moved)
@@ -104,7 +106,7 @@ func (b *Batch) fold(matter []Record, s *Standing) (Kin, error) {
 		if !isAsHere && (r.Role != Left || matter[record].Extracted) {
 			s.LastChange = matter[record].Job
 		}
-		s.Marks[row] = marks | Known
+		s.Marks[row] = marks | Known | markIf(!isAsHere || marks&Moved != 0, Revised)
 	})
 	return before, err
 }

@@ -24,6 +24,8 @@ type Batches struct {
 
 	// all are in the order in which they were named.
 	all []*batch
+	// areMatter tells that they were asked for together, or by their matter's name. Otherwise a job has all of its own rows.
+	areMatter bool
 	// again has the documents that were run beside their families, by their IDs' digests. That of the batch that was named last comes first.
 	again map[uint64][]*runAgain
 	// lastGroup has the rows of the group that was last read, whose documents mostly come together.
@@ -62,7 +64,7 @@ type runAgain struct {
 // BatchesOf finds how some jobs' rows stand in their matters, whichever profile sent the other batches.
 // A job that is read alone, and whose function sees each document alone, has just its own rows.
 func (rd *Reader) BatchesOf(ctx context.Context, jobs []*jobdir.Job) (*Batches, error) {
-	bs := &Batches{again: map[uint64][]*runAgain{}}
+	bs := &Batches{again: map[uint64][]*runAgain{}, areMatter: len(jobs) > 1 || ctx.Value(byNameKey{}) != nil}
 	for _, j := range jobs {
 		sees, err := seesFamilies(ctx, j)
 		if err != nil {
@@ -70,7 +72,7 @@ func (rd *Reader) BatchesOf(ctx context.Context, jobs []*jobdir.Job) (*Batches, 
 		}
 		bs.all = append(bs.all, &batch{job: j, upload: j.Input().ID(), seesFamilies: sees})
 	}
-	if len(jobs) == 1 && (!bs.all[0].seesFamilies || jobs[0].Input().Record().NoFamilies) {
+	if !bs.areMatter && (!bs.all[0].seesFamilies || jobs[0].Input().Record().NoFamilies) {
 		return bs, nil
 	}
 	if err := rd.findMatters(ctx, jobs, bs.all); err != nil {
@@ -123,13 +125,15 @@ func (rd *Reader) findMatters(ctx context.Context, jobs []*jobdir.Job, all []*ba
 	if err != nil {
 		return err
 	}
-	for number, records := range a.matters(all, ctx.Value(oneMatterKey{}) != nil) {
+	areOne := ctx.Value(oneMatterKey{}) != nil
+	for number, records := range a.matters(all, areOne) {
 		own := slices.DeleteFunc(slices.Clone(all), func(b *batch) bool { return !matter.Has(records, b.upload) })
 		if len(own) == 0 {
 			continue
 		}
+		oneEach := areOne || matter.NameOf(records) != ""
 		if records, err = a.live(ctx, records, own); err == nil {
-			err = judge(records, own, number+1)
+			err = a.judge(records, own, number+1, oneEach)
 		}
 		if err != nil {
 			return err
@@ -138,8 +142,8 @@ func (rd *Reader) findMatters(ctx context.Context, jobs []*jobdir.Job, all []*ba
 	return nil
 }
 
-// judge takes the batches of one matter.
-func judge(records []matter.Record, batches []*batch, number int) error {
+// judge takes the batches of one matter. With oneEach, an ID has only its latest row among them.
+func (a archive) judge(records []matter.Record, batches []*batch, number int, oneEach bool) error {
 	if len(records) == 1 && !slices.ContainsFunc(batches, func(b *batch) bool { return b.upload != records[0].Job }) {
 		return nil
 	}
@@ -150,19 +154,49 @@ func judge(records []matter.Record, batches []*batch, number int) error {
 	read := slices.DeleteFunc(slices.Clone(records), func(r matter.Record) bool {
 		return !slices.ContainsFunc(batches, func(b *batch) bool { return b.upload == r.Job })
 	})
-	replaced, err := matter.Replaced(read)
 	for _, b := range batches {
-		if err != nil {
-			break
-		}
-		b.matter, b.present, b.replaced = number, present, replaced[b.upload]
-		if own := slices.IndexFunc(records, func(r matter.Record) bool { return r.Job == b.upload }); own >= 0 {
+		b.matter, b.present = number, present
+		own := slices.IndexFunc(records, func(r matter.Record) bool { return r.Job == b.upload })
+		if own >= 0 {
 			b.outdated, err = present.Outdated(records[own], b.seesFamilies)
-		} else if b.replaced, err = matter.MadeAnew(read, b.upload); err == nil && b.seesFamilies {
+		} else if b.seesFamilies {
 			b.outdated, err = matter.RunAgain(records, b.upload)
 		}
+		if err != nil {
+			return err
+		}
+		if oneEach && !slices.ContainsFunc(read, func(r matter.Record) bool { return r.Job == b.upload }) {
+			read = append(read, b.recordOfIDs())
+		}
+	}
+	a.sortByAge(read)
+	replaced, err := matter.Replaced(read, oneEach)
+	for _, b := range batches {
+		b.replaced = replaced[b.upload]
 	}
 	return err
+}
+
+// recordOfIDs stands in for the record that a program's job lacks. It tells only which documents have rows there.
+func (b *batch) recordOfIDs() matter.Record {
+	return matter.Record{Job: b.upload, Families: func(visit func([]matter.Row)) error {
+		take := func(g jobdir.Group) {
+			for i, id := range g.IDs {
+				visit([]matter.Row{{ID: b.digestOf(id), Role: g.RoleOf(i)}})
+			}
+		}
+		for g, err := range b.job.Contents().GroupsSoFar() {
+			if err != nil {
+				return err
+			}
+			take(g)
+		}
+		kept, err := b.job.Contents().KeptGroups(nil)
+		for _, g := range kept {
+			take(g)
+		}
+		return err
+	}}
 }
 
 func (bs *Batches) addRunsAgain(b *batch) error {
@@ -196,6 +230,24 @@ func (b *batch) digestOf(id string) uint64 {
 		return exact
 	}
 	return intake.DigestOfID([]byte(trimmed))
+}
+
+// Families returns a function that names a document's present family, which need not be that of the batch which has its row.
+// It takes that batch's place among the jobs. origins has each job's.
+func (bs *Batches) Families(origins []jobdir.Origin) func(at int, id string) string {
+	places := map[ident.Job]int{}
+	for at, b := range bs.all {
+		places[b.upload] = at
+	}
+	return func(at int, id string) string {
+		if b := bs.all[at]; b.present != nil {
+			upload, hasLeft := b.present.PlacedBy(b.digestOf(id))
+			if latest, isRead := places[upload]; isRead && (hasLeft || origins[latest].FamilyOf(id) != "") {
+				at = latest
+			}
+		}
+		return origins[at].DistinctFamilyOf(id)
+	}
 }
 
 // Missed counts the documents whose rows may have changed, and are in none of the jobs that have been read.
@@ -249,7 +301,7 @@ func (bs *Batches) update(ctx context.Context, j *jobdir.Job, o *outcome) error 
 			}
 		}
 		isOutdated := b.outdated[digest]
-		if b.replaced[digest] || len(bs.all) > 1 && b.present.IsGone(digest) {
+		if b.replaced[digest] || bs.areMatter && b.present.IsGone(digest) {
 			*own = row{state: elsewhere}
 			continue
 		}

@@ -30,7 +30,7 @@ func (rd *Reader) SinceInMatter(ctx context.Context, jobs []*jobdir.Job, after C
 	if err != nil {
 		return News{}, err
 	}
-	batches, err := rd.BatchesOf(ctx, jobs)
+	batches, err := rd.BatchesOf(ByMattersName(ctx), jobs)
 	if err != nil {
 		return News{}, err
 	}

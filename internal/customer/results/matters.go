@@ -48,10 +48,14 @@ func (rd *Reader) archiveOf(ctx context.Context, jobs []*jobdir.Job, spool *matt
 			return a, err
 		}
 	}
-	if a.book != nil {
-		slices.SortStableFunc(a.records, func(x, y matter.Record) int { return cmp.Compare(a.book.Age(x.Job), a.book.Age(y.Job)) })
-	}
+	a.sortByAge(a.records)
 	return a, matter.LinkFolders(a.records)
+}
+
+func (a archive) sortByAge(records []matter.Record) {
+	if a.book != nil {
+		slices.SortStableFunc(records, func(x, y matter.Record) int { return cmp.Compare(a.book.Age(x.Job), a.book.Age(y.Job)) })
+	}
 }
 
 // laterFolders returns the jobs beside some that came after one of those, have no record in a list, and ran a family of an earlier batch again.
@@ -149,6 +153,29 @@ type oneMatterKey struct{}
 // WithOneMatter returns a context under which the jobs that are read together are of one matter, though no submit linked them.
 func WithOneMatter(ctx context.Context) context.Context {
 	return context.WithValue(ctx, oneMatterKey{}, true)
+}
+
+type byNameKey struct{}
+
+// ByMattersName returns a context under which even a single job is read as its matter has it, since that is all the matter has left.
+func ByMattersName(ctx context.Context) context.Context {
+	return context.WithValue(ctx, byNameKey{}, true)
+}
+
+// MatterNames lists the customer's, as far as this login can read its lists. root is the folder of the jobs.
+func (rd *Reader) MatterNames(ctx context.Context, root string) (names []string, err error) {
+	var a archive
+	if a.book, err = rd.OpenBook(ctx, root); err != nil {
+		return nil, err
+	}
+	err = a.readLists(ctx)
+	listed := a.book.Listed()
+	for _, r := range a.records {
+		if _, isOfAccount := listed[r.Job]; isOfAccount && r.Name != "" {
+			names = append(names, r.Name)
+		}
+	}
+	return names, err
 }
 
 // matters divides the records. A run that sees families takes a job that nobody was asked about to be of its matter.

@@ -31,7 +31,9 @@ type Matter struct {
 	// records are those of the customer's jobs. dropped has the uploads whose documents the matter should have, though they give no rows.
 	records []matter.Record
 	dropped []ident.Job
-	book    *sent.Book
+	// takenBack has those of them that nobody read, which changed no text.
+	takenBack []ident.Job
+	book      *sent.Book
 }
 
 // A Batch is the latest run of one upload.
@@ -139,7 +141,9 @@ func (m *Matter) add(ctx context.Context, b Batch, own []matter.Record) error {
 	}
 	switch {
 	case isGone && i >= 0 && !own[i].Uploaded, isVoid && slices.ContainsFunc(own, func(r matter.Record) bool { return slices.Contains(r.Same, b.Upload) }):
-		m.dropped = append(m.dropped, b.Upload)
+		if m.dropped = append(m.dropped, b.Upload); isVoid {
+			m.takenBack = append(m.takenBack, b.Upload)
+		}
 	case isVoid:
 	case isGone:
 		m.dropped, m.Deleted = append(m.dropped, b.Upload), append(m.Deleted, b.Upload)
@@ -191,7 +195,7 @@ func (m *Matter) Labels(ctx context.Context) iter.Seq2[Label, error] {
 	return func(yield func(Label, error) bool) {
 		jobs, err := m.Rows(ctx)
 		if err == nil {
-			err = m.reader.eachLabel(ctx, jobs, yield)
+			err = m.reader.eachLabel(ByMattersName(ctx), jobs, yield)
 		}
 		if err == nil {
 			err = m.CheckWhole()
@@ -210,7 +214,7 @@ func (m *Matter) has(upload ident.Job) bool {
 	return slices.ContainsFunc(m.Batches, func(b Batch) bool { return b.Upload == upload })
 }
 
-// CheckWhole returns an error with the code Incomplete if some of the matter's documents have no row, since the batch that had it is gone.
+// CheckWhole returns an error with the code Incomplete if some of the matter's documents have no row for their present texts, since the batch that had it is gone.
 func (m *Matter) CheckWhole() error {
 	if len(m.dropped) == 0 {
 		return nil
@@ -221,21 +225,21 @@ func (m *Matter) CheckWhole() error {
 		}
 		return r.ID
 	}
-	have, err := matter.Gather(m.recordsOf(m.has), idOf)
-	if err != nil {
-		return err
-	}
 	isDropped := func(id ident.Job) bool { return slices.Contains(m.dropped, id) }
 	had, err := matter.Gather(m.recordsOf(isDropped), idOf)
-	lacking := slices.DeleteFunc(had, have.Has)
-	if err != nil || len(lacking) == 0 {
-		return err
-	}
-	present, err := matter.Fold(m.recordsOf(func(id ident.Job) bool { return m.has(id) || isDropped(id) }))
 	if err != nil {
 		return err
 	}
-	if lacking = slices.DeleteFunc(lacking, present.IsGone); len(lacking) > 0 {
+	have, err := matter.Gather(m.recordsOf(m.has), matter.Row.Given)
+	if err != nil {
+		return err
+	}
+	present, err := matter.Fold(m.recordsOf(func(id ident.Job) bool { return m.has(id) || isDropped(id) && !slices.Contains(m.takenBack, id) }))
+	if err != nil {
+		return err
+	}
+	lacking := slices.DeleteFunc(had, func(id uint64) bool { return present.Has(id) && (present.IsGone(id) || have.Has(present.Wanted(id))) })
+	if len(lacking) > 0 {
 		return api.Errorf(api.Incomplete, "the matter has no row for %s, whose batch was deleted or cancelled: submit those to the matter again", words.Count(len(lacking), "document"))
 	}
 	return nil

@@ -18,10 +18,22 @@ func (e *Engine) RerunMatter(ctx context.Context, m *results.Matter, optionsFor 
 	if err != nil {
 		return err
 	}
+	options, names := make([]RerunOptions, len(jobs)), make([]string, len(jobs))
 	for i, latest := range jobs {
-		rerun, err := e.rerunBatch(ctx, m.Batches[i], latest, optionsFor)
+		if options[i], err = optionsFor(latest); err != nil {
+			return errOfBatch(i, jobs, err)
+		} else if options[i].Name != "" {
+			options[i].Name = fmt.Sprint(options[i].Name, "-", m.Batches[i].Number)
+		}
+		names[i] = options[i].Name
+	}
+	if err := e.checkRunNames(ctx, jobs[0], names...); err != nil { // so that no batch runs if a later one cannot have its name
+		return err
+	}
+	for i, latest := range jobs {
+		rerun, err := e.rerunBatch(ctx, m.Batches[i], latest, options[i])
 		if err != nil {
-			return fmt.Errorf("batch %d of %d, job %s: %w", i+1, len(jobs), words.ShortID(latest.ID()), err)
+			return errOfBatch(i, jobs, err)
 		}
 		m.Batches[i].JobStatus = rerun.Status
 		visit(m.Batches[i], rerun)
@@ -29,13 +41,11 @@ func (e *Engine) RerunMatter(ctx context.Context, m *results.Matter, optionsFor 
 	return nil
 }
 
-func (e *Engine) rerunBatch(ctx context.Context, batch results.Batch, latest *jobdir.Job, optionsFor func(*jobdir.Job) (RerunOptions, error)) (Rerun, error) {
-	options, err := optionsFor(latest)
-	if err != nil {
-		return Rerun{}, err
-	} else if options.Name != "" {
-		options.Name = fmt.Sprint(options.Name, "-", batch.Number)
-	}
+func errOfBatch(i int, jobs []*jobdir.Job, err error) error {
+	return fmt.Errorf("batch %d of %d, job %s: %w", i+1, len(jobs), words.ShortID(jobs[i].ID()), err)
+}
+
+func (e *Engine) rerunBatch(ctx context.Context, batch results.Batch, latest *jobdir.Job, options RerunOptions) (Rerun, error) {
 	of := latest
 	if options.Failed && latest.Completes() != nil && !batch.State.Ended() { // It may be the run that this very call began.
 		of = latest.Completes()

@@ -3,10 +3,12 @@ package submit
 import (
 	"bytes"
 	"context"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"capline/internal/base/words"
+	"capline/internal/customer/jobdir"
 	"capline/internal/customer/matter"
 	"capline/internal/customer/sent"
 	"capline/internal/proto/api"
@@ -175,4 +177,16 @@ func (s *submission) isOutside(j *Earlier) bool {
 func (s *submission) takesSameJobs(r matter.Record) bool {
 	joined := slices.Concat(s.standing.joined, matter.Jobs(s.standing.links.Matter))
 	return r.Name != "" && r.Name != s.Matter && slices.ContainsFunc(r.Same, func(job ident.Job) bool { return slices.Contains(joined, job) })
+}
+
+// checkRunNames keeps the names of a job's reruns from hiding a matter's, as findMembership does for an upload's.
+func (e *Engine) checkRunNames(ctx context.Context, of *jobdir.Job, names ...string) error {
+	if strings.Join(names, "") == "" {
+		return nil
+	}
+	matters, err := e.reader().MatterNames(ctx, filepath.Dir(of.Dir()))
+	if i := slices.IndexFunc(names, func(name string) bool { return slices.Contains(matters, name) }); i >= 0 {
+		return errNameOfBoth(names[i])
+	}
+	return err
 }

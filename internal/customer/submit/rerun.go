@@ -75,6 +75,8 @@ type Rerun struct {
 func (e *Engine) Rerun(ctx context.Context, j *jobdir.Job, options RerunOptions) (rerun Rerun, err error) {
 	if err := checkRerunnable(j); err != nil {
 		return rerun, err
+	} else if err := e.checkRunNames(ctx, j, options.Name); err != nil {
+		return rerun, err
 	}
 	record, err := rerunRecord(ctx, j, &options)
 	if err != nil {

@@ -60,11 +60,13 @@ func (s *submission) surveyMatter(ctx context.Context, w Wish, spool *matter.Spo
 		s.markOutsiders(h)
 	}
 	lacksRows := slices.Contains(s.standing.hasRow, false)
+	movesAny := s.Matter != "" && s.standing.firstMoved() >= 0
 	for _, j := range h.Jobs {
-		j.IsSuperseded = lacksRows || s.book.Age(s.standing.LastChange) > s.book.Age(j.Job)
+		j.IsSuperseded = lacksRows || movesAny || s.book.Age(s.standing.LastChange) > s.book.Age(j.Job)
 	}
 	if s.OnlyNew {
 		err = s.markStale(ctx, h)
+		s.markMoved(h)
 	}
 	return h, err
 }
@@ -216,6 +218,19 @@ func (s *submission) markReattached(h *History) {
 	}
 }
 
+// markMoved runs a document again that has another family, if the batch would otherwise get no job, and so no record of that.
+func (s *submission) markMoved(h *History) {
+	row := s.standing.firstMoved()
+	if row >= 0 && (s.Matter != "" || s.standing.own.NeedsFamilies()) && h.Count(sent.New)+h.Count(sent.Copy) == 0 && h.Likeness[row] >= sent.Kept {
+		h.Likeness[row] = sent.Copy
+	}
+}
+
+// firstMoved is -1 if no row is.
+func (st *standing) firstMoved() int {
+	return slices.IndexFunc(st.Marks, func(m matter.Mark) bool { return m&matter.Moved != 0 })
+}
+
 // isOfOtherMatter reports whether a document has its row only in another matter, where no record of this batch can take its place.
 func (s *submission) isOfOtherMatter(row uint32) bool {
 	st := s.standing
@@ -277,6 +292,7 @@ func (p *MayBeParted) add(job ident.Job, row uint32) {
 }
 
 // record returns what the job's list will say of its rows. It leaves out the families that are not run, and are on record just so.
+// One that was ever otherwise stays in, since the batch that changed it may yet be taken back, and its record with it.
 func (s *submission) record() matter.Record {
 	st, r := s.standing, s.standing.own
 	r.Job, r.Same = s.outcome.Job.ID(), slices.Concat(st.named, s.olderOfMatter(s.arranged.fates))
@@ -299,7 +315,7 @@ func (s *submission) record() matter.Record {
 			isNews := false
 			for i, row := range s.scanned.Members(number) {
 				family[i].Role = s.arranged.roleOf(row)
-				isNews = isNews || family[i].Role != matter.Left || !st.Has(row, matter.Listed) || st.Has(row, matter.Changed|matter.Moved)
+				isNews = isNews || family[i].Role != matter.Left || !st.Has(row, matter.Listed) || st.Has(row, matter.Revised)
 			}
 			number++
 			if isNews {

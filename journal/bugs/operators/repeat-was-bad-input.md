@@ -11,3 +11,5 @@
 **Cost.** The directory's snapshot gains `retired_tags`. A restore knows only those of its backup and of the owners whom it takes tags from. A repeat of those `cluster` commands from another profile is refused as before.
 
 **Tests.** `TestARepeatFinishesWhatACommandLeftUnconfirmed` repeats each command after its answer was lost. `TestEveryCommandIsRepeatedOrSaysWhyNot` fails for a command that is not in its table. `TestATagThatItsLastHolderLostIsNoMisspelling`.
+
+**Its script.** That for `remove-placer` failed the writes to `register/`, which nothing writes any more. With every write failing in their place, it shows the bug before the fix and not after.
