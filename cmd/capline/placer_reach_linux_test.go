@@ -1,6 +1,13 @@
 package main
 
 import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +51,19 @@ func TestAPlacerThatNobodyCanReachKeepsTheClusterFromBeingWhole(t *testing.T) {
 			return status.code == 1 && strings.Contains(status.stdout, "no placer answers at "+astray.Addr), status
 		})
 	}
+
+	site := decode[struct{ URL string }](t, p.start("console", "--listen", "127.0.0.1:0", "--json").awaitOutput()).URL
+	operator, err := os.ReadFile(filepath.Join(p.home, "operator.token"))
+	must(t, err)
+	jar, err := cookiejar.New(nil)
+	must(t, err)
+	eventually(t, func() (bool, any) {
+		answer, err := (&http.Client{Jar: jar}).PostForm(site+"/login", url.Values{"token": {string(operator)}, "next": {"/cluster"}})
+		must(t, err)
+		page, err := io.ReadAll(answer.Body)
+		must(t, errors.Join(err, answer.Body.Close()))
+		return strings.Contains(string(page), "no placer answers at "+astray.Addr), string(page)
+	})
 
 	// A gateway that only outsiders can pass brings it a customer.
 	outsider, err := client.New(token, client.Options{Placers: []string{astray.Metrics}})

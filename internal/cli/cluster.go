@@ -11,6 +11,7 @@ import (
 
 	"capline/internal/base/words"
 	"capline/internal/cli/profile"
+	"capline/internal/cli/visit"
 	"capline/internal/ledger/mesh"
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
@@ -81,7 +82,7 @@ func (a *clusterCommands) surveyor(ctx context.Context, path string) (func(conte
 			if err != nil {
 				err = fmt.Errorf("%w\nWith --config and any ledger's config, this asks the ledgers directly", err)
 			}
-			health.Visits = visitPlacers(ctx, health, caller.Token().Cluster.CA, caller.Token().Addrs)
+			health.Visits = visit.Placers(ctx, health, caller.Token().Cluster.CA, caller.Token().Addrs)
 			health.SawWitness = a.rememberedWitness(caller.Token().Cluster.CA)
 			return health, err
 		}, err
@@ -89,7 +90,7 @@ func (a *clusterCommands) surveyor(ctx context.Context, path string) (func(conte
 	config, ledgers, err := a.dialLedgers(ctx, path)
 	return func(ctx context.Context) (layout.Health, error) {
 		health := ledgers.Survey(ctx)
-		health.Visits = visitPlacers(ctx, health, config.Vault().Authority().Root(), a.publicPlacers(config))
+		health.Visits = visit.Placers(ctx, health, config.Vault().Authority().Root(), a.publicPlacers(config))
 		health.SawWitness = a.rememberedWitness(config.Vault().Authority().Root())
 		return health, nil
 	}, err

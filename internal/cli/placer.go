@@ -132,7 +132,7 @@ func watchStore(ctx context.Context, store *setup.Store) (problem func() string)
 	go func() {
 		for pause := checkEvery; sleep.For(ctx, pause); {
 			checking, cancel := context.WithTimeout(ctx, checkWithin)
-			switch err := store.Check(checking); {
+			switch err := store.CheckJobs(checking); {
 			case err == nil:
 				last.Store("")
 				pause = checkEvery

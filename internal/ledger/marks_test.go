@@ -367,7 +367,7 @@ func TestCallsNameTheStoreWhileItIsAway(t *testing.T) {
 	check(t, os.Rename(blobs, blobs+"-away"))
 	impatient := connect(t, r.CustomerToken)
 	impatient.Caller().Patience = 5 * time.Second
-	if _, err := impatient.Status(t.Context(), job.ID()); api.CodeOf(err) != api.Unavailable || !strings.Contains(err.Error(), "waits for the blob store") {
+	if _, err := impatient.Status(t.Context(), job.ID()); api.CodeOf(err) != api.Unavailable || !strings.Contains(err.Error(), "waits for the blob store") || strings.Contains(err.Error(), blobs) {
 		t.Errorf("the customer is told %v", err)
 	}
 	r.whileDown(func() {})

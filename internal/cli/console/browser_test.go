@@ -44,11 +44,16 @@ func newBrowser(t *testing.T, width int64) browser {
 	b := browser{t, ctx}
 	b.do(chromedp.Navigate("about:blank"), chromedp.EmulateViewport(width, 844))
 	ok(0, chromedp.Listen(ctx, func(event any) {
-		if added, is := event.(*log.EventEntryAdded); is && added.Entry.Level == log.EntryLevelError && !strings.Contains(added.Entry.Text, "status of 503") {
+		if added, is := event.(*log.EventEntryAdded); is && added.Entry.Level == log.EntryLevelError && !strings.Contains(added.Entry.Text, "status of 503") && !isOfMissingJob(added.Entry) {
 			t.Errorf("Chromium complains: %s %s", added.Entry.Text, added.Entry.URL)
 		}
 	}))(t)
 	return b
+}
+
+// isOfMissingJob picks the answers by which a page learns that its job is deleted.
+func isOfMissingJob(e *log.Entry) bool {
+	return strings.Contains(e.Text, "status of 404") && (strings.Contains(e.URL, "/jobs/") || strings.Contains(e.URL, "/still-so?job="))
 }
 
 func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {

@@ -63,6 +63,7 @@ func New(config Config) http.Handler {
 	for pattern, load := range map[string]loader{
 		"GET /{$}":          loadJobs,
 		"GET /jobs/{id...}": loadJob,
+		"GET /still-so":     loadStillSo,
 		"GET /usage":        loadUsage,
 		"GET /fleet":        loadFleet,
 		"GET /cluster":      loadCluster,

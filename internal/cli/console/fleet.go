@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"capline/internal/base/words"
+	"capline/internal/cli/visit"
 	"capline/internal/proto/api"
 	"capline/internal/proto/layout"
 )
@@ -92,6 +93,7 @@ type groupRow struct {
 
 func loadCluster(ctx context.Context, caller *api.Caller, _ *http.Request) (view, error) {
 	health, err := api.ClusterStatus.Call(ctx, caller, api.None{})
+	health.Visits = visit.Placers(ctx, health, caller.Token().Cluster.CA, caller.Token().Addrs)
 	page := clusterPage{Health: health, Stopped: health.Leader(layout.Directory) == 0}
 	for _, group := range health.Layout.Groups {
 		if _, halted := health.Halted(group.ID); halted {

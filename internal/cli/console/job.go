@@ -67,7 +67,9 @@ func loadJob(ctx context.Context, caller *api.Caller, r *http.Request) (view, er
 		return findJob(ctx, caller, r.PathValue("id"))
 	}
 	status, err := api.Status.Call(ctx, caller, api.JobRef{Job: id})
-	if err != nil {
+	if api.CodeOf(err) == api.NotFound {
+		return view{}, errNoSuchJob
+	} else if err != nil {
 		return view{}, err
 	}
 	exposures, err := api.Exposures.Call(ctx, caller, api.ExposuresRequest{Job: id})
@@ -130,5 +132,5 @@ func jobView(status api.JobStatus, list api.ExposureList, plan job.Plan) view {
 		overruns = append(overruns, overrun{name(o.Owner), strings.Join(names, ", "), len(o.Groups), headOf(o.Groups, shownGroups), o.Acknowledged, o.Forbidden, jobtext.InRuns(o), jobtext.Why(status, o)})
 	}
 	page.Over = headOf(overruns, shownOwners)
-	return view{Template: "job", Title: "Job " + words.ShortID(status.ID), Section: "jobs", Live: !status.State.Ended(), Body: page}
+	return view{Template: "job", Title: "Job " + words.ShortID(status.ID), Section: "jobs", Live: !status.State.Ended(), Job: status.ID.String(), Body: page}
 }

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	cookieName = "capline_session"
 	// maxFormBytes is more than a token with the most addresses takes.
 	maxFormBytes = 128 << 10
 	// callPatience rides out an election. A longer outage shows as an error on a page that keeps trying.
@@ -112,8 +111,11 @@ func (s *server) logOut(w http.ResponseWriter, r *http.Request) {
 	http.Redirect(w, r, "/login", http.StatusSeeOther)
 }
 
+// cookieName has the console's port, since a browser gives a host's cookies to all of its ports.
+func cookieName(r *http.Request) string { return "capline_session" + (&url.URL{Host: r.Host}).Port() }
+
 func cookieValue(r *http.Request) string {
-	if cookie, err := r.Cookie(cookieName); err == nil {
+	if cookie, err := r.Cookie(cookieName(r)); err == nil {
 		return cookie.Value
 	}
 	return ""
@@ -122,7 +124,7 @@ func cookieValue(r *http.Request) string {
 // setCookie makes it Lax, so that a link from a mail or a chat opens its page. No GET changes anything.
 func setCookie(w http.ResponseWriter, r *http.Request, value string, maxAge int) {
 	http.SetCookie(w, &http.Cookie{
-		Name: cookieName, Value: value, Path: "/", MaxAge: maxAge,
+		Name: cookieName(r), Value: value, Path: "/", MaxAge: maxAge,
 		HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteLaxMode,
 	})
 }

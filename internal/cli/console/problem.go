@@ -1,6 +1,7 @@
 package console
 
 import (
+	"errors"
 	"net/http"
 
 	"capline/internal/proto/api"
@@ -11,12 +12,19 @@ type problem struct {
 	Title, Detail string
 	// An Outage is the cluster's fault, and then an Operator is told where to look.
 	Outage, Operator bool
+	// Ordinary tells that nothing has gone wrong.
+	Ordinary bool
 }
+
+// The cluster does not tell a deleted job from another customer's.
+var errNoSuchJob = api.Errorf(api.NotFound, "It was deleted, with its documents and results, or it is not yours.")
 
 // problemOf keeps an outage's cause, which may name the servers' paths and addresses, for an operator who has logged in.
 func problemOf(err error, role api.Role, trusted bool) problem {
 	p := problem{Title: http.StatusText(httpStatus(err)), Detail: err.Error(), Outage: isOutage(err), Operator: role == api.Operator}
-	if api.CodeOf(err) == api.RolledBack {
+	if errors.Is(err, errNoSuchJob) {
+		p.Title, p.Ordinary = "There is no such job", true
+	} else if api.CodeOf(err) == api.RolledBack {
 		p.Title = "The cluster is halted"
 	} else if p.Outage {
 		p.Title = "The cluster cannot answer"

@@ -15,6 +15,7 @@ import (
 	"capline/internal/base/words"
 	"capline/internal/cli/jobtext"
 	"capline/internal/proto/api"
+	"capline/internal/proto/ident"
 	"capline/internal/proto/layout"
 )
 
@@ -25,6 +26,8 @@ type view struct {
 	Section string
 	// Live pages keep themselves current.
 	Live bool
+	// Job is the one that a page which is not Live stands for only while it exists.
+	Job string
 	// Search is what the reader has typed in the page's search box.
 	Search string
 	// Show is the filter that a search keeps.
@@ -54,7 +57,10 @@ func (s *server) showPage(w http.ResponseWriter, r *http.Request, load loader, p
 		askToLogIn(w, r)
 		return
 	}
-	if err != nil {
+	if err == nil && v.Template == "" && v.Redirect == "" {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	} else if err != nil {
 		p := problemOf(err, u.Role, u.IsOperator())
 		v = view{Template: "problem", Title: p.Title, Live: p.Outage, Body: p}
 	} else if v.Redirect != "" {
@@ -66,6 +72,15 @@ func (s *server) showPage(w http.ResponseWriter, r *http.Request, load loader, p
 }
 
 func searchOf(r *http.Request) string { return strings.TrimSpace(r.URL.Query().Get("q")) }
+
+// loadStillSo gives no page. One that is not Live asks it whether its reader is still logged in, and its job still there,
+// which costs the cluster far less than the page would.
+func loadStillSo(ctx context.Context, caller *api.Caller, r *http.Request) (_ view, err error) {
+	if id, none := ident.ParseJob(r.FormValue("job")); none == nil {
+		_, err = api.Status.Call(ctx, caller, api.JobRef{Job: id})
+	}
+	return view{}, err
+}
 
 func loadMissing(context.Context, *api.Caller, *http.Request) (view, error) {
 	return view{}, api.Errorf(api.NotFound, "there is no such page")

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"capline/internal/proto/api"
@@ -40,5 +41,25 @@ func (m *Mesh) whyLeaderless(group ident.Shard) error {
 	if r.Halt.Stops() {
 		return api.Errorf(api.RolledBack, "the cluster has stopped, to be safe, until its operator acts: %s %s", layout.GroupName(group), r.Waiting)
 	}
-	return api.Errorf(api.Unavailable, "%s %s", layout.GroupName(group), r.Waiting)
+	err := api.Errorf(api.Unavailable, "%s %s", layout.GroupName(group), r.Waiting)
+	if r.Halt == layout.StoreDown {
+		return storeDown{err, group}
+	}
+	return err
+}
+
+// A storeDown has the store's own error, which may name a server's paths, and what to do about it.
+type storeDown struct {
+	error
+	group ident.Shard
+}
+
+func (e storeDown) Unwrap() error { return e.error }
+
+// ForOutsiders words an error for a caller who is no operator.
+func ForOutsiders(err error) error {
+	if down, is := errors.AsType[storeDown](err); is {
+		return api.Errorf(api.Unavailable, "%s waits for the blob store: if this lasts, tell the cluster's operator", layout.GroupName(down.group))
+	}
+	return err
 }

@@ -54,8 +54,15 @@ function showAge() {
 }
 setInterval(showAge, 1000);
 
-while (document.body.hasAttribute("data-live")) {
+// checkStillSo takes a page that is not live away once its reader has logged out, or its job is deleted.
+async function checkStillSo() {
+  const answer = await fetch(`/still-so?job=${document.body.dataset.job}`, { redirect: "manual", signal: AbortSignal.timeout(patienceMs) });
+  if (answer.type === "opaqueredirect" || answer.status === 404) await refresh();
+}
+
+for (;;) {
   await new Promise(resume => setTimeout(resume, everyMs));
   if (document.hidden) await new Promise(resume => document.addEventListener("visibilitychange", resume, { once: true }));
-  await refresh().catch(() => markStale("The console does not answer."));
+  if (document.body.hasAttribute("data-live")) await refresh().catch(() => markStale("The console does not answer."));
+  else await checkStillSo().catch(() => {}); // The page says how old it is.
 }
