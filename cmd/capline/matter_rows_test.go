@@ -8,6 +8,7 @@ import (
 
 	"capline/client"
 	"capline/internal/lab/functiontest"
+	"capline/internal/lab/knownbugs"
 	"capline/internal/lab/natives"
 )
 
@@ -144,6 +145,12 @@ var matterStories = []struct {
 				c.t.Errorf("%q should be in %q", rows[id], want)
 			}
 		}
+	}},
+	{"the batch that moved a document is deleted", func(c clerk) {
+		c.ok(c.batch(c.table("A,F,0", "B,F,1"))...)
+		c.ok("delete", c.ok(c.batch(c.table("A,F,0", "B,G,1", "C,G,2"), "--wait")...), "--yes")
+		t, row := c.t, c.rows(7, 2, "--with", "family")["B"]
+		knownbugs.Expect(t, "deleted-batch-takes-its-family-names", row[len(row)-1] != "G", fmt.Sprintf("the moved document has %q", row))
 	}},
 	{"a loose document gets a family that has no other member yet", func(c clerk) {
 		c.function = fileOf(c.t, "whole.wasm", string(functiontest.Build(c.t, "capline/cmd/capline/testdata/whole")))
