@@ -74,16 +74,16 @@ var matterStories = []struct {
 	}},
 	{"a scan takes an empty file's place, and loses it again", func(c clerk) {
 		export := func(file string) string {
-			return folderWith(c.t, map[string]string{"a.txt": c.words[0], "file.pdf": file})
+			return folderWith(c.t, map[string]string{"a.txt": c.words[0], "attachment": file})
 		}
 		c.ok(c.batch(export(""))...)
-		empty := c.rows(0, 2)["file.pdf"]
+		empty := c.rows(0, 2)["attachment"]
 		c.ok(c.batch(export(natives.Scan()))...)
-		if scan := c.rows(7, 2)["file.pdf"]; !strings.HasPrefix(scan[2], "unreadable") {
+		if scan := c.rows(7, 2)["attachment"]; !strings.HasPrefix(scan[2], "unreadable") {
 			c.t.Errorf("the scan has %q", scan)
 		}
 		c.ok(c.batch(export(""))...)
-		if again := c.rows(0, 2)["file.pdf"]; !slices.Equal(again, empty) {
+		if again := c.rows(0, 2)["attachment"]; !slices.Equal(again, empty) {
 			c.t.Errorf("the empty file had %q, and has %q", empty, again)
 		}
 	}},
