@@ -208,6 +208,7 @@ Single bugs have their notes in [bugs](bugs), by area. A note tells of the fix a
 | [trial-as-a-new-user.md](trial-as-a-new-user.md) | The manual was followed on real processes, and each feature timed through the command, Python and Go. |
 | [customer-issues-ended.md](customer-issues-ended.md) | How each of the 38 known issues on the customer's side ended, with its test. |
 | [turns.md](turns.md) | Costly tests share one limit for the whole host, and a seed fixes the simulator's keys. |
+| [repeating-tests.md](repeating-tests.md) | CI repeats every test, programs are linked once, and a script forces rare orders. |
 | [races-in-tests-of-real-clusters.md](races-in-tests-of-real-clusters.md), [repeated-runs-of-every-package.md](repeated-runs-of-every-package.md) | What many runs of the same tests showed. |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md), [past-runs.md](past-runs.md) | What the fixes since `c84e5ac0` cost `real-fleet`, and runs that later ones have replaced. |
 | [mending.md](mending.md) | What the notes on single bugs teach together. |
