@@ -3,7 +3,9 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +21,22 @@ import (
 )
 
 func TestARestoreKeepsTheResultsThatWereShownAfterItsCommand(t *testing.T) {
+	playLateResults(t, func(*world) {})
+}
+
+func TestARestoreThatIsCutOffAsItArchivesLateResultsKeepsThemAndTheirDate(t *testing.T) {
+	playLateResults(t, func(w *world) {
+		for !slices.ContainsFunc(slices.Collect(maps.Keys(w.storeNow())), isArchive.MatchString) {
+			time.Sleep(time.Millisecond)
+		}
+		killAll(w.ledgers)()
+	})
+}
+
+var isArchive = regexp.MustCompile(`^archives/[0-9a-f]{32}/`)
+
+// playLateResults calls meanwhile once the restored ledgers have started.
+func playLateResults(t *testing.T, meanwhile func(*world)) {
 	play(t, 3, func(w *world) {
 		w.open()
 		fleet := w.addKeepers("owner", 3)
@@ -57,6 +75,7 @@ func TestARestoreKeepsTheResultsThatWereShownAfterItsCommand(t *testing.T) {
 		restart := killAll(w.ledgers)
 		w.mount(dir)
 		restart()
+		meanwhile(w)
 		w.awaitWhole()
 		must.Get(w.operator.SetTags(w.ctx, client.TagsRequest{Names: owners, Take: []string{theTag}}))
 		must.Get(w.operator.Merge(w.ctx, owners...))

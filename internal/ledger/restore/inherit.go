@@ -11,6 +11,7 @@ import (
 	"capline/internal/ledger/dirlog"
 	"capline/internal/proto/api"
 	"capline/internal/proto/ident"
+	"capline/internal/proto/job"
 )
 
 const (
@@ -34,7 +35,7 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err != nil {
 		return err
 	}
-	h := &heir{Keeper: k, directory: d}
+	h := &heir{Keeper: k, directory: d, latest: earlier.latest}
 	if err := h.take(ctx, directory.Inherit{First: true, Machines: earlier.machines}); err != nil {
 		return err
 	}
@@ -62,10 +63,8 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err := h.findArchives(ctx); err != nil {
 		return err
 	}
-	if earlier.latest != nil {
-		if err := h.takeLateResults(ctx, *earlier.latest); err != nil {
-			return err
-		}
+	if err := h.takeLateResults(ctx); err != nil {
+		return err
 	}
 	superseded, err := k.earlierIncarnations(ctx)
 	if err == nil {
@@ -84,6 +83,8 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 type heir struct {
 	*Keeper
 	directory *dirlog.Log
+	// latest is as in past.
+	latest *Log
 	// results and outvoted have the greatest of each owner's counts in the pieces so far. Many pieces have them all.
 	results, outvoted []uint64
 	history           directory.History
@@ -163,7 +164,7 @@ func (h *heir) findArchives(ctx context.Context) error {
 	for _, j := range unsure {
 		for info, err := range h.Blobs.List(ctx, archive.Prefix(j.Order.ID)) {
 			if err == nil && (j.Archive == nil || j.Archive.Key != info.Key) {
-				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size}, 0)
+				err = h.takeArchive(ctx, &directory.Archive{Job: j.Order.ID, Key: info.Key, Bytes: info.Size}, false)
 			}
 			if err != nil {
 				return err
@@ -173,11 +174,14 @@ func (h *heir) findArchives(ctx context.Context) error {
 	return nil
 }
 
-// takeArchive takes a version after which the archive has no grant, or zero if none is known.
-func (h *heir) takeArchive(ctx context.Context, found *directory.Archive, ended uint64) error {
+// takeArchive is told if the archive was made from the latest logs. One that a restore ended may be an earlier try's, and was then too.
+// Any other may be from after those logs, in a copy of a store, so its end has no date.
+func (h *heir) takeArchive(ctx context.Context, found *directory.Archive, isFromLogs bool) error {
 	var highest ident.Enrollment
 	err := h.Archives.Inspect(ctx, found, func(j *kernel.Job) {
-		archive.Describe(found, new(jobstatus.Of(j)))
+		status := jobstatus.Of(j)
+		isFromLogs = isFromLogs || job.EndedByRestore(status.Reason)
+		archive.Describe(found, &status)
 		archive.DescribeSegments(found, j)
 		highest, found.Tally = archive.HighestOwner(j), archive.TallyResults(j.Transcript())
 		found.Outvoted = archive.TallyOutvoted(j.Transcript())
@@ -188,8 +192,11 @@ func (h *heir) takeArchive(ctx context.Context, found *directory.Archive, ended 
 	} else if err != nil {
 		return err
 	}
-	fact := directory.JobFact{Place: directory.Archived, Archive: found, Ended: ended}
+	fact := directory.JobFact{Place: directory.Archived, Archive: found}
 	fact.Order.ID = found.Job
+	if isFromLogs && h.latest != nil {
+		fact.Ended = h.latest.endOf(found.Job)
+	}
 	return h.take(ctx, directory.Inherit{Facts: []directory.Fact{{Job: &fact}}, Owners: uint32(highest)})
 }
 

@@ -15,13 +15,16 @@ import (
 
 // takeLateResults archives each job of which the earlier ledgers' logs have more than the restore brought.
 // Those ledgers may have accepted results, and shown them, from when it read their logs until they were stopped.
-func (h *heir) takeLateResults(ctx context.Context, earlier Log) error {
+func (h *heir) takeLateResults(ctx context.Context) error {
+	if h.latest == nil {
+		return nil
+	}
 	busy := map[ident.Shard]bool{}
-	for j := range earlier.LiveJobs() {
+	for j := range h.latest.LiveJobs() {
 		busy[j.Shard] = true
 	}
 	for _, group := range slices.Sorted(maps.Keys(busy)) { // One at a time, since each takes a shard's memory.
-		if err := h.takeLateResultsOf(ctx, earlier, group); err != nil {
+		if err := h.takeLateResultsOf(ctx, *h.latest, group); err != nil {
 			return err
 		}
 	}
@@ -45,8 +48,7 @@ func (h *heir) takeLateResultsOf(ctx context.Context, earlier Log, group ident.S
 		}
 		archive, err := h.Archives.WriteUnhosted(ctx, j)
 		if err == nil {
-			known, _ := earlier.Job(archive.Job)
-			err = h.takeArchive(ctx, archive, cmp.Or(known.Ended, known.Dropped, earlier.Version()))
+			err = h.takeArchive(ctx, archive, true)
 		}
 		if err != nil {
 			return err
@@ -62,4 +64,13 @@ func (h *heir) lacksPartOf(later *kernel.Job) (lacks bool) {
 		lacks = known && !j.Place.Gone() && work > j.Copied && (j.Archive == nil || state.WouldDisplace(&directory.Archive{Job: j.Order.ID, Work: work}))
 	})
 	return lacks
+}
+
+// endOf returns a version after which the log's incarnation gave no key of a job, or zero if it did not know the job.
+func (log Log) endOf(id ident.Job) uint64 {
+	j, known := log.Job(id)
+	if !known {
+		return 0
+	}
+	return cmp.Or(j.Ended, j.Dropped, log.Version())
 }
