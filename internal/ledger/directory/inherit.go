@@ -53,6 +53,16 @@ func (b Brought) Covers(version uint64) bool {
 	return LifeOf(version) > 0 && LifeOf(version) == LifeOf(b.Version) && version <= b.Version
 }
 
+// LeadsTo reports whether a directory went on from the backup's, in the same life, and is no other branch of its history.
+func (b Brought) LeadsTo(later *State) bool {
+	for epoch, last := range b.History.Epochs {
+		if last == b.Version {
+			return LifeOf(later.Version()) == LifeOf(last) && !later.Lacks(Progress{Version: last, Epoch: epoch})
+		}
+	}
+	return false
+}
+
 func (s *restorer) noteBrought() {
 	switch {
 	case s.IsRolledBack(): // The lost history had the same versions.

@@ -63,7 +63,7 @@ func (k *Keeper) inherit(ctx context.Context, d *dirlog.Log) error {
 	if err := h.findArchives(ctx); err != nil {
 		return err
 	}
-	if err := h.takeLateResults(ctx); err != nil {
+	if err := h.takeLateResults(ctx, expected.Brought); err != nil {
 		return err
 	}
 	superseded, err := k.earlierIncarnations(ctx)

@@ -15,8 +15,8 @@ import (
 
 // takeLateResults archives each job of which the earlier ledgers' logs have more than the restore brought.
 // Those ledgers may have accepted results, and shown them, from when it read their logs until they were stopped.
-func (h *heir) takeLateResults(ctx context.Context) error {
-	if h.latest == nil {
+func (h *heir) takeLateResults(ctx context.Context, brought directory.Brought) error {
+	if h.latest == nil || !brought.LeadsTo(h.latest.State) { // More work in another history is not more of the same results.
 		return nil
 	}
 	busy := map[ident.Shard]bool{}

@@ -16,9 +16,13 @@ A model that then tried to break the fix found that such an archive had no date 
 It now has the last version of the earlier directory. That model then killed the leader between writing and recording the archive, and the next found it undated. So any archive that a restore ended now gets that date.
 One whose job had finished by itself still has none after such a death, which errs toward a finding.
 
+It also restored the backup of stranded disks on a store whose other history had run the same job further. That history displaced the results that the operator had chosen.
+So the step now takes only from a log that went on from the restored directory.
+
 **Not chosen.** Staying closed until `restore` is run again would lose nothing either. But the manual of release `525c1981` has the same order, so its operators would have had a longer outage.
 Comparing marks, to skip a replay, tells little: an idle shard's mark moves too.
 
 **Cost.** The directory's leader replays one earlier shard at a time, which delays the opening and takes that shard's memory. A store that takes no archive keeps such a cluster closed until it does.
 
 **Test.** `TestARestoreKeepsTheResultsThatWereShownAfterItsCommand`, with a job from before the command and one from after, and `TestARestoreThatIsCutOffAsItArchivesLateResultsKeepsThemAndTheirDate`.
+`TestABackupLeadsOnlyToItsOwnHistory` has the rule for logs.
