@@ -181,3 +181,24 @@ func TestAnEmbeddedFileOfLibreOfficeHasARow(t *testing.T) {
 	expectRows(t, map[string][2]string{"DOCX": {native.Office("word/document.xml", native.Paragraph("see"), "word/_rels/document.xml.rels", native.Links("oleObject", "o.bin"), "word/o.bin", object),
 		"see | /1 is an OpenDocument file or an e-book"}})
 }
+
+func TestASoundFileIsNotTakenForADamagedOne(t *testing.T) {
+	plain := func(entries, data string) string {
+		return fmt.Sprintf("<< %s /Length %d >>\nstream\n%s\nendstream", entries, len(data), data)
+	}
+	beside := func(stream string) string { return native.Page("BT /F 9 Tf (words) Tj ET", "", stream) }
+	sentence := strings.Repeat("word ", 50) + "end"
+	header, body, _ := strings.Cut(mailOf(encodedPart("Content-Type: text/plain", sentence)), "\n\n")
+	body = strings.Join(strings.Fields(body), "")
+	expectRows(t, map[string][2]string{
+		"an encrypted PDF within": {beside(plain("/Type /EmbeddedFile", savedNative("open-aes-256.pdf"))), "words"},
+		"a black inline picture":  {beside(plain("", "q 9 0 0 9 0 0 cm BI /W 16 /H 16 /BPC 8 /CS /G ID "+strings.Repeat("\x00", 256)+" EI Q")), "words"},
+		"base64 joined by spaces": {header + "\n\n" + body[:76] + " " + body[76:152] + " " + body[152:] + "\n", dealHead + sentence},
+	})
+	if got := rowsOfFile("f", savedNative("open-object-streams.pdf")); !strings.Contains(got, "PRIVILEGED") {
+		t.Errorf("a PDF with an owner's password and object streams gives %q", got)
+	}
+	const quoting = "The log has\nFrom bob Mon Jan  2 15:04:05 2006\nand no more"
+	box := "From ann Mon Jan  2 15:04:05 2006\nMessage-ID: <1@example.com>\n\n" + quoting + "\n"
+	expectFamilies(t, scan(t, write(t, ".", files{"box": box}), Options{Extract: true}), "box="+quoting)
+}

@@ -30,8 +30,8 @@ func BeginsAsMailbox(head []byte) bool {
 	return bytes.HasPrefix(bytes.TrimLeft(head, beforeStart), fromLine)
 }
 
-// isStart takes a text from a "From " on. Unless that line is a usual one, a header follows it, and the line has a time to the second or the header a field of mail.
-func isStart(text []byte) bool {
+// isStart takes a text from a "From " on. Unless that line is a usual one and begins a paragraph, a header follows it, and the line has a time to the second or the header a field of mail.
+func isStart(text []byte, beginsParagraph bool) bool {
 	first, header, _ := bytes.Cut(text[:min(len(text), startBytes)], []byte("\n"))
 	isSure, fields := hasTime(first), 0
 	for line := range bytes.Lines(header) {
@@ -42,10 +42,11 @@ func isStart(text []byte) bool {
 			}
 		case fields == 0 && quoted.Match(line): // It is from a mailbox that the message was in before.
 		case fields == 0 || !isFolded(line):
-			return len(bytes.TrimRight(line, "\r\n")) == 0 && isSure && fields > 0 || usualStart.Match(first)
+			isEmpty := len(bytes.TrimRight(line, "\r\n")) == 0
+			return isEmpty && isSure && fields > 0 || (isEmpty || beginsParagraph) && usualStart.Match(first)
 		}
 	}
-	return usualStart.Match(first)
+	return beginsParagraph && usualStart.Match(first)
 }
 
 func hasTime(line []byte) bool {
@@ -79,12 +80,16 @@ func Starts(mailbox *io.SectionReader) ([]int64, error) {
 			at += i + 1
 			if i < 0 || at > stretch {
 				break
-			} else if isStart(buffer[at:n]) {
+			} else if isStart(buffer[at:n], endsInEmptyLine(buffer[:at])) {
 				starts = append(starts, offset+int64(at))
 			}
 		}
 	}
 	return append(starts, mailbox.Size()), nil
+}
+
+func endsInEmptyLine(text []byte) bool {
+	return bytes.HasSuffix(text, []byte("\n\n")) || bytes.HasSuffix(text, []byte("\n\r\n"))
 }
 
 // endsLinesInCR matches the mailbox of an old Mac, or a message of it.
@@ -107,7 +112,7 @@ func Unboxed(boxed []byte) []byte {
 		crToLF(boxed)
 	}
 	_, message, _ := bytes.Cut(bytes.TrimLeft(boxed, beforeStart), []byte("\n"))
-	if bytes.HasSuffix(message, []byte("\n\n")) || bytes.HasSuffix(message, []byte("\n\r\n")) {
+	if endsInEmptyLine(message) {
 		message = bytes.TrimSuffix(message[:len(message)-1], []byte("\r"))
 	}
 	if !bytes.Contains(message, []byte(">From ")) {

@@ -39,8 +39,8 @@ func (r *reading) withoutPastedFiles(text []byte) []byte {
 	return text
 }
 
-// footerStart matches a rule, or words, which no base64 has.
-var footerStart = regexp.MustCompile(`^\s*([-_*~#]|==[= ]{2}|\S+ +[^\s!]\S*\s+\S)`)
+// footerStart matches a rule, or words, which no base64 has. Lines of that may have been joined by spaces, but are longer than a word.
+var footerStart = regexp.MustCompile(`^\s*([-_*~#]|==[= ]{2}|\S{1,40} +[^\s!]\S*\s+\S)`)
 
 // cutFooter takes a mail whose whole body is in base64, and parts it from the plain text that a mailing list has put after that.
 func cutFooter(source []byte) (mail, footer []byte) {

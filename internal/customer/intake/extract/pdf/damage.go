@@ -41,11 +41,14 @@ func (r *reading) checkWhole(content []byte) {
 
 var (
 	// hasNoWords matches the dictionary of a picture, a font's shapes or the like, whose damage costs no text.
-	hasNoWords = regexp.MustCompile(`/Subtype\s*/(Image|Type1C|CIDFontType0C|OpenType|XML)\b|/Length1\b|/FunctionType\b|/Alternate\b`)
+	// A table of objects is one: PDFium rebuilds it, and garbles it in a decrypted copy, since it was never encrypted.
+	hasNoWords = regexp.MustCompile(`/Subtype\s*/(Image|Type1C|CIDFontType0C|OpenType|XML)\b|/Length1\b|/FunctionType\b|/Alternate\b|/Type\s*/XRef\b`)
 	isDeflated = regexp.MustCompile(`/Filter\s*\[?\s*/FlateDecode\b`)
 	isSpelled  = regexp.MustCompile(`/Filter\s*\[\s*/ASCII85Decode\s*/FlateDecode\b`)
 	// mayBePadded matches that of an attached file or a colour profile.
 	mayBePadded = regexp.MustCompile(`/EmbeddedFile\b|/Params\b|/N [134]\b`)
+	// inlinePicture matches the start of one within a page, whose black is zeros.
+	inlinePicture = regexp.MustCompile(`\bBI\s*/`)
 	// statedLength has a second group if the length is in another object.
 	statedLength = regexp.MustCompile(`/Length\s+(\d+)(\s+\d)?`)
 	endStream    = []byte("endstream")
@@ -62,7 +65,7 @@ func hasWholeStreams(file []byte, isPlain bool, work *extract.Allowance) bool {
 		work.Spend(streamSteps)
 		objects, rest := cutAtStream(file)
 		dictionary := objects[max(0, bytes.LastIndex(objects, []byte(" obj"))):]
-		data, _, _ := bytes.Cut(rest, endStream)
+		data := dataOf(dictionary, rest)
 		length, isWhole := len(data), true
 		switch {
 		case hasGap(objects), hasLostEnd(dictionary, data):
@@ -75,7 +78,7 @@ func hasWholeStreams(file []byte, isPlain bool, work *extract.Allowance) bool {
 			packed, _ := io.ReadAll(ascii85.NewDecoder(bytes.NewReader(spelled))) // A fault cuts it short.
 			_, isWhole = inflate(unpacker, slices.Concat(packed, endStream), packed, work)
 		default:
-			isWhole = !hasGap(data) || mayBePadded.Match(dictionary)
+			isWhole = !hasGap(data) || mayBePadded.Match(dictionary) || inlinePicture.Match(data)
 		}
 		if !isWhole {
 			return false
@@ -100,14 +103,29 @@ func cutAtStream(file []byte) (objects, rest []byte) {
 	}
 }
 
+// lengthIn is zero unless a dictionary itself states its stream's.
+func lengthIn(dictionary []byte) int {
+	if stated := statedLength.FindSubmatch(dictionary); stated != nil && stated[2] == nil {
+		if length, err := strconv.Atoi(string(stated[1])); err == nil {
+			return length
+		}
+	}
+	return 0
+}
+
+// dataOf goes by a stream's length if its end is there, since an attached PDF has ends of its own.
+func dataOf(dictionary, rest []byte) []byte {
+	if length := lengthIn(dictionary); length > 0 && length < len(rest) && bytes.HasPrefix(bytes.TrimLeft(rest[length:], "\r\n"), endStream) {
+		return rest[:length]
+	}
+	data, _, _ := bytes.Cut(rest, endStream)
+	return data
+}
+
 // hasLostEnd matches a stream that has zeros where it should end, and so has swallowed the next object.
 func hasLostEnd(dictionary, data []byte) bool {
-	stated := statedLength.FindSubmatch(dictionary)
-	if stated == nil || stated[2] != nil {
-		return false
-	}
-	length, err := strconv.Atoi(string(stated[1]))
-	return err == nil && length > 0 && length < len(data) && bytes.HasPrefix(data[length:], gap[:len(endStream)])
+	length := lengthIn(dictionary)
+	return length > 0 && length < len(data) && bytes.HasPrefix(data[length:], gap[:len(endStream)])
 }
 
 // hasGap matches zeros that stand amid text. Tables of numbers have zeros too, and other control characters beside them.
