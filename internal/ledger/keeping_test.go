@@ -24,6 +24,7 @@ import (
 	"capline/internal/ledger/setup"
 	"capline/internal/proto/api"
 	"capline/internal/proto/job"
+	"capline/internal/proto/layout"
 	"capline/internal/proto/pack"
 )
 
@@ -132,7 +133,9 @@ func TestADeletionSaysWhatIsPendingAndFinishesByItselfUnderAnotherLeader(t *test
 	if out, code := r.try("delete", id, "--yes", "--token", r.CustomerToken); code != 5 || !strings.Contains(out, "has yet to remove its sealed documents") {
 		t.Errorf("exit code %d:\n%s", code, out)
 	}
-	r.Ledger(r.whole().Leader(0)).Kill()
+	var health layout.Health // The cluster need not be whole, since its status may name the folder that is refused.
+	r.await("the directory's leader", func() bool { health = r.Health(t.Context()); return health.Leader(0) != 0 })
+	r.Ledger(health.Leader(0)).Kill()
 	mendJobs()
 	r.await("the blobs to go", func() bool { return len(r.stored("jobs", id))+len(r.stored("archives", id)) == 0 })
 	r.capline("delete", id, "--yes", "--token", r.CustomerToken)
