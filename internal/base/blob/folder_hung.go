@@ -7,10 +7,11 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // A mount keeps calls from piling up on a share that has stopped answering. A system call there ignores its context, and keeps
-// a thread, of which Go allows 10,000. So while one has outlasted its caller, the next wait until a single probe has come back.
+// a thread, of which Go allows 10,000. So while one has outlasted its caller, the next wait until a probe has come back.
 // A call that is merely slow thus holds up no other.
 type mount struct {
 	probe func()
@@ -53,7 +54,7 @@ func (m *mount) nextProbe() <-chan struct{} {
 	if m.probed == nil {
 		m.probed = make(chan struct{})
 		go func() {
-			m.probe()
+			m.awaitAnswer()
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			close(m.probed)
@@ -61,4 +62,23 @@ func (m *mount) nextProbe() <-chan struct{} {
 		}()
 	}
 	return m.probed
+}
+
+// awaitAnswer probes again now and then, since a probe on a mount that has been replaced never returns.
+// The gaps are a part of the time so far, so a year's wait keeps about 50 threads.
+func (m *mount) awaitAnswer() {
+	const leastGap, gapsPerWait = 5 * time.Second, 3
+	answered := make(chan struct{})
+	answer := sync.OnceFunc(func() { close(answered) })
+	for began := time.Now(); ; {
+		go func() {
+			m.probe()
+			answer()
+		}()
+		select {
+		case <-answered:
+			return
+		case <-time.After(max(leastGap, time.Since(began)/gapsPerWait)):
+		}
+	}
 }

@@ -17,10 +17,13 @@ func TestNoCallIsAddedToOneThatAHungShareHasKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := must.Get(openFolder(root)).(folder)
 		var probes atomic.Int32
+		var remounted atomic.Bool
 		answers := make(chan struct{})
+		defer close(answers)
 		f.mount.probe = func() {
-			probes.Add(1)
-			<-answers
+			if probes.Add(1); !remounted.Load() {
+				<-answers
+			}
 		}
 		impatient, giveUp := context.WithCancel(t.Context())
 		leave := must.Get(f.mount.enter(impatient))
@@ -54,12 +57,12 @@ func TestNoCallIsAddedToOneThatAHungShareHasKept(t *testing.T) {
 			}
 			cancel()
 		}
-		if probes.Load() != 1 {
-			t.Errorf("%d probes are waiting", probes.Load())
+		if time.Sleep(365 * 24 * time.Hour); probes.Load() > 60 {
+			t.Errorf("%d probes are waiting after a year", probes.Load())
 		}
-		close(answers)
+		remounted.Store(true)
 		if _, err := f.Stat(t.Context(), "a/b"); err != nil {
-			t.Errorf("once the share answers, though not for that one call: %v", err)
+			t.Errorf("once the share is mounted again, and the old mount keeps its calls: %v", err)
 		}
 		leave()
 		before := probes.Load()
