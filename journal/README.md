@@ -206,6 +206,7 @@ Single bugs have their notes in [bugs](bugs), by area. A note tells of the fix a
 | [against-the-eighth-release.md](against-the-eighth-release.md) | The code beside `525c1981`, why the ledgers cost more, and which drills ran. |
 | [earlier-figures.md](earlier-figures.md) | Figures that the manual no longer has: overload, commits, PostgreSQL, inputs and large results. |
 | [trial-as-a-new-user.md](trial-as-a-new-user.md) | The manual was followed on real processes, and each feature timed through the command, Python and Go. |
+| [promises.md](promises.md) | What the documents promise, by ID, which promises have gained an exception since `525c1981`, and where the pages disagree. |
 | [customer-issues-ended.md](customer-issues-ended.md) | How each of the 38 known issues on the customer's side ended, with its test. |
 | [turns.md](turns.md) | Costly tests share one limit for the whole host, and a seed fixes the simulator's keys. |
 | [repeating-tests.md](repeating-tests.md) | CI repeats every test, programs are linked once, and a script forces rare orders. |
