@@ -20,4 +20,21 @@ The tests of real clusters were the likeliest to fail, and the hardest to repeat
 
 ## Runs
 
-RUNS
+Repeats gave each run its own network and `/tmp`, on ten cores of a busy host. The first pass over all 3,000 tests takes longer than 20 minutes there, so the wide runs reached most tests only once.
+
+| what was repeated | minutes | runs | tests | failures |
+|---|---|---|---|---|
+| five tests that were new or had failed by chance | 8 | 921 | 5 | 0 |
+| the new tests of restores | 1 | 400 | 4 | 0 |
+| every package, as far as `internal/lab` | 20 | 1,096 | 1,096 | 3 |
+| the simulator, ledgers, placers and protocols | 13 | 1,243 | 1,243 | 0 |
+| the tests that came with the fixes | 8 | 9,926 | 126 | 0 |
+
+None of the three was by chance. One lacked Prometheus on its path. One had a relay that did not know the new packed replies, and one passed `internal/lab/remains` a wrapper that cannot be a map's key. The last two are mended.
+Ten of the costliest new tests ran only 5 to 19 times in the last of these. No wide run has had `-race`, and the forced orders have run on only a few tests.
+
+| full CI on | verdict | why |
+|---|---|---|
+| `3a17a6a9` | failed after 1,976 s | Ten tests of real clusters failed at loads of up to 580, with other work on the host. Nine ran out of time, and one got no job from its `submit`. All passed on `32911eed` |
+| `786aadf9` | stopped after 158 s | A test was known to fail. It waited for a whole cluster while the store's `jobs` folder was blocked, which placers now report |
+| `32911eed` | failed after 1,145 s | [One test of the ledgers' copies](bugs/tests/a-restarted-ledger-finished-the-write-that-a-test-refused.md), by chance |

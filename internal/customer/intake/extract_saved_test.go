@@ -8,6 +8,7 @@ import (
 
 	"capline/internal/customer/intake/extract"
 	"capline/internal/customer/intake/extract/pdf"
+	"capline/internal/lab/knownbugs"
 	native "capline/internal/lab/natives"
 )
 
@@ -201,4 +202,11 @@ func TestASoundFileIsNotTakenForADamagedOne(t *testing.T) {
 	const quoting = "The log has\nFrom bob Mon Jan  2 15:04:05 2006\nand no more"
 	box := "From ann Mon Jan  2 15:04:05 2006\nMessage-ID: <1@example.com>\n\n" + quoting + "\n"
 	expectFamilies(t, scan(t, write(t, ".", files{"box": box}), Options{Extract: true}), "box="+quoting)
+}
+
+func TestARowShowsThatSomePagesOfItsPDFWereScanned(t *testing.T) {
+	const page = "<< /Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Resources << /XObject << /I 7 0 R >> /Font << /F << /Subtype /Type1 /BaseFont /Helvetica >> >> >> /Contents %d 0 R >>"
+	got := rowsOfFile("f", native.PDFOf("<< /Pages 2 0 R >>", "<< /Type /Pages /Kids [3 0 R 4 0 R] /Count 2 >>", fmt.Sprintf(page, 5), fmt.Sprintf(page, 6),
+		native.Stream("", "BT /F 9 Tf 50 700 Td (cover) Tj ET"), native.Stream("", "q 612 0 0 792 0 0 cm /I Do Q"), native.Stream("/Subtype /Image", "\x00")))
+	knownbugs.Expect(t, "partly-scanned-pdf-is-labelled-by-its-other-pages", got == "cover", fmt.Sprintf("a cover and a scanned page give %q", got))
 }

@@ -122,7 +122,7 @@ func (lastRequest) Stat(context.Context, string) (blob.Info, error) { return blo
 // cutOffList has the first ledger fail in the write of a list, and stop.
 func (s *site) cutOffList(store blob.Store, list string) {
 	writer := s.ledgers[0]
-	config := writer.running.Load().config
+	config := writer.config
 	config.Store = store
 	writer.stop()
 	if err := must.Get(Open(config)).Ensure(s.Context(), key, []byte(list)); !errors.Is(err, errCutOff) {
@@ -136,8 +136,7 @@ func TestAListThatWasCutOffIsWrittenAgain(t *testing.T) {
 		"the store is gone":  func(s *site) { s.cutOffList(lastRequest{unanswered{s.store}}, text) },
 		"a second try is refused": func(s *site) {
 			s.cutOffList(unanswered{s.store}, text)
-			s.lose()
-			s.ledgers[0].start()
+			s.lose() // The ledger must not run in between, or it may finish the first try.
 			s.cutOffList(unreached{s.store}, text)
 		},
 		"a second try has other bytes": func(s *site) {

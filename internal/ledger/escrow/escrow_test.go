@@ -44,6 +44,7 @@ type ledger struct {
 	site    *site
 	node    layout.Node
 	dir     string
+	config  Config // of its last start
 	running atomic.Pointer[Store]
 	frozen  atomic.Bool
 	// slow delays its answers and the copies that it is given, and cutOff fails its requests to the store.
@@ -125,6 +126,7 @@ func (l *ledger) start() {
 	}))
 	ctx, cancel := context.WithCancel(s.Context())
 	var running sync.WaitGroup
+	l.config = store.config
 	l.running.Store(store)
 	running.Go(func() { store.Run(ctx) })
 	l.stop = func() {
