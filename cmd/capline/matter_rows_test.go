@@ -152,6 +152,16 @@ var matterStories = []struct {
 		t, row := c.t, c.rows(7, 2, "--with", "family")["B"]
 		knownbugs.Expect(t, "deleted-batch-takes-its-family-names", row[len(row)-1] != "G", fmt.Sprintf("the moved document has %q", row))
 	}},
+	{"the latest export comes again after a rerun and a deletion", func(c clerk) {
+		latest, params := c.table("A,,3", "B,,1", "C,,2"), fileOf(c.t, "params", "second")
+		c.ok(c.batch(c.table("A,,0", "B,,1"), "--wait")...)
+		correction := c.ok(c.batch(c.table("A,,3", "B,,1"), "--changed-texts", "--wait")...)
+		c.ok(c.batch(latest, "--wait")...)
+		c.ok("rerun", "acme", "--function", c.function, "--params", params, "--wait")
+		c.ok("delete", correction, "--yes", "--with-reruns")
+		t, again := c.t, c.run(c.batch(latest, "--params", params, "--only-new", "--changed-texts")...)
+		knownbugs.Expect(t, "export-is-refused-after-a-rerun-and-a-deletion", again.code == 6, again.stderr)
+	}},
 	{"a loose document gets a family that has no other member yet", func(c clerk) {
 		c.function = fileOf(c.t, "whole.wasm", string(functiontest.Build(c.t, "capline/cmd/capline/testdata/whole")))
 		c.ok(c.batch(c.table("A,,0", "B,F,1"))...)

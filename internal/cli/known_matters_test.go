@@ -36,24 +36,3 @@ func TestAMatterTakesNoBatchWithOtherFields(t *testing.T) {
 	code := Run(t.Context(), other, strings.NewReader(""), io.Discard, io.Discard)
 	knownbugs.Expect(t, "matter-takes-a-batch-with-other-fields", code == exitOK, fmt.Sprint("the second submit exits with ", code))
 }
-
-func TestAMattersLatestExportIsTakenAfterARerunAndADeletion(t *testing.T) {
-	t.Parallel()
-	firm, flags := newIdleCustomer(t), []string{"--cap", "100%", "--matter", "acme", "--changed-texts"}
-	exportWith := func(corrections, documents int) string {
-		return exportOf(t, documents, func(row int) (string, string) { return "", proseOf(row + map[bool]int{true: 100}[row < corrections]) })
-	}
-	var batches []string
-	for _, export := range []string{exportWith(0, 20), exportWith(1, 20), exportWith(1, 30)} {
-		batches = append(batches, firm.submit(append(flags, export)...).ID.String())
-	}
-	for _, id := range batches {
-		firm.run(exitOK, "cancel", id)
-	}
-	firm.run(exitOK, "rerun", "acme", "--built-in", "--cost", "2")
-	firm.run(exitOK, "delete", batches[1], "--yes", "--with-reruns")
-	var said strings.Builder
-	again := append([]string{"submit", exportWith(1, 30), "--cost", "2", "--only-new", "--home", firm.home}, flags...)
-	code := Run(t.Context(), again, strings.NewReader(""), io.Discard, &said)
-	knownbugs.Expect(t, "export-is-refused-after-a-rerun-and-a-deletion", code == exitHeld, fmt.Sprintf("it exits with %d: %s", code, &said))
-}
