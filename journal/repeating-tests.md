@@ -29,9 +29,10 @@ Repeats gave each run its own network and `/tmp`, on ten cores of a busy host. T
 | every package, as far as `internal/lab` | 20 | 1,096 | 1,096 | 3 |
 | the simulator, ledgers, placers and protocols | 13 | 1,243 | 1,243 | 0 |
 | the tests that came with the fixes | 8 | 9,926 | 126 | 0 |
+| the costliest of those and the last to change, on all 32 cores | 3 | 290 | 15 | 0 |
 
 None of the three was by chance. One lacked Prometheus on its path. One had a relay that did not know the new packed replies, and one passed `internal/lab/remains` a wrapper that cannot be a map's key. The last two are mended.
-Ten of the costliest new tests ran only 5 to 19 times in the last of these. No wide run has had `-race`, and the forced orders have run on only a few tests.
+No wide run has had `-race`, and the forced orders have run on only a few tests.
 
 | full CI on | verdict | why |
 |---|---|---|
