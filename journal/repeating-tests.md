@@ -30,6 +30,7 @@ Repeats gave each run its own network and `/tmp`, on ten cores of a busy host. T
 | the simulator, ledgers, placers and protocols | 13 | 1,243 | 1,243 | 0 |
 | the tests that came with the fixes | 8 | 9,926 | 126 | 0 |
 | the costliest of those and the last to change, on all 32 cores | 3 | 290 | 15 | 0 |
+| the test that then failed in CI, unchanged | 2 | 146 | 1 | 0 |
 
 None of the three was by chance. One lacked Prometheus on its path. One had a relay that did not know the new packed replies, and one passed `internal/lab/remains` a wrapper that cannot be a map's key. The last two are mended.
 No wide run has had `-race`, and the forced orders have run on only a few tests.
@@ -39,3 +40,4 @@ No wide run has had `-race`, and the forced orders have run on only a few tests.
 | `3a17a6a9` | failed after 1,976 s | Ten tests of real clusters failed at loads of up to 580, with other work on the host. Nine ran out of time, and one got no job from its `submit`. All passed on `32911eed` |
 | `786aadf9` | stopped after 158 s | A test was known to fail. It waited for a whole cluster while the store's `jobs` folder was blocked, which placers now report |
 | `32911eed` | failed after 1,145 s | [One test of the ledgers' copies](bugs/tests/a-restarted-ledger-finished-the-write-that-a-test-refused.md), by chance |
+| `546b895d` | failed after 696 s | [A test with barely enough owners](bugs/tests/no-owner-was-left-to-confirm-a-failure.md), by chance |

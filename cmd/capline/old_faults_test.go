@@ -35,7 +35,8 @@ func TestRerunningTheFailedSucceedsOnceFinishHasLabelledThem(t *testing.T) {
 	texts[7] = "a feast"
 	p.addWorkers("owner", 4)
 	input, module := folderOf(t, texts), fileOf(t, "hungry.wasm", string(functiontest.Build(t, "capline/cmd/capline/testdata/hungry")))
-	id := p.ok("submit", input, "--cap", "100%", "--no-combine", "--function", module, "--function-memory", "64")
+	// A failure takes a third reader. Under a lower limit, both who could be that may have filled theirs with the other groups.
+	id := p.ok("submit", input, "--cap", "100%", "--merge-margin", "1", "--no-combine", "--function", module, "--function-memory", "64")
 	p.exits(7, "", "results", id, "--wait")
 	p.ok("finish", id, input, "--function-memory", "256")
 	p.ok("rerun", id, "--failed", "--wait")
