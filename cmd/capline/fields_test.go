@@ -89,7 +89,7 @@ func TestAnEmbeddersWindowsHaveTheSameRoomOnWorkersAsHere(t *testing.T) {
 		texts = append(texts, strings.Repeat(string(rune('A'+i)), 1+i*200))
 	}
 	flags := []string{folderOf(t, texts), "--docs-per-group", "1", "--model", tinyModel("embed"), "--params", fileOf(t, "params.json", `{"long": "windows"}`)}
-	id := p.ok(slices.Concat([]string{"submit", "--cap", "100%"}, flags)...)
+	id := p.ok(slices.Concat([]string{"submit", "--cap", "100%", "--merge-margin", "1"}, flags)...) // A failure takes a third reader, who must have room.
 	got, want := p.exits(7, "too large", "results", id, "--wait").stdout, p.exits(7, "too large", append([]string{"try"}, flags...)...).stdout
 	if sound := strings.Count(got, "[["); got != want || sound < 5 {
 		t.Errorf("%d documents have vectors, and on this machine %d", sound, strings.Count(want, "[["))

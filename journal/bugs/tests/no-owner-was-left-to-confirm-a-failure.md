@@ -7,4 +7,4 @@ and the other two had read all five others. A failure needs a third owner's word
 
 **Fix.** The job has `--merge-margin 1`, as the other small jobs of that module have. Any owner may then read all six groups, so no order of work can hold it. The test's checks are unchanged.
 
-**Its kind.** A small job with a failing document, at most four owners, and the default margin. We searched the tests of the command and the Go client for those.
+**Its kind.** A small job with a failing document, at most four owners, and the default margin. We searched the tests of the command and the Go client for those, and gave `TestAnEmbeddersWindowsHaveTheSameRoomOnWorkersAsHere` the same margin.
