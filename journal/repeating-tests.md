@@ -41,3 +41,4 @@ No wide run has had `-race`, and the forced orders have run on only a few tests.
 | `786aadf9` | stopped after 158 s | A test was known to fail. It waited for a whole cluster while the store's `jobs` folder was blocked, which placers now report |
 | `32911eed` | failed after 1,145 s | [One test of the ledgers' copies](bugs/tests/a-restarted-ledger-finished-the-write-that-a-test-refused.md), by chance |
 | `546b895d` | failed after 696 s | [A test with barely enough owners](bugs/tests/no-owner-was-left-to-confirm-a-failure.md), by chance |
+| `ed68298c` | failed after 680 s | [A page that outlasted its test](bugs/tests/a-page-asked-a-console-that-had-stopped.md), by chance |

@@ -44,6 +44,9 @@ func newBrowser(t *testing.T, width int64) browser {
 	b := browser{t, ctx}
 	b.do(chromedp.Navigate("about:blank"), chromedp.EmulateViewport(width, 844))
 	ok(0, chromedp.Listen(ctx, func(event any) {
+		if t.Context().Err() != nil { // The test has ended, and its console with it, while the page may still ask.
+			return
+		}
 		if added, is := event.(*log.EventEntryAdded); is && added.Entry.Level == log.EntryLevelError && !strings.Contains(added.Entry.Text, "status of 503") && !isOfMissingJob(added.Entry) {
 			t.Errorf("Chromium complains: %s %s", added.Entry.Text, added.Entry.URL)
 		}
