@@ -42,3 +42,4 @@ No wide run has had `-race`, and the forced orders have run on only a few tests.
 | `32911eed` | failed after 1,145 s | [One test of the ledgers' copies](bugs/tests/a-restarted-ledger-finished-the-write-that-a-test-refused.md), by chance |
 | `546b895d` | failed after 696 s | [A test with barely enough owners](bugs/tests/no-owner-was-left-to-confirm-a-failure.md), by chance |
 | `ed68298c` | failed after 680 s | [A page that outlasted its test](bugs/tests/a-page-asked-a-console-that-had-stopped.md), by chance |
+| `6b638545` | failed after 762 s | The test of yielding waited for a frozen sandbox, and saw none running and none frozen. Its worker had ended its rest after a second, and we infer that the task then finished. It had failed with the same words on `3a17a6a9`, where we took that for a time-out. Whether the product or the test is wrong is not known, so the test is unchanged, and this is a known issue |
